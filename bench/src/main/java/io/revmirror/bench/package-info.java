@@ -1,0 +1,2 @@
+/** Load generators, answer checkers and peers. */
+package io.revmirror.bench;

@@ -1,0 +1,47 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.revmirror</groupId>
+    <artifactId>revmirror-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>revmirror-cli</artifactId>
+  <description>The revmirror command.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.revmirror</groupId>
+      <artifactId>revmirror-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.revmirror</groupId>
+      <artifactId>revmirror-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.revmirror</groupId>
+      <artifactId>revmirror-etcd-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>org.apache.maven.plugins</groupId>
+        <artifactId>maven-dependency-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
+</project>

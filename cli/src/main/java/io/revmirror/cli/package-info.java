@@ -1,0 +1,2 @@
+/** The revmirror command. */
+package io.revmirror.cli;

@@ -1,0 +1,2 @@
+/** Mirror and StoreClient. */
+package io.revmirror.client;

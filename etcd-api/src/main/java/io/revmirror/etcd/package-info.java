@@ -1,0 +1,2 @@
+/** The etcd v3 gRPC API of a store node. */
+package io.revmirror.etcd;

@@ -1,0 +1,2 @@
+/** A runnable API server on a mirror. */
+package io.revmirror.examples;

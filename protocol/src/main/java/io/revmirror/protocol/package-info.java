@@ -1,0 +1,2 @@
+/** Wire messages, framing and TLS. */
+package io.revmirror.protocol;

@@ -1,0 +1,2 @@
+/** The deterministic consensus core. */
+package io.revmirror.raft;

@@ -1,0 +1,2 @@
+/** The store node. */
+package io.revmirror.server;

@@ -1,0 +1,2 @@
+/** Simulation, fault tests and multi-process tests. */
+package io.revmirror.systemtests;
