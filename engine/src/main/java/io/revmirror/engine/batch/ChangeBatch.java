@@ -1,0 +1,133 @@
+package io.revmirror.engine.batch;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.MalformedDataException;
+import java.util.Arrays;
+
+/**
+ * Immutable, encoded commits with consecutive revisions. The same bytes are the log entry, the
+ * replication payload and the stream frame.
+ *
+ * <pre>
+ * batch  = version:u8 historyHash:i64 baseHistoryHash:i64 baseRevision:i64
+ *          commitCount:i32 commitBytes:i32 commit* metadata
+ * commit = changeBytes:i32 transactionId change*
+ * change = type:varint fields
+ * </pre>
+ *
+ * <p>{@code historyHash} is the XXH3 hash of the bytes from {@code baseHistoryHash} to the end of
+ * the commits, so it chains the whole history. A batch without commits keeps the base revision and
+ * hash. {@code metadata} belongs to the store nodes; the engine ignores it.
+ */
+public final class ChangeBatch {
+  static final int FORMAT_VERSION = 1;
+  static final int HISTORY_HASH_OFFSET = 1;
+  static final int COMMIT_COUNT_OFFSET = 25;
+  static final int COMMIT_BYTES_OFFSET = 29;
+  static final int HEADER_BYTES = 33;
+  private static final int HASHED_REGION_OFFSET = HISTORY_HASH_OFFSET + Long.BYTES;
+  private static final Hasher64 HASHER = Hashing.xxh3_64();
+
+  private final byte[] bytes;
+  private final long historyHash;
+  private final long baseHistoryHash;
+  private final long baseRevision;
+  private final int commitCount;
+  private final int metadataOffset;
+
+  ChangeBatch(byte[] bytes) {
+    ByteReader reader = new ByteReader(bytes);
+    int version = reader.readByte();
+    if (version != FORMAT_VERSION) {
+      throw new MalformedDataException(
+          "change batch has format version " + version + ", expected " + FORMAT_VERSION);
+    }
+    this.bytes = bytes;
+    historyHash = reader.readLong();
+    baseHistoryHash = reader.readLong();
+    baseRevision = reader.readLong();
+    commitCount = reader.readInt();
+    reader.skipBytes(reader.readInt());
+    metadataOffset = reader.getPosition();
+  }
+
+  /**
+   * Wraps {@code bytes} without copying, after checking the header and the history hash.
+   *
+   * @throws MalformedDataException if either is invalid
+   */
+  public static ChangeBatch decode(byte[] bytes) {
+    ChangeBatch batch = new ChangeBatch(bytes);
+    boolean isValid =
+        batch.hasCommits()
+            ? batch.historyHash == computeHistoryHash(bytes, batch.metadataOffset)
+            : batch.commitCount == 0
+                && batch.metadataOffset == HEADER_BYTES
+                && batch.historyHash == batch.baseHistoryHash;
+    if (!isValid) {
+      throw new MalformedDataException(batch + " does not match its history hash");
+    }
+    return batch;
+  }
+
+  static long computeHistoryHash(byte[] bytes, int metadataOffset) {
+    return HASHER.hashBytesToLong(
+        bytes, HASHED_REGION_OFFSET, metadataOffset - HASHED_REGION_OFFSET);
+  }
+
+  /** Returns the revision that this batch follows. */
+  public long getBaseRevision() {
+    return baseRevision;
+  }
+
+  public long getBaseHistoryHash() {
+    return baseHistoryHash;
+  }
+
+  /** Returns the revision of a replica that has applied this batch. */
+  public long getRevision() {
+    return baseRevision + commitCount;
+  }
+
+  public long getHistoryHash() {
+    return historyHash;
+  }
+
+  public int getCommitCount() {
+    return commitCount;
+  }
+
+  public boolean hasCommits() {
+    return commitCount > 0;
+  }
+
+  public byte[] getMetadata() {
+    return Arrays.copyOfRange(bytes, metadataOffset, bytes.length);
+  }
+
+  /** Returns the encoding itself, which callers must not modify. */
+  public byte[] getBytes() {
+    return bytes;
+  }
+
+  public ChangeCursor openCursor() {
+    return new ChangeCursor(bytes, HEADER_BYTES, metadataOffset, baseRevision);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof ChangeBatch batch && Arrays.equals(bytes, batch.bytes);
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(historyHash);
+  }
+
+  @Override
+  public String toString() {
+    return "change batch of " + commitCount + " commits after revision " + baseRevision;
+  }
+}

@@ -1,0 +1,135 @@
+package io.revmirror.engine.batch;
+
+import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.TransactionId;
+
+/**
+ * Encodes one {@link ChangeBatch}. Each commit is {@link #beginCommit}, its changes, then {@link
+ * #endCommit} or {@link #abortCommit}.
+ *
+ * <p>Within a commit a key has at most one row change, and an index member is removed before its
+ * row is deleted and added after its row is put.
+ */
+public final class ChangeBatchBuilder {
+  private static final int NO_OPEN_COMMIT = -1;
+
+  private final ByteWriter writer = new ByteWriter(1024);
+  private final long baseRevision;
+  private int commitCount;
+  private int commitOffset = NO_OPEN_COMMIT;
+  private int changesOffset;
+
+  public ChangeBatchBuilder(long baseRevision, long baseHistoryHash) {
+    this.baseRevision = baseRevision;
+    writer.writeByte(ChangeBatch.FORMAT_VERSION).writeLong(baseHistoryHash);
+    writer.writeLong(baseHistoryHash).writeLong(baseRevision).writeInt(0).writeInt(0);
+  }
+
+  /** Starts the commit with revision {@code getRevision() + 1}. */
+  public ChangeBatchBuilder beginCommit(TransactionId transactionId) {
+    requireOpenCommit(false);
+    commitOffset = writer.getSize();
+    transactionId.writeTo(writer.writeInt(0));
+    changesOffset = writer.getSize();
+    return this;
+  }
+
+  public ChangeBatchBuilder putRow(byte[] key, byte[] value, long createRevision, long version) {
+    beginChange(ChangeType.PUT_ROW).writeBytes(key).writeBytes(value);
+    writer.writeVarLong(createRevision).writeVarLong(version);
+    return this;
+  }
+
+  public ChangeBatchBuilder deleteRow(byte[] key) {
+    beginChange(ChangeType.DELETE_ROW).writeBytes(key);
+    return this;
+  }
+
+  public ChangeBatchBuilder addIndexMember(int indexId, byte[] indexKey, byte[] key) {
+    return writeMemberChange(ChangeType.ADD_INDEX_MEMBER, indexId, indexKey, key);
+  }
+
+  public ChangeBatchBuilder removeIndexMember(int indexId, byte[] indexKey, byte[] key) {
+    return writeMemberChange(ChangeType.REMOVE_INDEX_MEMBER, indexId, indexKey, key);
+  }
+
+  public ChangeBatchBuilder putIndex(IndexDefinition definition) {
+    definition.writeTo(beginChange(ChangeType.PUT_INDEX));
+    return this;
+  }
+
+  public ChangeBatchBuilder dropIndex(int indexId) {
+    beginChange(ChangeType.DROP_INDEX).writeVarInt(indexId);
+    return this;
+  }
+
+  public ChangeBatchBuilder endCommit() {
+    requireOpenCommit(true);
+    writer.setInt(commitOffset, writer.getSize() - changesOffset);
+    commitOffset = NO_OPEN_COMMIT;
+    commitCount++;
+    return this;
+  }
+
+  /** Discards the open commit. */
+  public void abortCommit() {
+    requireOpenCommit(true);
+    writer.truncateTo(commitOffset);
+    commitOffset = NO_OPEN_COMMIT;
+  }
+
+  /** Returns the encoded size of the open commit so far. */
+  public int getOpenCommitBytes() {
+    requireOpenCommit(true);
+    return writer.getSize() - commitOffset;
+  }
+
+  /** Returns the revision of the last ended commit, or the base revision. */
+  public long getRevision() {
+    return baseRevision + commitCount;
+  }
+
+  public int getCommitCount() {
+    return commitCount;
+  }
+
+  public int getSizeBytes() {
+    return writer.getSize();
+  }
+
+  public ChangeBatch build() {
+    return build(new byte[0]);
+  }
+
+  /** Returns the batch. The builder must not be used afterward. */
+  public ChangeBatch build(byte[] metadata) {
+    requireOpenCommit(false);
+    if (commitCount > 0) {
+      writer.setInt(ChangeBatch.COMMIT_COUNT_OFFSET, commitCount);
+      writer.setInt(ChangeBatch.COMMIT_BYTES_OFFSET, writer.getSize() - ChangeBatch.HEADER_BYTES);
+      long historyHash = ChangeBatch.computeHistoryHash(writer.getBuffer(), writer.getSize());
+      writer.setLong(ChangeBatch.HISTORY_HASH_OFFSET, historyHash);
+    }
+    return new ChangeBatch(writer.writeRaw(metadata).toByteArray());
+  }
+
+  /** Writes both lengths first, so that the member's position is contiguous in the batch. */
+  private ChangeBatchBuilder writeMemberChange(
+      ChangeType type, int indexId, byte[] indexKey, byte[] key) {
+    beginChange(type).writeVarInt(indexId).writeVarInt(indexKey.length).writeVarInt(key.length);
+    writer.writeRaw(indexKey).writeRaw(key);
+    return this;
+  }
+
+  private ByteWriter beginChange(ChangeType type) {
+    requireOpenCommit(true);
+    return writer.writeEnum(type);
+  }
+
+  private void requireOpenCommit(boolean expected) {
+    if ((commitOffset != NO_OPEN_COMMIT) != expected) {
+      throw new IllegalStateException(expected ? "no commit is open" : "a commit is still open");
+    }
+  }
+}

@@ -1,0 +1,180 @@
+package io.revmirror.engine.batch;
+
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.StoredRow;
+import io.revmirror.engine.model.TransactionId;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Iterates over a {@link ChangeBatch} without copying. Offsets refer to {@link #getBuffer()}.
+ *
+ * <pre>
+ * while (cursor.nextCommit()) {
+ *   while (cursor.nextChange()) { ... }
+ * }
+ * </pre>
+ */
+public final class ChangeCursor {
+  private static final ChangeType[] TYPES = ChangeType.values();
+
+  private final byte[] buffer;
+  private final ByteReader reader;
+
+  private long revision;
+  private long commitEnd;
+  private TransactionId transactionId = TransactionId.NONE;
+
+  private ChangeType type = ChangeType.PUT_ROW;
+  private int indexId;
+  private int indexKeyLength;
+  private int keyOffset;
+  private int keyLength;
+  private int valueOffset;
+  private int valueLength;
+  private long createRevision;
+  private long version;
+  private @Nullable IndexDefinition indexDefinition;
+
+  ChangeCursor(byte[] buffer, int start, int end, long baseRevision) {
+    this.buffer = buffer;
+    this.reader = new ByteReader(buffer, start, end - start);
+    this.revision = baseRevision;
+    this.commitEnd = start;
+  }
+
+  /** Moves to the next commit, skipping the unread changes of the current one. */
+  public boolean nextCommit() {
+    reader.skipBytes((int) (commitEnd - reader.getPosition()));
+    if (!reader.hasRemaining()) {
+      return false;
+    }
+    int changeBytes = reader.readInt();
+    transactionId = TransactionId.readFrom(reader);
+    commitEnd = (long) reader.getPosition() + changeBytes;
+    revision++;
+    return true;
+  }
+
+  /** Moves to the next change of the current commit. */
+  public boolean nextChange() {
+    if (reader.getPosition() >= commitEnd) {
+      return false;
+    }
+    type = reader.readEnum(TYPES);
+    switch (type) {
+      case PUT_ROW -> readRow();
+      case DELETE_ROW -> readPosition(Keys.ROW_SPACE, 0);
+      case ADD_INDEX_MEMBER, REMOVE_INDEX_MEMBER ->
+          readPosition(reader.readVarInt(), reader.readVarInt());
+      case PUT_INDEX -> {
+        indexDefinition = IndexDefinition.readFrom(reader);
+        indexId = indexDefinition.id();
+      }
+      case DROP_INDEX -> indexId = reader.readVarInt();
+    }
+    if (reader.getPosition() > commitEnd) {
+      throw new MalformedDataException(type + " extends past the commit of revision " + revision);
+    }
+    return true;
+  }
+
+  private void readRow() {
+    readPosition(Keys.ROW_SPACE, 0);
+    valueLength = reader.readVarInt();
+    valueOffset = reader.skipBytes(valueLength);
+    createRevision = reader.readVarLong();
+    version = reader.readVarLong();
+  }
+
+  private void readPosition(int space, int prefixLength) {
+    indexId = space;
+    indexKeyLength = prefixLength;
+    keyLength = reader.readVarInt();
+    reader.skipBytes(prefixLength);
+    keyOffset = reader.skipBytes(keyLength);
+  }
+
+  /** Returns the revision of the current commit. */
+  public long getRevision() {
+    return revision;
+  }
+
+  public TransactionId getTransactionId() {
+    return transactionId;
+  }
+
+  public ChangeType getType() {
+    return type;
+  }
+
+  public byte[] getBuffer() {
+    return buffer;
+  }
+
+  /** Returns the id of the changed index, or {@link Keys#ROW_SPACE} for a row change. */
+  public int getIndexId() {
+    return indexId;
+  }
+
+  /** Returns the offset of the index key, which the row key follows directly. */
+  public int getPositionOffset() {
+    return keyOffset - indexKeyLength;
+  }
+
+  public int getPositionLength() {
+    return indexKeyLength + keyLength;
+  }
+
+  /** Returns the length of the index key, which is 0 for a row change. */
+  public int getIndexKeyLength() {
+    return indexKeyLength;
+  }
+
+  public int getKeyOffset() {
+    return keyOffset;
+  }
+
+  public int getKeyLength() {
+    return keyLength;
+  }
+
+  public int getValueOffset() {
+    return valueOffset;
+  }
+
+  public int getValueLength() {
+    return valueLength;
+  }
+
+  public long getCreateRevision() {
+    return createRevision;
+  }
+
+  public long getVersion() {
+    return version;
+  }
+
+  /** Returns the definition of a PUT_INDEX change. */
+  public IndexDefinition getIndexDefinition() {
+    return Objects.requireNonNull(indexDefinition, "the current change is not PUT_INDEX");
+  }
+
+  public byte[] copyKey() {
+    return Arrays.copyOfRange(buffer, keyOffset, keyOffset + keyLength);
+  }
+
+  public byte[] copyIndexKey() {
+    return Arrays.copyOfRange(buffer, getPositionOffset(), keyOffset);
+  }
+
+  /** Returns the row written by a PUT_ROW change. */
+  public StoredRow copyRow() {
+    byte[] value = Arrays.copyOfRange(buffer, valueOffset, valueOffset + valueLength);
+    return new StoredRow(copyKey(), value, createRevision, revision, version);
+  }
+}

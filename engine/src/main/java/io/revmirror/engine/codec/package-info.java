@@ -1,0 +1,2 @@
+/** Primitive encodings shared by every wire and disk format. */
+package io.revmirror.engine.codec;

@@ -1,0 +1,63 @@
+package io.revmirror.engine.model;
+
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The indexes that exist at one revision.
+ *
+ * @param definitions in ascending order of id
+ * @param nextIndexId greater than the id of every index that ever existed
+ */
+public record IndexCatalog(List<IndexDefinition> definitions, int nextIndexId) {
+  public static final IndexCatalog EMPTY = new IndexCatalog(List.of(), 1);
+
+  public IndexCatalog {
+    definitions = List.copyOf(definitions);
+  }
+
+  public static IndexCatalog readFrom(ByteReader reader) {
+    return new IndexCatalog(
+        reader.readList(Limits.MAX_INDEX_COUNT, IndexDefinition::readFrom), reader.readVarInt());
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeList(definitions, IndexDefinition::writeTo).writeVarInt(nextIndexId);
+  }
+
+  public @Nullable IndexDefinition findById(int indexId) {
+    for (IndexDefinition definition : definitions) {
+      if (definition.id() == indexId) {
+        return definition;
+      }
+    }
+    return null;
+  }
+
+  public @Nullable IndexDefinition findByName(String name) {
+    for (IndexDefinition definition : definitions) {
+      if (definition.spec().name().equals(name)) {
+        return definition;
+      }
+    }
+    return null;
+  }
+
+  /** Returns a catalog in which {@code definition} is added, or replaces the one with its id. */
+  public IndexCatalog withIndex(IndexDefinition definition) {
+    List<IndexDefinition> updated = new ArrayList<>(withoutIndex(definition.id()).definitions);
+    updated.add(definition);
+    updated.sort(Comparator.comparingInt(IndexDefinition::id));
+    return new IndexCatalog(updated, Math.max(nextIndexId, definition.id() + 1));
+  }
+
+  public IndexCatalog withoutIndex(int indexId) {
+    return new IndexCatalog(
+        definitions.stream().filter(definition -> definition.id() != indexId).toList(),
+        nextIndexId);
+  }
+}

@@ -1,0 +1,81 @@
+package io.revmirror.engine.model;
+
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.codec.MalformedDataException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+
+/**
+ * What an index covers and how it is keyed.
+ *
+ * @param keyPrefix the prefix of the keys of the indexed rows
+ * @param unique whether an index entry may hold at most one row
+ */
+public record IndexSpec(String name, byte[] keyPrefix, List<IndexField> fields, boolean unique) {
+  private static final Pattern VALID_NAME = Pattern.compile("[A-Za-z0-9_.-]{1,128}");
+
+  public IndexSpec {
+    if (!VALID_NAME.matcher(name).matches()) {
+      throw new IllegalArgumentException(
+          "index name '%s' must be 1 to 128 letters, digits, '_', '.' or '-'"
+              .formatted(Keys.toDisplayString(Keys.fromString(name))));
+    }
+    if (keyPrefix.length > Limits.MAX_KEY_BYTES) {
+      throw new IllegalArgumentException(
+          "keyPrefix has " + keyPrefix.length + " bytes, limit " + Limits.MAX_KEY_BYTES);
+    }
+    if (fields.isEmpty() || fields.size() > Limits.MAX_INDEX_FIELDS) {
+      throw new IllegalArgumentException(
+          "index %s has %d fields, expected 1 to %d"
+              .formatted(name, fields.size(), Limits.MAX_INDEX_FIELDS));
+    }
+    fields = List.copyOf(fields);
+  }
+
+  /** Returns a non-unique index over the rows whose keys start with {@code keyPrefix}. */
+  public static IndexSpec of(String name, String keyPrefix, IndexField... fields) {
+    return new IndexSpec(name, Keys.fromString(keyPrefix), List.of(fields), false);
+  }
+
+  public static IndexSpec readFrom(ByteReader reader) {
+    try {
+      return new IndexSpec(
+          reader.readString(),
+          reader.readBytes(),
+          reader.readList(Limits.MAX_INDEX_FIELDS, IndexField::readFrom),
+          reader.readBoolean());
+    } catch (IllegalArgumentException e) {
+      throw new MalformedDataException("invalid index specification: " + e.getMessage(), e);
+    }
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeString(name).writeBytes(keyPrefix);
+    writer.writeList(fields, IndexField::writeTo).writeBoolean(unique);
+  }
+
+  public IndexSpec asUnique() {
+    return new IndexSpec(name, keyPrefix, fields, true);
+  }
+
+  public boolean coversKey(byte[] key) {
+    return Keys.hasPrefix(key, keyPrefix);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof IndexSpec spec
+        && name.equals(spec.name)
+        && Arrays.equals(keyPrefix, spec.keyPrefix)
+        && fields.equals(spec.fields)
+        && unique == spec.unique;
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(name, Arrays.hashCode(keyPrefix), fields, unique);
+  }
+}

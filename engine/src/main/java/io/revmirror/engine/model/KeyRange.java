@@ -1,0 +1,88 @@
+package io.revmirror.engine.model;
+
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A half-open range of row keys or index positions.
+ *
+ * @param from the inclusive lower bound
+ * @param toExclusive the exclusive upper bound, or null for none
+ */
+public record KeyRange(byte[] from, byte @Nullable [] toExclusive) {
+  public static final KeyRange ALL = new KeyRange(new byte[0], null);
+
+  public static KeyRange ofPrefix(byte[] prefix) {
+    return new KeyRange(prefix, Keys.getPrefixEnd(prefix));
+  }
+
+  public static KeyRange ofKey(byte[] key) {
+    return new KeyRange(key, Keys.getSuccessor(key));
+  }
+
+  public static KeyRange readFrom(ByteReader reader) {
+    return new KeyRange(reader.readBytes(), reader.readNullableBytes());
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeBytes(from).writeNullableBytes(toExclusive);
+  }
+
+  public boolean contains(byte[] key) {
+    return Arrays.compareUnsigned(from, key) <= 0 && isBelowEnd(key);
+  }
+
+  public boolean isEmpty() {
+    return !isBelowEnd(from);
+  }
+
+  /** Returns whether every key of {@code other} is in this range. */
+  public boolean encloses(KeyRange other) {
+    return other.isEmpty() || intersectWith(other).equals(other);
+  }
+
+  /** Returns the keys in both ranges, which may be an empty range. */
+  public KeyRange intersectWith(KeyRange other) {
+    return new KeyRange(
+        Arrays.compareUnsigned(from, other.from) >= 0 ? from : other.from,
+        other.toExclusive != null && isBelowEnd(other.toExclusive)
+            ? other.toExclusive
+            : toExclusive);
+  }
+
+  /** Returns the part that a scan has covered once it has returned {@code lastKey}. */
+  public KeyRange getConsumedRange(byte[] lastKey, boolean reverse) {
+    return intersectWith(
+        reverse ? new KeyRange(lastKey, null) : new KeyRange(from, Keys.getSuccessor(lastKey)));
+  }
+
+  /** Returns the part that a scan has yet to cover once it has returned {@code lastKey}. */
+  public KeyRange getRemainingRange(byte[] lastKey, boolean reverse) {
+    return intersectWith(
+        reverse ? new KeyRange(from, lastKey) : new KeyRange(Keys.getSuccessor(lastKey), null));
+  }
+
+  private boolean isBelowEnd(byte[] key) {
+    return toExclusive == null || Arrays.compareUnsigned(key, toExclusive) < 0;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof KeyRange range
+        && Arrays.equals(from, range.from)
+        && Arrays.equals(toExclusive, range.toExclusive);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * Arrays.hashCode(from) + Arrays.hashCode(toExclusive);
+  }
+
+  @Override
+  public String toString() {
+    String end = toExclusive == null ? "unbounded" : Keys.toDisplayString(toExclusive);
+    return "[" + Keys.toDisplayString(from) + ", " + end + ")";
+  }
+}

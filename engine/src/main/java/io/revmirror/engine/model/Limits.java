@@ -1,0 +1,22 @@
+package io.revmirror.engine.model;
+
+/** Size limits of the data model. A commit that exceeds one is rejected whole. */
+public final class Limits {
+  public static final int MAX_KEY_BYTES = 4 << 10;
+  public static final int MAX_VALUE_BYTES = 1 << 20;
+  public static final int MAX_JSON_DEPTH = 64;
+
+  /** The encoded field values of one index entry. */
+  public static final int MAX_INDEX_KEY_BYTES = 4 << 10;
+
+  public static final int MAX_INDEX_FIELDS = 16;
+  public static final int MAX_INDEX_COUNT = 256;
+
+  /** One commit with its derived index changes, unless the store is configured otherwise. */
+  public static final int DEFAULT_MAX_COMMIT_BYTES = 2 << 20;
+
+  /** The highest commit limit that a store can be configured with. */
+  public static final int MAX_COMMIT_BYTES = 8 << 20;
+
+  private Limits() {}
+}
