@@ -1,0 +1,2 @@
+/** The file-system interface that all disk access goes through, and the snapshot file format. */
+package io.revmirror.engine.disk;
