@@ -1,0 +1,59 @@
+package io.revmirror.engine;
+
+import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.model.KeyRange;
+
+/**
+ * The rows and indexes of one revision. Any number of threads may read from a view, and any thread
+ * may close it.
+ *
+ * <p>Reading rows or indexes throws {@link ViewExpiredException} once the view has expired, and
+ * {@link IllegalStateException} once it is closed. The revision, hashes, catalog and row count stay
+ * readable. An index that is not in the catalog reads as empty.
+ */
+public interface EngineView extends RowReader, AutoCloseable {
+  long getHistoryHash();
+
+  /** Returns the incrementally maintained, order-independent hash of all rows and index members. */
+  long getDigest();
+
+  /** Computes {@link #getDigest()} again by reading every row and index member. */
+  long recomputeDigest();
+
+  IndexCatalog getCatalog();
+
+  long getRowCount();
+
+  /** Returns the total length of all keys and values. */
+  long getDataBytes();
+
+  /** Returns the {@code modRevision} of the row without copying it, or 0 if it is absent. */
+  long getModRevision(byte[] key);
+
+  /** Visits at most {@code limit} members in order of position (index key, then row key). */
+  void scanIndex(
+      int indexId, KeyRange positionRange, boolean reverse, long limit, IndexMemberVisitor visitor);
+
+  default void scanIndex(
+      int indexId, KeyRange positionRange, boolean reverse, IndexMemberVisitor visitor) {
+    scanIndex(indexId, positionRange, reverse, Long.MAX_VALUE, visitor);
+  }
+
+  /** Counts the members in {@code positionRange} in logarithmic time. */
+  long countIndex(int indexId, KeyRange positionRange);
+
+  /** Returns the lowest revision that {@link #getRowsAt} accepts. */
+  long getOldestRowRevision();
+
+  /**
+   * Returns the rows as of {@code revision}, readable while this view is open.
+   *
+   * @throws IllegalArgumentException unless {@code revision} is from {@link
+   *     #getOldestRowRevision()} to {@link #getRevision()}
+   */
+  RowReader getRowsAt(long revision);
+
+  /** Releases the revision. Further calls do nothing. */
+  @Override
+  void close();
+}

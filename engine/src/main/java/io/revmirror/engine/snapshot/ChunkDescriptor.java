@@ -1,0 +1,77 @@
+package io.revmirror.engine.snapshot;
+
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.codec.MalformedDataException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+
+/**
+ * A manifest's description of one chunk.
+ *
+ * @param space 0 for a chunk of rows, or the id of the index whose members the chunk holds
+ * @param entryCount the number of rows or members
+ * @param rawBytes the size before compression
+ * @param sha256 the hash of the compressed bytes
+ */
+public record ChunkDescriptor(
+    int space, int entryCount, int rawBytes, int compressedBytes, byte[] sha256) {
+  /** The limit on both {@code rawBytes} and {@code compressedBytes}. */
+  public static final int MAX_CHUNK_BYTES = 4 << 20;
+
+  private static final int SHA256_BYTES = 32;
+
+  public ChunkDescriptor {
+    if (entryCount < 1
+        || entryCount > rawBytes
+        || rawBytes > MAX_CHUNK_BYTES
+        || compressedBytes > MAX_CHUNK_BYTES) {
+      throw new MalformedDataException(
+          "invalid chunk: entryCount %d, rawBytes %d, compressedBytes %d, size limit %d"
+              .formatted(entryCount, rawBytes, compressedBytes, MAX_CHUNK_BYTES));
+    }
+  }
+
+  static ChunkDescriptor readFrom(ByteReader reader) {
+    return new ChunkDescriptor(
+        reader.readVarInt(),
+        reader.readVarInt(),
+        reader.readVarInt(),
+        reader.readVarInt(),
+        reader.readRaw(SHA256_BYTES));
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeVarInt(space).writeVarInt(entryCount);
+    writer.writeVarInt(rawBytes).writeVarInt(compressedBytes).writeRaw(sha256);
+  }
+
+  /** Returns whether {@code chunk} has the described size and hash. */
+  public boolean matchesChunk(byte[] chunk) {
+    return chunk.length == compressedBytes && Arrays.equals(sha256, computeSha256(chunk));
+  }
+
+  static byte[] computeSha256(byte[] bytes) {
+    try {
+      return MessageDigest.getInstance("SHA-256").digest(bytes);
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every Java platform provides SHA-256", e);
+    }
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof ChunkDescriptor chunk
+        && space == chunk.space
+        && entryCount == chunk.entryCount
+        && rawBytes == chunk.rawBytes
+        && compressedBytes == chunk.compressedBytes
+        && Arrays.equals(sha256, chunk.sha256);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(sha256);
+  }
+}
