@@ -1,0 +1,12 @@
+package io.revmirror.protocol;
+
+import io.revmirror.engine.codec.ByteWriter;
+
+/**
+ * An immutable wire message. Each implementation has a static {@code readFrom} method and a {@link
+ * MessageType} in the table of its package.
+ */
+public interface Message {
+  /** Writes the fields, without the frame header. May be called from any thread, repeatedly. */
+  void writeTo(ByteWriter writer);
+}

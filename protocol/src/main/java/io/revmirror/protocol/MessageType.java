@@ -1,0 +1,12 @@
+package io.revmirror.protocol;
+
+import io.revmirror.engine.codec.ByteReader;
+import java.util.function.Function;
+
+/**
+ * One row of a message table.
+ *
+ * @param id the type byte of the frame, from 1 to 255; never reused for another message
+ */
+public record MessageType<T extends Message>(
+    int id, Class<T> messageClass, Function<ByteReader, T> decoder) {}

@@ -1,0 +1,51 @@
+package io.revmirror.protocol.runtime;
+
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.security.Identity;
+
+/**
+ * An ordered, bidirectional stream of messages. The other side receives a prefix of what was sent.
+ * All methods but {@link #moveTo} are thread-safe, and none calls the handler inline.
+ */
+public interface Connection {
+  /** The request id of a message that is neither a request nor a reply. */
+  long PUSH_REQUEST_ID = 0;
+
+  /**
+   * Encodes and queues {@code message}; one flush per loop iteration writes everything queued.
+   * Messages sent before the connection opens wait for it; those sent after it closes are
+   * discarded. A connection whose unsent bytes exceed a hard limit is closed, so senders of
+   * unbounded data must observe {@link #isWritable()}.
+   *
+   * @throws io.revmirror.protocol.wire.FrameTooLargeException if the message exceeds the frame
+   *     limit; nothing is sent and the connection stays usable
+   */
+  void send(long requestId, Message message);
+
+  /**
+   * Returns whether the connection is not closed and has few unsent bytes. After false, the handler
+   * gets {@code onWritable} or {@code onClose}.
+   */
+  boolean isWritable();
+
+  /** Stops or resumes reading the socket. Messages that were already read are still delivered. */
+  void setReadEnabled(boolean enabled);
+
+  /**
+   * Delivers all later events to {@code handler} on {@code loop}, starting with {@code onOpen}.
+   * Must be called from {@code onMessage}.
+   */
+  void moveTo(EventLoop loop, ConnectionHandler handler);
+
+  /** Returns the identity of the other side. Valid once the connection has opened. */
+  Identity getIdentity();
+
+  /** Returns the address of the other side. */
+  Endpoint getRemoteEndpoint();
+
+  EventLoop getEventLoop();
+
+  /** Writes as much queued data as the socket accepts at once, then closes. Idempotent. */
+  void close();
+}

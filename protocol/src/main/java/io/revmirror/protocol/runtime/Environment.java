@@ -1,0 +1,33 @@
+package io.revmirror.protocol.runtime;
+
+import io.revmirror.engine.disk.Disk;
+import java.util.random.RandomGenerator;
+
+/**
+ * Every source of nondeterminism that a node or a client may use. Code that uses nothing else runs
+ * unchanged under the single-threaded simulation. All methods are thread-safe.
+ */
+public interface Environment extends AutoCloseable {
+  /** Returns monotonic time that counts a machine suspend. Only differences are meaningful. */
+  long nanoTime();
+
+  /** Returns wall-clock time, which may step in either direction. */
+  long currentTimeMillis();
+
+  /** Returns a thread-safe generator that is strong enough for ids and nonces. */
+  RandomGenerator getRandom();
+
+  /** Starts an event loop on its own daemon thread. */
+  EventLoop createEventLoop(String name);
+
+  /** Creates a pool of daemon threads. With one thread, tasks run in submission order. */
+  WorkerPool createWorkerPool(String name, int threadCount);
+
+  Network getNetwork();
+
+  Disk getDisk();
+
+  /** Closes every event loop and worker pool that is still open, and with them every socket. */
+  @Override
+  void close();
+}

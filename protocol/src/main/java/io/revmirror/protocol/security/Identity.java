@@ -1,0 +1,54 @@
+package io.revmirror.protocol.security;
+
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
+import java.util.List;
+
+/**
+ * The authenticated other side of a connection.
+ *
+ * @param keyPrefixes the prefixes to which a reader or writer is limited; empty for all keys
+ */
+public record Identity(String name, Role role, List<String> keyPrefixes) {
+  /** The identity of every connection without TLS, which is possible on loopback only. */
+  public static final Identity LOOPBACK = new Identity("loopback", Role.NODE, List.of());
+
+  public Identity {
+    keyPrefixes = List.copyOf(keyPrefixes);
+    if (role.includes(Role.ADMIN) && !keyPrefixes.isEmpty()) {
+      throw new IllegalArgumentException("role " + role + " cannot be limited to key prefixes");
+    }
+    if (keyPrefixes.contains("")) {
+      throw new IllegalArgumentException("a key prefix must not be empty");
+    }
+  }
+
+  public boolean hasRole(Role requiredRole) {
+    return role.includes(requiredRole);
+  }
+
+  /** Returns whether every key is readable, which streams and snapshots require. */
+  public boolean canReadAll() {
+    return keyPrefixes.isEmpty();
+  }
+
+  public boolean canReadKey(byte[] key) {
+    return canReadAll()
+        || keyPrefixes.stream().anyMatch(prefix -> Keys.hasPrefix(key, Keys.fromString(prefix)));
+  }
+
+  /** Returns whether one prefix covers {@code range}. For an index, pass its key prefix's range. */
+  public boolean canReadRange(KeyRange range) {
+    return canReadAll()
+        || keyPrefixes.stream()
+            .anyMatch(prefix -> KeyRange.ofPrefix(Keys.fromString(prefix)).encloses(range));
+  }
+
+  public boolean canWriteKey(byte[] key) {
+    return hasRole(Role.WRITER) && canReadKey(key);
+  }
+
+  public boolean canWriteRange(KeyRange range) {
+    return hasRole(Role.WRITER) && canReadRange(range);
+  }
+}
