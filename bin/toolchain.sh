@@ -1,0 +1,62 @@
+# shellcheck shell=bash
+# Sourced by the scripts in this directory. Finds a JDK 25 and Maven, and installs whichever is
+# missing into .toolchain/.
+
+PROJECT_DIRECTORY=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
+TOOLCHAIN_DIRECTORY=$PROJECT_DIRECTORY/.toolchain
+MAVEN_VERSION=3.9.16
+
+# Prints the home directory of a JDK 25, or fails.
+find_jdk() {
+  local candidate default_home=""
+  if command -v javac >/dev/null; then
+    default_home=$(dirname "$(dirname "$(readlink -f "$(command -v javac)")")")
+  fi
+  for candidate in "${JAVA_HOME:-}" "$default_home" "$TOOLCHAIN_DIRECTORY"/jdk{,/lib/jvm} \
+    /usr/lib/jvm/* /opt/java/* "${HOME:-}"/.sdkman/candidates/java/* "${HOME:-}"/.jdks/*; do
+    if [[ -x $candidate/bin/javac ]] && grep -qs '^JAVA_VERSION="25[."]' "$candidate/release"; then
+      echo "$candidate"
+      return
+    fi
+  done
+  return 1
+}
+
+# Unpacks the tar.gz archive at URL $1 as directory $2, which appears only when it is complete.
+download_archive() {
+  rm -rf "$2.partial"
+  mkdir -p "$2.partial"
+  curl --fail --silent --show-error --location "$1" | tar -xz -C "$2.partial" --strip-components=1
+  mv "$2.partial" "$2"
+}
+
+install_jdk() {
+  echo "No JDK 25 found; installing one into $TOOLCHAIN_DIRECTORY/jdk" >&2
+  rm -rf "$TOOLCHAIN_DIRECTORY/jdk"
+  if command -v micromamba >/dev/null; then
+    micromamba create --yes --quiet --prefix "$TOOLCHAIN_DIRECTORY/jdk" --channel conda-forge 'openjdk=25' >&2
+  else
+    local architecture
+    architecture=$(uname -m)
+    download_archive \
+      "https://api.adoptium.net/v3/binary/latest/25/ga/linux/${architecture/x86_64/x64}/jdk/hotspot/normal/eclipse" \
+      "$TOOLCHAIN_DIRECTORY/jdk"
+  fi
+}
+
+# Runs Maven on the project with the given arguments.
+run_maven() {
+  local maven
+  maven=$(command -v mvn) || maven=$TOOLCHAIN_DIRECTORY/maven/bin/mvn
+  if [[ ! -x $maven ]]; then
+    echo "No Maven found; installing it into $TOOLCHAIN_DIRECTORY/maven" >&2
+    download_archive \
+      "https://repo.maven.apache.org/maven2/org/apache/maven/apache-maven/$MAVEN_VERSION/apache-maven-$MAVEN_VERSION-bin.tar.gz" \
+      "$TOOLCHAIN_DIRECTORY/maven"
+  fi
+  (cd "$PROJECT_DIRECTORY" && "$maven" --batch-mode --no-transfer-progress "$@")
+}
+
+find_jdk >/dev/null || install_jdk
+JAVA_HOME=$(find_jdk)
+export JAVA_HOME
