@@ -1,0 +1,147 @@
+package io.revmirror.raft.model;
+
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The members of the cluster, sorted by id.
+ *
+ * @param removedIds the ids of former members. They are never reused, so that a cold start can tell
+ *     a removed node from one that an old disk has not heard of.
+ */
+public record Membership(List<Member> members, List<Integer> removedIds) {
+  /** The membership known to a node with an empty disk. */
+  public static final Membership EMPTY = of(List.of());
+
+  private static final byte FORMAT_VERSION = 1;
+
+  public Membership {
+    members = members.stream().sorted(Comparator.comparingInt(Member::id)).toList();
+    removedIds = List.copyOf(removedIds);
+    Set<Integer> usedIds = new HashSet<>(removedIds);
+    for (Member member : members) {
+      if (!usedIds.add(member.id())) {
+        throw new IllegalArgumentException(
+            "member id " + member.id() + " belongs to a current or removed member");
+      }
+    }
+  }
+
+  public static Membership of(List<Member> members) {
+    return new Membership(members, List.of());
+  }
+
+  public @Nullable Member findMember(int id) {
+    for (Member member : members) {
+      if (member.id() == id) {
+        return member;
+      }
+    }
+    return null;
+  }
+
+  public boolean isVoter(int id) {
+    Member member = findMember(id);
+    return member != null && member.voter();
+  }
+
+  /** Returns whether more than half of the voters have an id that satisfies {@code predicate}. */
+  public boolean hasMajority(IntPredicate predicate) {
+    return getMajorityValue(id -> predicate.test(id) ? 1 : 0) == 1;
+  }
+
+  /** Returns the greatest value that a majority of voters have reached, or 0 without voters. */
+  public long getMajorityValue(IntToLongFunction valueById) {
+    long[] values = new long[members.size()];
+    int voterCount = 0;
+    for (Member member : members) {
+      if (member.voter()) {
+        values[voterCount++] = valueById.applyAsLong(member.id());
+      }
+    }
+    Arrays.sort(values, 0, voterCount);
+    return voterCount == 0 ? 0 : values[(voterCount - 1) / 2];
+  }
+
+  /** Returns a membership with {@code member} added, or replacing the member with its id. */
+  public Membership withMember(Member member) {
+    List<Member> newMembers = new ArrayList<>(getMembersExcept(member.id()));
+    newMembers.add(member);
+    return new Membership(newMembers, removedIds);
+  }
+
+  public Membership withoutMember(int id) {
+    List<Integer> newRemovedIds = new ArrayList<>(removedIds);
+    newRemovedIds.add(id);
+    return new Membership(getMembersExcept(id), newRemovedIds);
+  }
+
+  private List<Member> getMembersExcept(int id) {
+    return members.stream().filter(member -> member.id() != id).toList();
+  }
+
+  /** Returns the payload of a {@link EntryType#MEMBERSHIP} entry; snapshots store the same. */
+  public byte[] encode() {
+    int maxMemberBytes =
+        members.stream().mapToInt(member -> 9 + 3 * member.address().length()).sum();
+    ByteBuffer buffer = ByteBuffer.allocate(9 + maxMemberBytes + 4 * removedIds.size());
+    buffer.put(FORMAT_VERSION).putInt(members.size());
+    for (Member member : members) {
+      byte[] address = member.address().getBytes(StandardCharsets.UTF_8);
+      buffer.putInt(member.id()).putInt(address.length).put(address);
+      buffer.put((byte) (member.voter() ? 1 : 0));
+    }
+    buffer.putInt(removedIds.size());
+    removedIds.forEach(buffer::putInt);
+    return Arrays.copyOf(buffer.array(), buffer.position());
+  }
+
+  /**
+   * Reverses {@link #encode}.
+   *
+   * @throws IllegalArgumentException if {@code bytes} is malformed
+   */
+  public static Membership decode(byte[] bytes) {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    try {
+      byte version = buffer.get();
+      if (version != FORMAT_VERSION) {
+        throw new IllegalArgumentException("unsupported membership format version " + version);
+      }
+      List<Member> members = new ArrayList<>();
+      for (int remaining = readLength(buffer); remaining > 0; remaining--) {
+        int id = buffer.getInt();
+        byte[] address = new byte[readLength(buffer)];
+        buffer.get(address);
+        members.add(new Member(id, new String(address, StandardCharsets.UTF_8), buffer.get() != 0));
+      }
+      List<Integer> removedIds = new ArrayList<>();
+      for (int remaining = readLength(buffer); remaining > 0; remaining--) {
+        removedIds.add(buffer.getInt());
+      }
+      return new Membership(members, removedIds);
+    } catch (BufferUnderflowException e) {
+      throw new IllegalArgumentException(
+          "membership of " + bytes.length + " bytes is truncated", e);
+    }
+  }
+
+  private static int readLength(ByteBuffer buffer) {
+    int length = buffer.getInt();
+    if (length < 0 || length > buffer.remaining()) {
+      throw new IllegalArgumentException(
+          "membership has length " + length + " with " + buffer.remaining() + " bytes remaining");
+    }
+    return length;
+  }
+}
