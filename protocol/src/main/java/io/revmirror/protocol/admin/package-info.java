@@ -1,0 +1,2 @@
+/** Cluster status and administration. */
+package io.revmirror.protocol.admin;

@@ -1,0 +1,16 @@
+package io.revmirror.protocol.cluster;
+
+import io.revmirror.protocol.MessageType;
+import java.util.List;
+
+/** The message table of this package: type ids 10 to 29. */
+public final class ClusterMessages {
+  public static final List<MessageType<?>> TYPES =
+      List.of(
+          new MessageType<>(10, Hello.class, Hello::readFrom),
+          new MessageType<>(11, Welcome.class, Welcome::readFrom),
+          new MessageType<>(12, Topology.class, Topology::readFrom),
+          new MessageType<>(13, RaftPayload.class, RaftPayload::readFrom));
+
+  private ClusterMessages() {}
+}

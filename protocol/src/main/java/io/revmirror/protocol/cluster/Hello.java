@@ -1,0 +1,54 @@
+package io.revmirror.protocol.cluster;
+
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.protocol.Message;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first request on every connection. The reply is {@link Welcome} or a failure.
+ *
+ * @param clusterId the expected cluster, or null if the sender does not know it yet
+ * @param nodeId the sending node, or 0 for a client
+ */
+public record Hello(int version, Kind kind, @Nullable UUID clusterId, int nodeId, String clientName)
+    implements Message {
+  public static final int PROTOCOL_VERSION = 1;
+
+  /** The purpose of a connection. */
+  public enum Kind {
+    /** Requests to a store node. */
+    CLIENT,
+    /** Raft traffic between store nodes. */
+    PEER,
+    /** Snapshot chunk requests to another mirror. */
+    MIRROR
+  }
+
+  public static Hello forClient(@Nullable UUID clusterId, String clientName) {
+    return new Hello(PROTOCOL_VERSION, Kind.CLIENT, clusterId, 0, clientName);
+  }
+
+  public static Hello forPeer(UUID clusterId, int nodeId) {
+    return new Hello(PROTOCOL_VERSION, Kind.PEER, clusterId, nodeId, "node-" + nodeId);
+  }
+
+  public static Hello readFrom(ByteReader reader) {
+    return new Hello(
+        reader.readVarInt(),
+        reader.readEnum(Kind.values()),
+        reader.readBoolean() ? reader.readUuid() : null,
+        reader.readVarInt(),
+        reader.readString());
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    writer.writeVarInt(version).writeEnum(kind).writeBoolean(clusterId != null);
+    if (clusterId != null) {
+      writer.writeUuid(clusterId);
+    }
+    writer.writeVarInt(nodeId).writeString(clientName);
+  }
+}

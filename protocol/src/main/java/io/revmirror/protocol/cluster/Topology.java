@@ -1,0 +1,28 @@
+package io.revmirror.protocol.cluster;
+
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.protocol.Message;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The members and the leader as one node knows them. Pushed to clients on every change.
+ *
+ * @param leaderId 0 if no leader is known
+ */
+public record Topology(long term, int leaderId, List<Member> members) implements Message {
+  public static Topology readFrom(ByteReader reader) {
+    return new Topology(
+        reader.readVarLong(), reader.readVarInt(), reader.readList(Member::readFrom));
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    writer.writeVarLong(term).writeVarInt(leaderId).writeList(members, Member::writeTo);
+  }
+
+  public @Nullable Member findMember(int nodeId) {
+    return members.stream().filter(member -> member.id() == nodeId).findFirst().orElse(null);
+  }
+}

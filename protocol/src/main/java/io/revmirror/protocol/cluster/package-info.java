@@ -1,0 +1,2 @@
+/** The connection handshake, cluster topology and Raft traffic. */
+package io.revmirror.protocol.cluster;

@@ -1,0 +1,51 @@
+package io.revmirror.protocol.commit;
+
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.Message;
+import java.util.List;
+
+/**
+ * One commit attempt. The reply is {@link Committed}, {@link Conflict} or a failure.
+ *
+ * @param acknowledgedSequence the session will not resend any sequence up to this one
+ * @param unresolvedSequences sequences that were reported to the application as unknown; their
+ *     outcomes are retained even if they are not above {@code acknowledgedSequence}
+ * @param readRevision the revision at which {@code readKeys} and {@code readRanges} were read
+ */
+public record CommitRequest(
+    TransactionId transactionId,
+    long acknowledgedSequence,
+    List<Long> unresolvedSequences,
+    long readRevision,
+    List<byte[]> readKeys,
+    List<ReadRange> readRanges,
+    List<Guard> guards,
+    List<Write> writes)
+    implements Message {
+  public static CommitRequest readFrom(ByteReader reader) {
+    return new CommitRequest(
+        TransactionId.readFrom(reader),
+        reader.readVarLong(),
+        reader.readList(ByteReader::readVarLong),
+        reader.readVarLong(),
+        reader.readList(ByteReader::readBytes),
+        reader.readList(ReadRange::readFrom),
+        reader.readList(Guard::readFrom),
+        reader.readList(Write::readFrom));
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    transactionId.writeTo(writer);
+    writer
+        .writeVarLong(acknowledgedSequence)
+        .writeList(unresolvedSequences, (sequence, output) -> output.writeVarLong(sequence))
+        .writeVarLong(readRevision)
+        .writeList(readKeys, (key, output) -> output.writeBytes(key))
+        .writeList(readRanges, ReadRange::writeTo)
+        .writeList(guards, Guard::writeTo)
+        .writeList(writes, Write::writeTo);
+  }
+}

@@ -1,0 +1,70 @@
+package io.revmirror.protocol.commit;
+
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.engine.model.KeyRange;
+
+/** A condition that the leader evaluates at the revision of the commit itself. */
+public sealed interface Guard {
+  static Guard readFrom(ByteReader reader) {
+    int tag = reader.readByte();
+    return switch (tag) {
+      case ModRevisionEquals.TAG -> new ModRevisionEquals(reader.readBytes(), reader.readVarLong());
+      case KeyAbsent.TAG -> new KeyAbsent(reader.readBytes());
+      case IndexCountAtMost.TAG ->
+          new IndexCountAtMost(
+              reader.readVarInt(), KeyRange.readFrom(reader), reader.readVarLong());
+      case IndexCountAtLeast.TAG ->
+          new IndexCountAtLeast(
+              reader.readVarInt(), KeyRange.readFrom(reader), reader.readVarLong());
+      default -> throw new MalformedDataException("unknown guard tag " + tag);
+    };
+  }
+
+  void writeTo(ByteWriter writer);
+
+  /** The row exists and was last written at {@code modRevision}. */
+  record ModRevisionEquals(byte[] key, long modRevision) implements Guard {
+    private static final int TAG = 0;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeBytes(key).writeVarLong(modRevision);
+    }
+  }
+
+  /** The row does not exist. */
+  record KeyAbsent(byte[] key) implements Guard {
+    private static final int TAG = 1;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeBytes(key);
+    }
+  }
+
+  /** The range of index positions has at most {@code count} members. */
+  record IndexCountAtMost(int indexId, KeyRange range, long count) implements Guard {
+    private static final int TAG = 2;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeVarInt(indexId);
+      range.writeTo(writer);
+      writer.writeVarLong(count);
+    }
+  }
+
+  /** The range of index positions has at least {@code count} members. */
+  record IndexCountAtLeast(int indexId, KeyRange range, long count) implements Guard {
+    private static final int TAG = 3;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeVarInt(indexId);
+      range.writeTo(writer);
+      writer.writeVarLong(count);
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package io.revmirror.protocol.commit;
+
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.engine.model.IndexSpec;
+
+/** One operation of a commit. */
+public sealed interface Write {
+  static Write readFrom(ByteReader reader) {
+    int tag = reader.readByte();
+    return switch (tag) {
+      case Put.TAG -> new Put(reader.readBytes(), reader.readBytes());
+      case Delete.TAG -> new Delete(reader.readBytes());
+      case Increment.TAG ->
+          new Increment(reader.readBytes(), reader.readString(), reader.readLong());
+      case CreateIndex.TAG -> new CreateIndex(IndexSpec.readFrom(reader));
+      case DropIndex.TAG -> new DropIndex(reader.readString());
+      default -> throw new MalformedDataException("unknown write tag " + tag);
+    };
+  }
+
+  void writeTo(ByteWriter writer);
+
+  /** Creates or replaces a row. */
+  record Put(byte[] key, byte[] value) implements Write {
+    private static final int TAG = 0;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeBytes(key).writeBytes(value);
+    }
+  }
+
+  /** Deletes a row if it exists. */
+  record Delete(byte[] key) implements Write {
+    private static final int TAG = 1;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeBytes(key);
+    }
+  }
+
+  /** Adds {@code delta} to the integer at the JSON Pointer {@code pointer} in a row. */
+  record Increment(byte[] key, String pointer, long delta) implements Write {
+    private static final int TAG = 2;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeBytes(key).writeString(pointer).writeLong(delta);
+    }
+  }
+
+  /** Defines an index and starts its backfill. */
+  record CreateIndex(IndexSpec spec) implements Write {
+    private static final int TAG = 3;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG);
+      spec.writeTo(writer);
+    }
+  }
+
+  /** Removes an index and its entries. */
+  record DropIndex(String name) implements Write {
+    private static final int TAG = 4;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeString(name);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Client sessions, commits and their outcomes. */
+package io.revmirror.protocol.commit;

@@ -1,0 +1,29 @@
+package io.revmirror.protocol.read;
+
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.protocol.Message;
+
+/**
+ * Asks for the current revision, and reports the progress of the sender to operators.
+ *
+ * @param state the name of the state of the mirror
+ * @param loadedBytes snapshot bytes loaded so far, or 0
+ * @param totalBytes the size of the snapshot being loaded, or 0
+ */
+public record Probe(long appliedRevision, String state, long loadedBytes, long totalBytes)
+    implements Message {
+  public static Probe readFrom(ByteReader reader) {
+    return new Probe(
+        reader.readVarLong(), reader.readString(), reader.readVarLong(), reader.readVarLong());
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    writer
+        .writeVarLong(appliedRevision)
+        .writeString(state)
+        .writeVarLong(loadedBytes)
+        .writeVarLong(totalBytes);
+  }
+}

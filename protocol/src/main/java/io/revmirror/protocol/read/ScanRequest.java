@@ -1,0 +1,30 @@
+package io.revmirror.protocol.read;
+
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.protocol.Message;
+
+/**
+ * Reads one page of rows. The reply is {@link ScanReply}.
+ *
+ * @param space 0 for a range of row keys, otherwise the id of the index whose positions are scanned
+ */
+public record ScanRequest(long viewId, int space, KeyRange range, boolean reverse, int limit)
+    implements Message {
+  public static ScanRequest readFrom(ByteReader reader) {
+    return new ScanRequest(
+        reader.readVarLong(),
+        reader.readVarInt(),
+        KeyRange.readFrom(reader),
+        reader.readBoolean(),
+        reader.readVarInt());
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    writer.writeVarLong(viewId).writeVarInt(space);
+    range.writeTo(writer);
+    writer.writeBoolean(reverse).writeVarInt(limit);
+  }
+}

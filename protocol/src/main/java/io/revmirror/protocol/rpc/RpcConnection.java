@@ -1,0 +1,223 @@
+package io.revmirror.protocol.rpc;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.cluster.Welcome;
+import io.revmirror.protocol.rpc.RpcException.Delivery;
+import io.revmirror.protocol.runtime.Cancellable;
+import io.revmirror.protocol.runtime.Connection;
+import io.revmirror.protocol.runtime.ConnectionHandler;
+import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.runtime.Network;
+import io.revmirror.protocol.security.Identity;
+import io.revmirror.protocol.security.Role;
+import io.revmirror.protocol.wire.FrameTooLargeException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An outbound connection that has completed the {@link Hello} handshake. It never reconnects or
+ * resends.
+ *
+ * <p>Public methods are thread-safe. The table of outstanding calls belongs to the event loop, and
+ * futures complete on it. A call that times out leaves the connection open, and its late reply is
+ * discarded.
+ */
+public final class RpcConnection {
+  private final Endpoint endpoint;
+  private final EventLoop loop;
+  private final RpcListener listener;
+  private final Connection connection;
+  private final Map<Long, PendingCall<?>> pendingCalls = new LinkedHashMap<>();
+  private long lastRequestId = Connection.PUSH_REQUEST_ID;
+  private volatile @Nullable Welcome welcome;
+  private volatile boolean closed;
+
+  private RpcConnection(Network network, EventLoop loop, Endpoint endpoint, RpcListener listener) {
+    this.endpoint = endpoint;
+    this.loop = loop;
+    this.listener = listener;
+    this.connection = network.connect(endpoint, loop, new ReplyHandler());
+  }
+
+  /**
+   * Connects and sends {@code hello}. The future completes on {@code loop} before any push is
+   * delivered, or fails with an {@link RpcException}, in which case {@code listener} is not called.
+   */
+  public static CompletableFuture<RpcConnection> connect(
+      Network network,
+      EventLoop loop,
+      Endpoint endpoint,
+      Hello hello,
+      long timeoutNanos,
+      RpcListener listener) {
+    return CompletableFuture.completedFuture(endpoint)
+        .thenComposeAsync(
+            target ->
+                new RpcConnection(network, loop, target, listener)
+                    .performHandshake(hello, timeoutNanos),
+            loop);
+  }
+
+  /**
+   * Sends a request. The future yields the reply, which may be a {@link Failure}, or fails with an
+   * {@link RpcException} if there is none.
+   */
+  public CompletableFuture<Message> call(Message request, long timeoutNanos) {
+    return call(request, Message.class, timeoutNanos);
+  }
+
+  /** Sends a request. Any outcome but a {@code replyType} reply is an {@link RpcException}. */
+  public <T extends Message> CompletableFuture<T> call(
+      Message request, Class<T> replyType, long timeoutNanos) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    if (loop.isInEventLoop()) {
+      startCall(request, replyType, timeoutNanos, future);
+    } else if (closed) {
+      future.completeExceptionally(createClosedError(Delivery.NOT_SENT, null));
+    } else {
+      loop.execute(() -> startCall(request, replyType, timeoutNanos, future));
+    }
+    return future;
+  }
+
+  /** Sends a message that has no reply. */
+  public void push(Message message) {
+    connection.send(Connection.PUSH_REQUEST_ID, message);
+  }
+
+  public Welcome getWelcome() {
+    return requireNonNull(welcome);
+  }
+
+  public Endpoint getEndpoint() {
+    return endpoint;
+  }
+
+  public boolean isOpen() {
+    return !closed;
+  }
+
+  /** See {@link Connection#isWritable()}. */
+  public boolean isWritable() {
+    return connection.isWritable();
+  }
+
+  /** See {@link Connection#setReadEnabled(boolean)}. */
+  public void setReadEnabled(boolean enabled) {
+    connection.setReadEnabled(enabled);
+  }
+
+  /** Closes the connection. Outstanding calls then fail as possibly sent. */
+  public void close() {
+    closed = true;
+    connection.close();
+  }
+
+  private CompletableFuture<RpcConnection> performHandshake(Hello hello, long timeoutNanos) {
+    return call(hello, Welcome.class, timeoutNanos)
+        .thenApply(reply -> acceptWelcome(hello, reply))
+        .whenComplete(
+            (result, error) -> {
+              if (error != null) {
+                close();
+              }
+            });
+  }
+
+  private RpcConnection acceptWelcome(Hello hello, Welcome reply) {
+    Identity identity = connection.getIdentity();
+    if (hello.kind() != Hello.Kind.MIRROR && !identity.hasRole(Role.NODE)) {
+      throw new RpcException(
+          ErrorCode.UNAUTHENTICATED,
+          Delivery.NOT_SENT,
+          "the certificate of " + endpoint + " has role " + identity.role() + ", expected NODE");
+    }
+    welcome = reply;
+    return this;
+  }
+
+  private <T extends Message> void startCall(
+      Message request, Class<T> replyType, long timeoutNanos, CompletableFuture<T> future) {
+    if (closed) {
+      future.completeExceptionally(createClosedError(Delivery.NOT_SENT, null));
+      return;
+    }
+    long requestId = ++lastRequestId;
+    try {
+      connection.send(requestId, request);
+    } catch (IllegalArgumentException e) {
+      ErrorCode code =
+          e instanceof FrameTooLargeException
+              ? ErrorCode.LIMIT_EXCEEDED
+              : ErrorCode.INVALID_REQUEST;
+      future.completeExceptionally(
+          new RpcException(code, Delivery.NOT_SENT, String.valueOf(e.getMessage())));
+      return;
+    }
+    Cancellable timer = loop.schedule(timeoutNanos, () -> expireCall(requestId, timeoutNanos));
+    pendingCalls.put(requestId, new PendingCall<>(replyType, future, timer));
+  }
+
+  private void expireCall(long requestId, long timeoutNanos) {
+    PendingCall<?> call = pendingCalls.remove(requestId);
+    if (call != null) {
+      String message =
+          "no reply from " + endpoint + " within " + NANOSECONDS.toMillis(timeoutNanos) + " ms";
+      call.failWith(new RpcException(ErrorCode.TIMEOUT, Delivery.POSSIBLY_SENT, message));
+    }
+  }
+
+  private RpcException createClosedError(Delivery delivery, @Nullable Throwable cause) {
+    boolean isTlsFailure = welcome == null && cause instanceof SSLException;
+    return new RpcException(
+        isTlsFailure ? ErrorCode.UNAUTHENTICATED : ErrorCode.UNAVAILABLE,
+        delivery,
+        "connection to "
+            + endpoint
+            + (cause == null ? " is closed" : " failed: " + cause.getMessage()));
+  }
+
+  private final class ReplyHandler implements ConnectionHandler {
+    @Override
+    public void onMessage(Connection source, long requestId, Message message) {
+      if (requestId != Connection.PUSH_REQUEST_ID) {
+        PendingCall<?> call = pendingCalls.remove(requestId);
+        if (call != null) {
+          call.completeWith(message);
+        }
+      } else if (welcome != null) {
+        listener.onPush(RpcConnection.this, message);
+      }
+    }
+
+    @Override
+    public void onWritable(Connection source) {
+      if (welcome != null) {
+        listener.onWritable(RpcConnection.this);
+      }
+    }
+
+    @Override
+    public void onClose(Connection source, @Nullable Throwable cause) {
+      closed = true;
+      try {
+        if (welcome != null) {
+          listener.onClose(RpcConnection.this);
+        }
+      } finally {
+        RpcException error = createClosedError(Delivery.POSSIBLY_SENT, cause);
+        pendingCalls.values().forEach(call -> call.failWith(error));
+        pendingCalls.clear();
+      }
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Requests and replies over an outbound connection. */
+package io.revmirror.protocol.rpc;

@@ -1,0 +1,2 @@
+/** The ordered stream of committed change batches. */
+package io.revmirror.protocol.stream;
