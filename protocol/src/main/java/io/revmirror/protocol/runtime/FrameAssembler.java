@@ -1,0 +1,89 @@
+package io.revmirror.protocol.runtime;
+
+import io.netty.buffer.ByteBuf;
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.protocol.wire.Frame;
+import io.revmirror.protocol.wire.FrameCodec;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits the byte stream of one connection into frames. A length prefix is checked against the
+ * frame limit and the budget before its body is allocated. Used by one thread at a time.
+ */
+final class FrameAssembler {
+  /** Smaller frames bypass the budget, so large senders cannot exhaust it for ordinary requests. */
+  static final int MAX_UNBUDGETED_BYTES = 16 << 10;
+
+  private FrameBudget budget;
+  private int maxBodyBytes;
+  private int prefixOffset;
+  private int bodyBytes;
+  private byte @Nullable [] body;
+  private int bodyOffset;
+  private @Nullable FrameBudget chargedBudget;
+
+  FrameAssembler(int maxFirstBodyBytes, FrameBudget budget) {
+    this.maxBodyBytes = maxFirstBodyBytes;
+    this.budget = budget;
+  }
+
+  /** Consumes {@code input} up to the end of a frame, or all of it and returns null. */
+  @Nullable Frame readFrame(ByteBuf input) throws IOException {
+    if (body == null) {
+      if (!readPrefix(input)) {
+        return null;
+      }
+      body = allocateBody();
+    }
+    int length = Math.min(input.readableBytes(), bodyBytes - bodyOffset);
+    input.readBytes(body, bodyOffset, length);
+    bodyOffset += length;
+    if (bodyOffset < bodyBytes) {
+      return null;
+    }
+    ByteReader reader = new ByteReader(body);
+    discardFrame();
+    maxBodyBytes = FrameCodec.MAX_BODY_BYTES;
+    return FrameCodec.readBody(reader);
+  }
+
+  /** Charges later frames to {@code newBudget}. */
+  void setBudget(FrameBudget newBudget) {
+    budget = newBudget;
+  }
+
+  /** Forgets the current frame and returns its bytes to the budget. */
+  void discardFrame() {
+    if (chargedBudget != null) {
+      chargedBudget.releaseBytes(bodyBytes);
+      chargedBudget = null;
+    }
+    body = null;
+    bodyBytes = 0;
+    bodyOffset = 0;
+    prefixOffset = 0;
+  }
+
+  private boolean readPrefix(ByteBuf input) {
+    while (prefixOffset < FrameCodec.PREFIX_BYTES && input.isReadable()) {
+      bodyBytes = (bodyBytes << Byte.SIZE) | input.readUnsignedByte();
+      prefixOffset++;
+    }
+    return prefixOffset == FrameCodec.PREFIX_BYTES;
+  }
+
+  private byte[] allocateBody() throws IOException {
+    if (bodyBytes < 0 || bodyBytes > maxBodyBytes) {
+      throw new MalformedDataException(
+          "frame length %d is outside 0..%d; check that both sides have the same TLS setting"
+              .formatted(bodyBytes, maxBodyBytes));
+    }
+    if (bodyBytes > MAX_UNBUDGETED_BYTES) {
+      budget.reserveBytes(bodyBytes);
+      chargedBudget = budget;
+    }
+    return new byte[bodyBytes];
+  }
+}

@@ -1,0 +1,374 @@
+package io.revmirror.protocol.runtime;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.concurrent.Future;
+import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.security.CertificateIdentity;
+import io.revmirror.protocol.security.Identity;
+import io.revmirror.protocol.wire.Frame;
+import io.revmirror.protocol.wire.FrameCodec;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A connection on a Netty channel.
+ *
+ * <p>Senders touch only the {@link OutboundQueue}. The other state belongs to the current event
+ * loop. During {@link #moveTo} neither loop may flush or call the handler: received frames are
+ * deferred, and {@link #finishMove} then does whatever was skipped. {@link #updateChannel} derives
+ * its work from state alone, so skipping or repeating a call of it is safe.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Listeners handle the failures of channel futures.
+final class NettyConnection implements Connection {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NettyConnection.class);
+  private static final long HELLO_TIMEOUT_SECONDS = 30;
+
+  private final SocketChannel channel;
+  private final Endpoint remoteEndpoint;
+  private final FrameAssembler assembler;
+  private final OutboundQueue outbound;
+  private final Function<Connection, ConnectionHandler> handlerFactory;
+  private final Runnable updateTask = this::updateChannel;
+  private final Queue<Frame> deferredFrames = new ArrayDeque<>();
+  private final AtomicReference<@Nullable Throwable> closeCause = new AtomicReference<>();
+  private volatile NettyEventLoop loop;
+  private volatile @Nullable Identity identity;
+  private volatile boolean moving;
+  private volatile boolean closing;
+  private volatile boolean readEnabled = true;
+  private volatile boolean receivedFrame;
+  private @Nullable ConnectionHandler handler;
+
+  private NettyConnection(
+      SocketChannel channel,
+      Endpoint remoteEndpoint,
+      NettyEventLoop loop,
+      FrameAssembler assembler,
+      Function<Connection, ConnectionHandler> handlerFactory) {
+    this.channel = channel;
+    this.remoteEndpoint = remoteEndpoint;
+    this.loop = loop;
+    this.assembler = assembler;
+    this.handlerFactory = handlerFactory;
+    this.outbound = new OutboundQueue(channel.alloc());
+  }
+
+  static NettyConnection createOutbound(
+      SocketChannel channel, Endpoint server, NettyEventLoop loop, ConnectionHandler handler) {
+    FrameAssembler assembler =
+        new FrameAssembler(FrameCodec.MAX_BODY_BYTES, FrameBudget.createExclusive());
+    NettyConnection connection =
+        new NettyConnection(channel, server, loop, assembler, opened -> handler);
+    connection.handler = handler;
+    return connection;
+  }
+
+  static NettyConnection createInbound(
+      SocketChannel channel,
+      NettyEventLoop loop,
+      FrameBudget budget,
+      Function<Connection, ConnectionHandler> handlerFactory) {
+    InetSocketAddress client = channel.remoteAddress();
+    return new NettyConnection(
+        channel,
+        new Endpoint(client.getHostString(), client.getPort()),
+        loop,
+        new FrameAssembler(FrameCodec.MAX_HELLO_BODY_BYTES, budget),
+        handlerFactory);
+  }
+
+  /** Configures the channel and registers it with the event loop. */
+  void register(Runnable onRegistered) {
+    channel.config().setTcpNoDelay(true).setKeepAlive(true);
+    channel.pipeline().addLast(new InboundHandler());
+    channel.closeFuture().addListener(closed -> close());
+    loop.getExecutor()
+        .register(channel)
+        .addListener(
+            result -> {
+              closeIfFailed(result);
+              if (result.isSuccess()) {
+                onRegistered.run();
+              }
+            });
+  }
+
+  void startHelloTimer() {
+    Cancellable timer =
+        loop.schedule(
+            SECONDS.toNanos(HELLO_TIMEOUT_SECONDS),
+            () -> {
+              if (!receivedFrame) {
+                closeWithCause(new IOException("no Hello within " + HELLO_TIMEOUT_SECONDS + " s"));
+              }
+            });
+    channel.closeFuture().addListener(closed -> timer.cancel());
+  }
+
+  @Override
+  public void send(long requestId, Message message) {
+    switch (outbound.appendFrame(requestId, message)) {
+      case SCHEDULE_FLUSH -> loop.execute(updateTask);
+      case CLOSE_CONNECTION ->
+          closeWithCause(
+              new IOException(
+                  "unsent frames exceed free memory or the limit of "
+                      + OutboundQueue.MAX_UNSENT_BYTES
+                      + " bytes"));
+      case NOTHING -> {}
+    }
+  }
+
+  @Override
+  public boolean isWritable() {
+    return outbound.isWritable();
+  }
+
+  @Override
+  public void setReadEnabled(boolean enabled) {
+    if (readEnabled != enabled) {
+      readEnabled = enabled;
+      loop.execute(updateTask);
+    }
+  }
+
+  @Override
+  public void moveTo(EventLoop newLoop, ConnectionHandler newHandler) {
+    NettyEventLoop target = (NettyEventLoop) newLoop;
+    moving = true;
+    loop = target;
+    handler = newHandler;
+    // Clients that exhaust the budget of the listener must not be able to break a peer link.
+    assembler.setBudget(FrameBudget.createExclusive());
+    channel
+        .deregister()
+        .addListener(
+            deregistered ->
+                target
+                    .getExecutor()
+                    .register(channel)
+                    .addListener(
+                        registered -> {
+                          closeIfFailed(registered);
+                          target.execute(() -> finishMove(newHandler));
+                        }));
+  }
+
+  @Override
+  public Identity getIdentity() {
+    return requireNonNull(identity, "the connection has not opened");
+  }
+
+  @Override
+  public Endpoint getRemoteEndpoint() {
+    return remoteEndpoint;
+  }
+
+  @Override
+  public EventLoop getEventLoop() {
+    return loop;
+  }
+
+  @Override
+  public void close() {
+    outbound.close();
+    closing = true;
+    loop.execute(updateTask);
+  }
+
+  void closeWithCause(Throwable cause) {
+    if (!closing && closeCause.compareAndSet(null, cause)) {
+      logFailure(cause);
+    }
+    close();
+  }
+
+  void closeIfFailed(Future<?> result) {
+    if (!result.isSuccess()) {
+      closeWithCause(result.cause());
+    }
+  }
+
+  /** Applies what other threads have requested: queued frames, the read flag and a close. */
+  private void updateChannel() {
+    if (moving) {
+      return;
+    }
+    if (!loop.isInEventLoop()) {
+      loop.execute(updateTask);
+      return;
+    }
+    boolean shouldClose = closing;
+    if (identity != null) {
+      flushFrames();
+    }
+    if (shouldClose) {
+      finishClose();
+    } else if (channel.config().isAutoRead() != readEnabled) {
+      channel.config().setAutoRead(readEnabled);
+    }
+  }
+
+  private void flushFrames() {
+    List<ByteBuf> buffers = outbound.drainBuffers();
+    for (ByteBuf buffer : buffers) {
+      int byteCount = buffer.readableBytes();
+      channel
+          .write(buffer)
+          .addListener(
+              result -> {
+                closeIfFailed(result);
+                if (outbound.recordSentBytes(byteCount)) {
+                  loop.execute(this::notifyWritable);
+                }
+              });
+    }
+    if (!buffers.isEmpty()) {
+      channel.flush();
+    }
+  }
+
+  private void notifyWritable() {
+    if (moving || !loop.isInEventLoop()) {
+      loop.execute(this::notifyWritable);
+    } else {
+      callHandler(current -> current.onWritable(this));
+    }
+  }
+
+  private void finishMove(ConnectionHandler newHandler) {
+    moving = false;
+    try {
+      newHandler.onOpen(this);
+    } catch (RuntimeException | Error e) {
+      closeWithCause(e);
+    }
+    while (!deferredFrames.isEmpty() && loop.isInEventLoop() && !moving) {
+      deliverFrame(deferredFrames.remove());
+    }
+    loop.execute(updateTask);
+  }
+
+  private void finishClose() {
+    outbound.drainBuffers().forEach(ByteBuf::release);
+    assembler.discardFrame();
+    channel.close();
+    ConnectionHandler lastHandler = handler;
+    handler = null;
+    if (lastHandler != null) {
+      lastHandler.onClose(this, closeCause.get());
+    }
+  }
+
+  private void deliverFrame(Frame frame) {
+    callHandler(current -> current.onMessage(this, frame.requestId(), frame.message()));
+  }
+
+  private void callHandler(Consumer<ConnectionHandler> callback) {
+    try {
+      if (handler != null && !closing) {
+        callback.accept(handler);
+      }
+    } catch (RuntimeException | Error e) {
+      closeWithCause(e);
+    }
+  }
+
+  private void logFailure(Throwable cause) {
+    if (cause instanceof MalformedDataException
+        || (cause instanceof SSLException && channel.parent() != null)) {
+      LOGGER.warn("closing the connection with {}: {}", remoteEndpoint, abbreviateMessage(cause));
+    } else if (cause instanceof IOException || identity == null) {
+      LOGGER.debug("the connection with {} failed", remoteEndpoint, cause);
+    } else {
+      LOGGER.error("the handler of the connection with {} failed", remoteEndpoint, cause);
+    }
+  }
+
+  /** Netty appends a hex dump of the input to some messages. */
+  private static String abbreviateMessage(Throwable cause) {
+    return "%.200s".formatted(cause.getMessage());
+  }
+
+  private final class InboundHandler extends SimpleChannelInboundHandler<ByteBuf> {
+    InboundHandler() {
+      super(ByteBuf.class);
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      if (context.pipeline().get(SslHandler.class) == null) {
+        openConnection(Identity.LOOPBACK);
+      }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event)
+        throws SSLException {
+      if (event instanceof SslHandshakeCompletionEvent handshake) {
+        if (handshake.isSuccess()) {
+          SslHandler tlsHandler = context.pipeline().get(SslHandler.class);
+          openConnection(CertificateIdentity.fromSession(tlsHandler.engine().getSession()));
+        } else {
+          closeWithCause(handshake.cause());
+        }
+      }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf input) throws IOException {
+      Frame frame;
+      while (!closing && (frame = assembler.readFrame(input)) != null) {
+        if (!receivedFrame) {
+          receivedFrame = true;
+        }
+        if (moving) {
+          deferredFrames.add(frame);
+        } else {
+          deliverFrame(frame);
+        }
+      }
+      if (moving || !readEnabled) {
+        // Ends the current read loop. updateChannel resumes reading.
+        channel.config().setAutoRead(false);
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+      closeWithCause(
+          error instanceof DecoderException && error.getCause() != null ? error.getCause() : error);
+    }
+
+    private void openConnection(Identity remoteIdentity) {
+      if (closing) {
+        return;
+      }
+      identity = remoteIdentity;
+      handler = handlerFactory.apply(NettyConnection.this);
+      callHandler(current -> current.onOpen(NettyConnection.this));
+      loop.execute(updateTask);
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package io.revmirror.protocol.runtime;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.revmirror.protocol.Endpoint;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.ServerSocketChannel;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Accepts a bounded number of connections and assigns them to event loops in turn. */
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing can be done about a failed close.
+final class NettyListener extends ChannelInboundHandlerAdapter implements Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NettyListener.class);
+  private static final int BACKLOG = 1024;
+  private static final int MAX_CONNECTION_COUNT = 16_384;
+  private static final long ACCEPT_RETRY_SECONDS = 1;
+
+  private final List<NettyEventLoop> loops;
+  private final BiConsumer<SocketChannel, NettyEventLoop> acceptor;
+  private final Channel serverChannel;
+  private final Endpoint endpoint;
+  private final AtomicInteger connectionCount = new AtomicInteger();
+  private int nextLoopIndex;
+
+  NettyListener(
+      String host,
+      InetSocketAddress address,
+      List<EventLoop> loops,
+      BiConsumer<SocketChannel, NettyEventLoop> acceptor)
+      throws IOException {
+    this.loops = loops.stream().map(NettyEventLoop.class::cast).toList();
+    this.acceptor = acceptor;
+    // Binding the JDK socket needs no event loop, so an event loop can call this without deadlock.
+    ServerSocketChannel socket = ServerSocketChannel.open();
+    try {
+      socket.bind(address, BACKLOG);
+    } catch (IOException e) {
+      socket.close();
+      throw e;
+    }
+    endpoint = new Endpoint(host, socket.socket().getLocalPort());
+    serverChannel = new NioServerSocketChannel(socket);
+    serverChannel.pipeline().addLast(this);
+    this.loops.getFirst().getExecutor().register(serverChannel);
+  }
+
+  @Override
+  public Endpoint getEndpoint() {
+    return endpoint;
+  }
+
+  @Override
+  public void close() {
+    loops.getFirst().execute(serverChannel::close);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object accepted) {
+    SocketChannel channel = (SocketChannel) accepted;
+    if (connectionCount.get() >= MAX_CONNECTION_COUNT) {
+      LOGGER.warn("{} refused a connection: the limit is {}", endpoint, MAX_CONNECTION_COUNT);
+      channel.unsafe().closeForcibly();
+      return;
+    }
+    connectionCount.incrementAndGet();
+    channel.closeFuture().addListener(closed -> connectionCount.decrementAndGet());
+    acceptor.accept(channel, loops.get(nextLoopIndex));
+    nextLoopIndex = (nextLoopIndex + 1) % loops.size();
+  }
+
+  /** Pauses accepting, because an error such as "too many open files" would recur at once. */
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOGGER.warn("{} cannot accept a connection: {}", endpoint, cause.toString());
+    serverChannel.config().setAutoRead(false);
+    context
+        .executor()
+        .schedule(() -> serverChannel.config().setAutoRead(true), ACCEPT_RETRY_SECONDS, SECONDS);
+  }
+}

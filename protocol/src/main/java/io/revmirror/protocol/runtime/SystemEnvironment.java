@@ -1,0 +1,112 @@
+package io.revmirror.protocol.runtime;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.revmirror.engine.disk.Disk;
+import io.revmirror.engine.disk.LocalDisk;
+import io.revmirror.protocol.security.TlsConfig;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** The real threads, clocks, sockets and files of this process. */
+public final class SystemEnvironment implements Environment {
+  private static final long CLOSE_TIMEOUT_SECONDS = 30;
+
+  private final RandomGenerator random = new SecureRandom();
+  private final Disk disk = new LocalDisk();
+  private final ThreadGroup threadGroup = new ThreadGroup("revmirror");
+  private final List<NettyEventLoop> loops = new CopyOnWriteArrayList<>();
+  private final List<ThreadWorkerPool> pools = new CopyOnWriteArrayList<>();
+  private final Network network;
+
+  private SystemEnvironment(@Nullable TlsConfig tls) {
+    network =
+        new NettyNetwork(
+            tls == null ? null : new TlsContexts(tls, createWorkerPool("tls-handshake", 4)));
+  }
+
+  /**
+   * Creates an environment.
+   *
+   * @param tls the files for mutual TLS, or null for plain TCP on loopback addresses only
+   * @throws IllegalArgumentException if a file of {@code tls} is missing or invalid
+   */
+  public static SystemEnvironment create(@Nullable TlsConfig tls) {
+    return new SystemEnvironment(tls);
+  }
+
+  @Override
+  public long nanoTime() {
+    return BootClock.nanoTime();
+  }
+
+  @Override
+  public long currentTimeMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public EventLoop createEventLoop(String name) {
+    NettyEventLoop loop = new NettyEventLoop(createThreadFactory(name));
+    loops.removeIf(other -> other.getExecutor().isTerminated());
+    loops.add(loop);
+    return loop;
+  }
+
+  @Override
+  public WorkerPool createWorkerPool(String name, int threadCount) {
+    ThreadWorkerPool pool = new ThreadWorkerPool(threadCount, createThreadFactory(name));
+    pools.removeIf(other -> other.getExecutor().isTerminated());
+    pools.add(pool);
+    return pool;
+  }
+
+  @Override
+  public Network getNetwork() {
+    return network;
+  }
+
+  @Override
+  public Disk getDisk() {
+    return disk;
+  }
+
+  /** Also waits for the threads to end, unless it is called from one of them. */
+  @Override
+  public void close() {
+    loops.forEach(NettyEventLoop::close);
+    loops.forEach(loop -> awaitTermination(loop.getExecutor()));
+    pools.forEach(ThreadWorkerPool::close);
+    pools.forEach(pool -> awaitTermination(pool.getExecutor()));
+  }
+
+  private ThreadFactory createThreadFactory(String name) {
+    return new DefaultThreadFactory(name, true, Thread.NORM_PRIORITY, threadGroup);
+  }
+
+  private void awaitTermination(ExecutorService executor) {
+    if (threadGroup.equals(Thread.currentThread().getThreadGroup())) {
+      return;
+    }
+    try {
+      if (!executor.awaitTermination(CLOSE_TIMEOUT_SECONDS, SECONDS)) {
+        LoggerFactory.getLogger(SystemEnvironment.class)
+            .warn("a task is still running {} s after close", CLOSE_TIMEOUT_SECONDS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package io.revmirror.protocol.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+
+/**
+ * Maps between an {@link Identity} and a certificate. The name is the common name of the subject.
+ * The role and each key prefix are URI subject alternative names, such as {@code
+ * urn:revmirror:role:writer} and {@code urn:revmirror:prefix:devices%2F}.
+ */
+public final class CertificateIdentity {
+  private static final String NAMESPACE = "urn:revmirror:";
+  private static final String ROLE_PREFIX = NAMESPACE + "role:";
+  private static final String KEY_PREFIX = NAMESPACE + "prefix:";
+  private static final Integer URI_NAME_TYPE = 6;
+
+  private CertificateIdentity() {}
+
+  /** Returns the identity in the certificate that the other side of {@code session} presented. */
+  public static Identity fromSession(SSLSession session) throws SSLPeerUnverifiedException {
+    try {
+      return fromCertificate((X509Certificate) session.getPeerCertificates()[0]);
+    } catch (CertificateException e) {
+      throw (SSLPeerUnverifiedException)
+          new SSLPeerUnverifiedException(e.getMessage()).initCause(e);
+    }
+  }
+
+  /**
+   * Returns the identity in {@code certificate}, without verifying the certificate.
+   *
+   * @throws CertificateException unless it has exactly one role. An unknown URI of our namespace is
+   *     also refused, because it may be a misspelled restriction.
+   */
+  public static Identity fromCertificate(X509Certificate certificate) throws CertificateException {
+    String subject = certificate.getSubjectX500Principal().getName();
+    try {
+      return parseIdentity(getCommonName(subject), getUriNames(certificate));
+    } catch (IllegalArgumentException | InvalidNameException e) {
+      throw new CertificateException(
+          "certificate '" + subject + "' has no valid identity: " + e.getMessage(), e);
+    }
+  }
+
+  /** Returns the URI subject alternative names that encode {@code identity}. */
+  public static List<String> toUriNames(Identity identity) {
+    return Stream.concat(
+            Stream.of(ROLE_PREFIX + identity.role().name().toLowerCase(Locale.ROOT)),
+            identity.keyPrefixes().stream()
+                .map(prefix -> KEY_PREFIX + URLEncoder.encode(prefix, UTF_8).replace("+", "%20")))
+        .toList();
+  }
+
+  private static Identity parseIdentity(String name, List<String> uris) {
+    List<Role> roles = new ArrayList<>();
+    List<String> keyPrefixes = new ArrayList<>();
+    for (String uri : uris) {
+      if (uri.startsWith(ROLE_PREFIX)) {
+        roles.add(Role.valueOf(uri.substring(ROLE_PREFIX.length()).toUpperCase(Locale.ROOT)));
+      } else if (uri.startsWith(KEY_PREFIX)) {
+        keyPrefixes.add(
+            URLDecoder.decode(uri.substring(KEY_PREFIX.length()).replace("+", "%2B"), UTF_8));
+      } else if (uri.toLowerCase(Locale.ROOT).startsWith(NAMESPACE)) {
+        throw new IllegalArgumentException("unknown URI " + uri);
+      }
+    }
+    if (roles.size() != 1) {
+      throw new IllegalArgumentException(
+          "expected one " + ROLE_PREFIX + " URI, found " + roles.size());
+    }
+    return new Identity(name, roles.getFirst(), keyPrefixes);
+  }
+
+  private static String getCommonName(String subject) throws InvalidNameException {
+    return new LdapName(subject)
+        .getRdns().stream()
+            .filter(part -> part.getType().equals("CN"))
+            .map(part -> part.getValue().toString())
+            .findFirst()
+            .orElse(subject);
+  }
+
+  private static List<String> getUriNames(X509Certificate certificate) throws CertificateException {
+    return Stream.ofNullable(certificate.getSubjectAlternativeNames())
+        .flatMap(Collection::stream)
+        .filter(name -> URI_NAME_TYPE.equals(name.getFirst()))
+        .map(name -> (String) name.get(1))
+        .toList();
+  }
+}
