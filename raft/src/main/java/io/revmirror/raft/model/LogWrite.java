@@ -43,7 +43,7 @@ public record LogWrite(
    * old disk. The first election is therefore a cold start, which needs every member.
    */
   public static LogWrite createInitial(Membership membership) {
-    if (!membership.hasMajority(id -> true)) {
+    if (!membership.hasVoters()) {
       throw new IllegalArgumentException("membership has no voter: " + membership);
     }
     LogEntry entry = new LogEntry(1, 1, EntryType.MEMBERSHIP, membership.encode());

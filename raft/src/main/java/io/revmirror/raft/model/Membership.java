@@ -55,6 +55,10 @@ public record Membership(List<Member> members, List<Integer> removedIds) {
     return member != null && member.voter();
   }
 
+  public boolean hasVoters() {
+    return members.stream().anyMatch(Member::voter);
+  }
+
   /** Returns whether more than half of the voters have an id that satisfies {@code predicate}. */
   public boolean hasMajority(IntPredicate predicate) {
     return getMajorityValue(id -> predicate.test(id) ? 1 : 0) == 1;

@@ -1,0 +1,44 @@
+package io.revmirror.raft;
+
+import io.revmirror.raft.message.VoteResponse;
+import io.revmirror.raft.model.DiskState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** The latest response of each node in one voting round, the candidate's own included. */
+final class Ballot {
+  private final Map<Integer, VoteResponse> responsesById = new HashMap<>();
+
+  void addResponse(int id, VoteResponse response) {
+    responsesById.put(id, response);
+  }
+
+  List<Integer> getConfiguredIds() {
+    return responsesById.values().stream()
+        .flatMap(response -> response.configuredIds().stream())
+        .toList();
+  }
+
+  boolean hasResponse(int id) {
+    return responsesById.containsKey(id);
+  }
+
+  boolean hasGrant(int id) {
+    return hasMatchingGrant(id, response -> true);
+  }
+
+  boolean hasGrantWithDisk(int id, DiskState diskState) {
+    return hasMatchingGrant(id, response -> response.diskState() == diskState);
+  }
+
+  boolean hasGrantFromIncarnation(int id, long incarnation) {
+    return hasMatchingGrant(id, response -> response.incarnation() == incarnation);
+  }
+
+  private boolean hasMatchingGrant(int id, Predicate<VoteResponse> predicate) {
+    VoteResponse response = responsesById.get(id);
+    return response != null && response.granted() && predicate.test(response);
+  }
+}

@@ -1,0 +1,77 @@
+package io.revmirror.raft;
+
+import io.revmirror.raft.model.DiskState;
+import io.revmirror.raft.model.Membership;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/**
+ * Decides whether a ballot suffices to elect a leader without a verified majority.
+ *
+ * <p>Every committed entry and every elected term is on a majority of disks, so it is still on one
+ * if only a minority are old or damaged. Nobody can tell which, so every member must vote. Learners
+ * and the nodes in any respondent's configuration must too: the candidate's membership may come
+ * from an old disk, and they may have become voters since.
+ */
+final class ColdStartRule {
+  private final int nodeId;
+  private List<Integer> unreachableIds = List.of();
+  private List<Integer> absentIds = List.of();
+  private boolean vouched;
+
+  ColdStartRule(int nodeId) {
+    this.nodeId = nodeId;
+  }
+
+  /** Returns the nodes whose votes a cold start needs, this one included. */
+  NavigableSet<Integer> getRequiredIds(Ballot ballot, Membership membership) {
+    NavigableSet<Integer> ids = new TreeSet<>(ballot.getConfiguredIds());
+    membership.removedIds().forEach(ids::remove);
+    membership.members().forEach(member -> ids.add(member.id()));
+    ids.add(nodeId);
+    return ids;
+  }
+
+  boolean isSatisfiedBy(Ballot ballot, Membership membership) {
+    for (int id : getRequiredIds(ballot, membership)) {
+      boolean excused = absentIds.contains(id) && !ballot.hasResponse(id);
+      if (!excused && !ballot.hasGrant(id)) {
+        return false;
+      }
+    }
+    boolean majorityDamaged =
+        membership.hasMajority(id -> ballot.hasGrantWithDisk(id, DiskState.DAMAGED));
+    return membership.hasMajority(ballot::hasGrant) && (vouched || !majorityDamaged);
+  }
+
+  void vouch(List<Integer> newAbsentIds, Membership membership) {
+    if (newAbsentIds.contains(nodeId)
+        || (membership.hasVoters() && !membership.hasMajority(id -> !newAbsentIds.contains(id)))) {
+      throw new RefusedException(
+          RefusedException.Reason.INVALID_ARGUMENT,
+          "absentIds "
+              + newAbsentIds
+              + " must leave node "
+              + nodeId
+              + " and a majority of voters; start lost voters with empty data directories");
+    }
+    absentIds = List.copyOf(newAbsentIds);
+    vouched = true;
+  }
+
+  void recordFailedPreVote(Ballot ballot, Membership membership) {
+    unreachableIds =
+        getRequiredIds(ballot, membership).stream().filter(id -> !ballot.hasResponse(id)).toList();
+  }
+
+  List<Integer> getUnreachableIds() {
+    return unreachableIds;
+  }
+
+  void reset() {
+    unreachableIds = List.of();
+    absentIds = List.of();
+    vouched = false;
+  }
+}

@@ -1,0 +1,186 @@
+package io.revmirror.raft;
+
+import io.revmirror.raft.log.RaftLog;
+import io.revmirror.raft.message.AppendRequest;
+import io.revmirror.raft.message.AppendResponse;
+import io.revmirror.raft.message.RaftMessage;
+import io.revmirror.raft.message.ReadIndexRequest;
+import io.revmirror.raft.message.ReadIndexResponse;
+import io.revmirror.raft.message.Resignation;
+import io.revmirror.raft.message.TimeoutNow;
+import io.revmirror.raft.message.VoteKind;
+import io.revmirror.raft.model.LogEntry;
+import io.revmirror.raft.model.Member;
+import io.revmirror.raft.model.Membership;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node that copies the leader's log: a voter, a learner or a recovering node.
+ *
+ * <p>It acknowledges only entries that it has matched against this leader's log and synced.
+ * Heartbeats are answered without waiting for the disk. It never assumes that its committed entries
+ * match: after a rollback or a snapshot download, it may be following a deposed leader.
+ */
+final class Follower implements Role {
+  private final RaftContext context;
+  private final RaftLog log;
+  private int leaderId = Member.NONE;
+  private long contactNanos;
+  private long leaderDeadlineNanos;
+  private long receivedIndex;
+  private long acknowledgedIndex;
+  private long round;
+  private long admissionIndex = Long.MAX_VALUE;
+  private AppendResponse.@Nullable Rejection rejection;
+  private boolean responseDue;
+
+  Follower(RaftContext context) {
+    this.context = context;
+    this.log = context.log();
+    restartTimeout();
+  }
+
+  void restartTimeout() {
+    leaderDeadlineNanos = context.timeouts().getLeaderDeadline();
+  }
+
+  /** Stops waiting for a leader. The pre-vote makes this harmless if one is still active. */
+  void expireTimeout() {
+    leaderId = Member.NONE;
+    leaderDeadlineNanos = context.getNowNanos();
+  }
+
+  @Override
+  public int getLeaderId() {
+    return leaderId;
+  }
+
+  @Override
+  public boolean hasActiveLeader() {
+    return leaderId != Member.NONE && context.timeouts().isRecent(contactNanos);
+  }
+
+  @Override
+  public Role onMessage(int senderId, RaftMessage message) {
+    switch (message) {
+      case AppendRequest request -> onAppendRequest(senderId, request);
+      case ReadIndexResponse response -> context.reads().onResponse(response);
+      case Resignation _ -> expireTimeout();
+      case TimeoutNow _ when context.state().isVerified() -> {
+        return new Candidate(context, VoteKind.MAJORITY, new Ballot());
+      }
+      default -> {}
+    }
+    return this;
+  }
+
+  private void onAppendRequest(int senderId, AppendRequest request) {
+    context.onLeaderFound();
+    leaderId = senderId;
+    contactNanos = context.getNowNanos();
+    restartTimeout();
+    responseDue |= request.round() > round;
+    round = Math.max(round, request.round());
+    AppendRequest.Admission admission = request.admission();
+    if (admission != null && admission.incarnation() == context.state().getIncarnation()) {
+      admissionIndex = Math.min(admissionIndex, admission.index());
+    }
+    if (log.isBacklogged()) {
+      return;
+    }
+    if (log.contains(request.previous())) {
+      acceptEntries(request);
+    } else {
+      rejectEntries(request);
+    }
+  }
+
+  private void acceptEntries(AppendRequest request) {
+    for (LogEntry entry : request.entries()) {
+      if (!log.contains(entry.getPosition())) {
+        if (entry.index() <= log.getCommitIndex()) {
+          return; // Only a deposed leader contradicts a committed entry.
+        }
+        log.append(entry);
+      }
+    }
+    long oldCommitIndex = log.getCommitIndex();
+    receivedIndex = Math.max(receivedIndex, request.previous().index() + request.entries().size());
+    log.commitThrough(Math.min(request.commitIndex(), receivedIndex));
+    rejection = null;
+    // A probe is answered now, entries after their sync, and a commit notification not at all.
+    responseDue |= request.entries().isEmpty() && log.getCommitIndex() == oldCommitIndex;
+  }
+
+  private void rejectEntries(AppendRequest request) {
+    long previousIndex = request.previous().index();
+    rejection =
+        new AppendResponse.Rejection(previousIndex, log.findPossibleMatch(request.previous()));
+    responseDue = true;
+    if (previousIndex == request.baseIndex() && previousIndex > log.getCommitIndex()) {
+      context.outbox().requireSnapshot(previousIndex);
+    }
+  }
+
+  @Override
+  public Role flush() {
+    if (isCampaignDue()) {
+      return new Candidate(context, VoteKind.PRE_VOTE, new Ballot()).flush();
+    }
+    if (leaderId != Member.NONE) {
+      sendAcknowledgement();
+      forwardReads();
+    }
+    return this;
+  }
+
+  private void sendAcknowledgement() {
+    PersistentState state = context.state();
+    long durableIndex = Math.min(receivedIndex, log.getDurableIndex());
+    if (!state.isVerified() && durableIndex >= admissionIndex) {
+      state.tryVote(leaderId); // Stands in for any forgotten vote in this term.
+      state.markVerified();
+      responseDue = true;
+    }
+    if (responseDue || durableIndex > acknowledgedIndex) {
+      AppendResponse response =
+          new AppendResponse(
+              state.getTerm(),
+              state.getIncarnation(),
+              state.isVerified(),
+              round,
+              receivedIndex,
+              durableIndex,
+              rejection);
+      context.outbox().send(leaderId, response);
+      acknowledgedIndex = durableIndex;
+      rejection = null;
+      responseDue = false;
+    }
+  }
+
+  private void forwardReads() {
+    ReadIndexRequest request =
+        context.state().isVerified() ? context.reads().pollRequest(context.getTerm()) : null;
+    if (request != null) {
+      context.outbox().send(leaderId, request);
+    }
+  }
+
+  /** A node with an unfinished write does not campaign: it could depose others but never win. */
+  private boolean isCampaignDue() {
+    long overdueNanos = context.getNowNanos() - leaderDeadlineNanos;
+    if (overdueNanos < 0 || !context.state().isFullyPersisted()) {
+      return false;
+    }
+    Membership membership = context.getMembership();
+    boolean removed =
+        log.isMembershipCommitted() && membership.findMember(context.getNodeId()) == null;
+    int rank =
+        (int)
+            membership.members().stream()
+                .filter(member -> member.id() < context.getNodeId())
+                .count();
+    return !removed && overdueNanos >= context.timeouts().getCampaignDelayNanos(rank);
+  }
+}

@@ -1,0 +1,145 @@
+package io.revmirror.raft;
+
+import io.revmirror.raft.log.RaftLog;
+import io.revmirror.raft.message.AppendResponse;
+import io.revmirror.raft.message.RaftMessage;
+import io.revmirror.raft.message.ReadIndexRequest;
+import io.revmirror.raft.message.Resignation;
+import io.revmirror.raft.model.EntryType;
+import io.revmirror.raft.model.LogEntry;
+
+/**
+ * The leader of one term. It replicates entries while it syncs them, and counts itself toward a
+ * commit only for what it has synced. It resigns when a verified majority stops responding.
+ */
+final class Leader implements Role {
+  private final RaftContext context;
+  private final RaftLog log;
+  private final Ballot coldStartVotes;
+  private final FollowerSet followers;
+  private final ReadIndexBatcher readBatcher;
+  private final LeadershipTransfer transfer;
+  private final long termStartIndex;
+  private long round;
+  private long roundStartNanos;
+
+  /** Starts the term; {@code coldStartVotes} is empty after a majority election. */
+  Leader(RaftContext context, Ballot coldStartVotes) {
+    this.context = context;
+    this.log = context.log();
+    this.coldStartVotes = coldStartVotes;
+    followers = new FollowerSet(context);
+    readBatcher = new ReadIndexBatcher(context);
+    transfer = new LeadershipTransfer(context, followers);
+    context.state().markVerified();
+    context.onLeaderFound();
+    termStartIndex = appendNoOp();
+    followers.updateMembers();
+    startRound();
+  }
+
+  @Override
+  public int getLeaderId() {
+    return context.getNodeId();
+  }
+
+  @Override
+  public boolean hasActiveLeader() {
+    return true;
+  }
+
+  FollowerSet getFollowers() {
+    return followers;
+  }
+
+  LeadershipTransfer getTransfer() {
+    return transfer;
+  }
+
+  long getTermStartIndex() {
+    return termStartIndex;
+  }
+
+  boolean hasCommittedInTerm() {
+    return log.getCommitIndex() >= termStartIndex;
+  }
+
+  boolean hasColdStartVote(int id, long incarnation) {
+    return coldStartVotes.hasGrantFromIncarnation(id, incarnation);
+  }
+
+  long appendEntry(EntryType type, byte[] payload) {
+    long index = log.getLastIndex() + 1;
+    log.append(new LogEntry(index, context.getTerm(), type, payload));
+    return index;
+  }
+
+  long appendNoOp() {
+    return appendEntry(EntryType.NO_OP, new byte[0]);
+  }
+
+  @Override
+  public Role onMessage(int senderId, RaftMessage message) {
+    FollowerProgress progress = followers.findProgress(senderId);
+    if (progress != null) {
+      switch (message) {
+        case AppendResponse response -> progress.onResponse(response, this);
+        case ReadIndexRequest request -> readBatcher.addRequest(senderId, request);
+        default -> {}
+      }
+    }
+    return this;
+  }
+
+  @Override
+  public Role flush() {
+    long contactNanos =
+        followers.getMajorityValue(context.getNowNanos(), FollowerProgress::getQuorumContactNanos);
+    if (context.timeouts().isQuorumLost(contactNanos)) {
+      return resign();
+    }
+    advanceCommitIndex();
+    confirmReads();
+    if (context.timeouts().hasHeartbeatIntervalElapsed(roundStartNanos)) {
+      startRound();
+    }
+    followers.sendRequests(round);
+    transfer.flush();
+    return this;
+  }
+
+  private Role resign() {
+    for (RaftStatus.FollowerStatus follower : followers.getStatuses()) {
+      context.outbox().send(follower.id(), new Resignation(context.getTerm()));
+    }
+    return new Follower(context);
+  }
+
+  /** Entries of earlier terms commit only together with one of this term. */
+  private void advanceCommitIndex() {
+    long index =
+        followers.getMajorityValue(log.getDurableIndex(), FollowerProgress::getQuorumMatchIndex);
+    if (index >= termStartIndex) {
+      log.commitThrough(index);
+    }
+  }
+
+  private void confirmReads() {
+    ReadIndexRequest localRequest = context.reads().pollRequest(context.getTerm());
+    if (localRequest != null) {
+      readBatcher.addRequest(context.getNodeId(), localRequest);
+    }
+    readBatcher.confirmBatch(followers);
+    // Until an entry of this term commits, the commit index may lag the previous leader's.
+    if (hasCommittedInTerm() && readBatcher.canStartBatch()) {
+      startRound();
+      readBatcher.startBatch(round);
+      readBatcher.confirmBatch(followers); // A sole voter needs no response.
+    }
+  }
+
+  private void startRound() {
+    round++;
+    roundStartNanos = context.getNowNanos();
+  }
+}

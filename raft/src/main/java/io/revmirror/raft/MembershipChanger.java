@@ -1,0 +1,80 @@
+package io.revmirror.raft;
+
+import io.revmirror.raft.model.EntryType;
+import io.revmirror.raft.model.Member;
+import io.revmirror.raft.model.Membership;
+
+/**
+ * Validates and appends membership changes on the leader.
+ *
+ * <p>Each changes at most one voter, so consecutive majorities overlap. A change waits until the
+ * previous one and an entry of the leader's own term have committed; otherwise two leaders could
+ * each take one step from the same membership and end with disjoint majorities.
+ */
+final class MembershipChanger {
+  private final RaftContext context;
+  private final Leader leader;
+
+  MembershipChanger(RaftContext context, Leader leader) {
+    this.context = context;
+    this.leader = leader;
+  }
+
+  long addLearner(int id, String address) {
+    Membership membership = context.getMembership();
+    if (id <= 0 || membership.findMember(id) != null || membership.removedIds().contains(id)) {
+      throw new RefusedException(
+          RefusedException.Reason.INVALID_ARGUMENT,
+          "id " + id + " must be positive and not that of a current or removed member");
+    }
+    return appendMembership(membership.withMember(new Member(id, address, false)));
+  }
+
+  long promoteLearner(int id) {
+    Member member = requireMember(id);
+    if (member.voter()) {
+      throw new RefusedException(
+          RefusedException.Reason.INVALID_ARGUMENT, "node " + id + " is already a voter");
+    }
+    if (!leader.getFollowers().isHealthy(id)) {
+      throw new RefusedException(
+          RefusedException.Reason.NOT_READY,
+          "learner " + id + " is unreachable or has not caught up");
+    }
+    return appendMembership(
+        context.getMembership().withMember(new Member(id, member.address(), true)));
+  }
+
+  long removeMember(int id) {
+    return appendMembership(context.getMembership().withoutMember(requireMember(id).id()));
+  }
+
+  private Member requireMember(int id) {
+    Member member = context.getMembership().findMember(id);
+    if (member == null) {
+      throw new RefusedException(
+          RefusedException.Reason.INVALID_ARGUMENT, "node " + id + " is not a member");
+    }
+    return member;
+  }
+
+  private long appendMembership(Membership membership) {
+    if (!membership.hasVoters()) {
+      throw new RefusedException(
+          RefusedException.Reason.INVALID_ARGUMENT, "the last voter cannot be removed");
+    }
+    if (!leader.hasCommittedInTerm() || !context.log().isMembershipCommitted()) {
+      throw new RefusedException(
+          RefusedException.Reason.NOT_READY,
+          "the previous membership change or the leader's first entry has not committed");
+    }
+    if (!membership.hasMajority(leader.getFollowers()::isHealthy)) {
+      throw new RefusedException(
+          RefusedException.Reason.NOT_READY,
+          "the change would leave no majority of reachable, verified voters");
+    }
+    long index = leader.appendEntry(EntryType.MEMBERSHIP, membership.encode());
+    leader.getFollowers().updateMembers();
+    return index;
+  }
+}

@@ -1,0 +1,62 @@
+package io.revmirror.raft;
+
+import io.revmirror.raft.log.RaftLog;
+import io.revmirror.raft.model.Membership;
+import io.revmirror.raft.model.RecoveredState;
+import java.util.random.RandomGenerator;
+
+/** The state that outlives role changes. Every role works on the same instance. */
+record RaftContext(
+    RaftConfig config,
+    RandomGenerator random,
+    Timeouts timeouts,
+    RaftLog log,
+    PersistentState state,
+    Outbox outbox,
+    LocalReads reads,
+    ColdStartRule coldStart) {
+
+  static RaftContext create(
+      RaftConfig config, RecoveredState recovered, RandomGenerator random, long nowNanos) {
+    RaftLog log =
+        new RaftLog(
+            recovered.snapshot(), recovered.log(), config.maxAppendBytes(), config.maxCacheBytes());
+    Timeouts timeouts = new Timeouts(config, random, nowNanos);
+    return new RaftContext(
+        config,
+        random,
+        timeouts,
+        log,
+        new PersistentState(recovered, log, random),
+        new Outbox(),
+        new LocalReads(random.nextLong(), timeouts),
+        new ColdStartRule(config.nodeId()));
+  }
+
+  int getNodeId() {
+    return config.nodeId();
+  }
+
+  long getTerm() {
+    return state.getTerm();
+  }
+
+  long getNowNanos() {
+    return timeouts.getNowNanos();
+  }
+
+  Membership getMembership() {
+    return log.getMembership();
+  }
+
+  void advanceTerm(long term) {
+    state.advanceTerm(term);
+    timeouts.increaseBackoff();
+  }
+
+  /** Ends everything that applies only while the cluster has no leader. */
+  void onLeaderFound() {
+    timeouts.resetBackoff();
+    coldStart.reset();
+  }
+}

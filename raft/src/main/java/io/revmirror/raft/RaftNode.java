@@ -1,0 +1,291 @@
+package io.revmirror.raft;
+
+import io.revmirror.raft.log.RaftLog;
+import io.revmirror.raft.message.AppendRequest;
+import io.revmirror.raft.message.RaftMessage;
+import io.revmirror.raft.message.VoteRequest;
+import io.revmirror.raft.model.EntryType;
+import io.revmirror.raft.model.LogEntry;
+import io.revmirror.raft.model.LogRead;
+import io.revmirror.raft.model.LogWrite;
+import io.revmirror.raft.model.Member;
+import io.revmirror.raft.model.Membership;
+import io.revmirror.raft.model.RecoveredState;
+import io.revmirror.raft.model.SnapshotMetadata;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * One node's consensus state machine. It has no threads, clock or I/O, and is not thread-safe.
+ *
+ * <p>A driver feeds it events and then calls {@link #drainOutput}, once per batch of events. The
+ * driver's obligations are stated on {@link RecoveredState} (start-up), {@link LogWrite} (what to
+ * persist and when to write the marker) and {@link RaftOutput} (everything else). Role changes are
+ * not events: the driver compares the getters after each drain, before it applies the entries.
+ */
+public final class RaftNode {
+  private final RaftContext context;
+  private final RaftLog log;
+  private Role role;
+  private boolean deliveryIncomplete;
+
+  /**
+   * Starts a node as a follower.
+   *
+   * @param random the source of nonces and incarnations; it must not repeat after a restart
+   */
+  public RaftNode(
+      RaftConfig config, RecoveredState recovered, RandomGenerator random, long nowNanos) {
+    context = RaftContext.create(config, recovered, random, nowNanos);
+    log = context.log();
+    Follower follower = new Follower(context);
+    follower.expireTimeout();
+    role = follower;
+  }
+
+  /** Advances time from a monotonic clock. Call it about five times per heartbeat interval. */
+  public void tick(long nowNanos) {
+    context.timeouts().advanceClock(nowNanos);
+  }
+
+  /** Handles a message from another node of the same cluster, member or not. */
+  public void onMessage(int senderId, RaftMessage message) {
+    observeTerm(message.term());
+    if (message instanceof VoteRequest request) {
+      VoteRequestHandler.handleRequest(context, role, senderId, request);
+    } else if (message.term() == getTerm()) {
+      role = role.onMessage(senderId, message);
+    } else if (message instanceof AppendRequest) {
+      // Any message with the later term deposes the sender; a refused vote has no other effect.
+      context.outbox().send(senderId, VoteRequestHandler.createResponse(context, 0, false));
+    }
+  }
+
+  private void observeTerm(long term) {
+    if (term > getTerm()) {
+      context.advanceTerm(term);
+      role = new Follower(context);
+    }
+  }
+
+  /** Reports a closed connection. If the peer is the leader, an election starts without delay. */
+  public void onPeerDisconnected(int peerId) {
+    if (role instanceof Follower follower && peerId == follower.getLeaderId()) {
+      follower.expireTimeout();
+    }
+  }
+
+  /** Reports that every {@link LogWrite} through {@code sequence} is complete, marker included. */
+  public void onPersisted(long sequence) {
+    context.state().onPersisted(sequence);
+  }
+
+  /** Answers {@code read}. */
+  public void onLogRead(LogRead read, List<LogEntry> entries) {
+    log.completeRead(read, entries);
+  }
+
+  /** Acts on all events since the last call and returns the resulting work. */
+  public RaftOutput drainOutput() {
+    role = role.flush();
+    List<LogEntry> committedEntries = log.deliverCommitted(context.getNodeId());
+    deliveryIncomplete =
+        !committedEntries.isEmpty() && log.getDeliveredIndex() < log.getCommitIndex();
+    LogWrite write = context.state().drainWrite(context.getNowNanos());
+    return new RaftOutput(
+        context.outbox().drainMessages(context.state().getPersistedSequence()),
+        write,
+        committedEntries,
+        log.drainReads(),
+        context.reads().drainResult(),
+        context.outbox().drainRequiredSnapshotIndex());
+  }
+
+  /** Returns whether the last drain left committed entries behind, so another should follow. */
+  public boolean hasCommittedEntries() {
+    return deliveryIncomplete;
+  }
+
+  /**
+   * Appends a command and returns its index. It is committed if and when an entry with that index
+   * and the current term is delivered.
+   *
+   * @throws RefusedException if this node is not the leader
+   */
+  public long propose(byte[] payload) {
+    return requireLeader().appendEntry(EntryType.COMMAND, payload);
+  }
+
+  /**
+   * Returns whether the driver should start new proposals. It is false on a follower, during a
+   * leadership transfer and while unsynced entries fill the cache.
+   */
+  public boolean isAcceptingProposals() {
+    return role instanceof Leader leader
+        && !leader.getTransfer().isInProgress()
+        && !log.isBacklogged();
+  }
+
+  /**
+   * Starts a linearizable read, in any role, and returns its id; see {@link RaftOutput.ReadIndex}.
+   * The core retries it across leader changes and never fails it, so the driver needs a timeout.
+   */
+  public long requestRead() {
+    return context.reads().addRead();
+  }
+
+  /** Returns what a checkpoint of the state machine at {@code appliedIndex} must record. */
+  public SnapshotMetadata getSnapshotMetadata(long appliedIndex) {
+    return log.getSnapshotMetadata(appliedIndex);
+  }
+
+  /**
+   * Forgets the entries through {@code index}, which a durable checkpoint must cover. Call it
+   * before storage deletes them.
+   */
+  public void compactLog(long index) {
+    log.compactThrough(index);
+  }
+
+  /**
+   * Offers a downloaded checkpoint, which must already be durable on this node.
+   *
+   * @return whether the driver must replace the state machine with the checkpoint, before the next
+   *     drain. It is false if this node leads or has applied as much by now.
+   */
+  public boolean installSnapshot(SnapshotMetadata snapshot) {
+    observeTerm(snapshot.position().term());
+    if (isLeader() || snapshot.position().index() <= log.getDeliveredIndex()) {
+      return false;
+    }
+    log.restoreSnapshot(snapshot);
+    role = new Follower(context);
+    return true;
+  }
+
+  /**
+   * Adds a learner. Like the other membership changes, it returns the index of its entry, or throws
+   * {@link RefusedException}.
+   */
+  public long addLearner(int id, String address) {
+    return new MembershipChanger(context, requireLeader()).addLearner(id, address);
+  }
+
+  /** Makes a learner that has caught up a voter. */
+  public long promoteLearner(int id) {
+    return new MembershipChanger(context, requireLeader()).promoteLearner(id);
+  }
+
+  /** Removes a member for good. A leader that removes itself then transfers its leadership. */
+  public long removeMember(int id) {
+    return new MembershipChanger(context, requireLeader()).removeMember(id);
+  }
+
+  /**
+   * Starts a transfer to {@code targetId}, or to the most current voter for {@link Member#NONE}.
+   *
+   * @throws RefusedException if this node is not the leader or there is no such healthy voter
+   */
+  public void transferLeadership(int targetId) {
+    if (!requireLeader().getTransfer().tryStart(targetId)) {
+      throw new RefusedException(
+          RefusedException.Reason.NOT_READY,
+          "no other reachable, verified voter"
+              + (targetId == Member.NONE ? " exists" : " has id " + targetId));
+    }
+  }
+
+  /**
+   * Returns whether a majority of reachable, verified voters remains without node {@code id}.
+   *
+   * @throws RefusedException if this node is not the leader
+   */
+  public boolean isSafeToStop(int id) {
+    FollowerSet followers = requireLeader().getFollowers();
+    return getMembership().hasMajority(voterId -> voterId != id && followers.isHealthy(voterId));
+  }
+
+  /**
+   * Records an operator's statement that {@code absentIds} are stopped and that the other nodes'
+   * disks hold every committed entry. A cold start then proceeds without those nodes, and with any
+   * number of damaged disks. If the statement is false, committed entries are lost. Call it on
+   * every remaining node; it lasts until this node finds a leader or restarts.
+   *
+   * @throws RefusedException if a leader is active, or no majority of voters would remain
+   */
+  public void vouch(List<Integer> absentIds) {
+    if (role.hasActiveLeader()) {
+      throw new RefusedException(
+          RefusedException.Reason.INVALID_ARGUMENT,
+          "no cold start is pending: node " + getLeaderId() + " is the leader");
+    }
+    context.coldStart().vouch(absentIds, getMembership());
+  }
+
+  private Leader requireLeader() {
+    if (role instanceof Leader leader) {
+      return leader;
+    }
+    throw new RefusedException(
+        RefusedException.Reason.NOT_LEADER, "node " + context.getNodeId() + " is not the leader");
+  }
+
+  public long getTerm() {
+    return context.getTerm();
+  }
+
+  /** Returns the leader's id, or {@link Member#NONE}. */
+  public int getLeaderId() {
+    return role.getLeaderId();
+  }
+
+  public boolean isLeader() {
+    return role instanceof Leader;
+  }
+
+  /** Returns whether this node leads and has delivered every entry of earlier terms. */
+  public boolean isLeaderReady() {
+    return role instanceof Leader leader && log.getDeliveredIndex() >= leader.getTermStartIndex();
+  }
+
+  /** Returns false while this node is recovering, when it must not answer clients. */
+  public boolean isVerified() {
+    return context.state().isVerified();
+  }
+
+  /** Returns the latest membership in the log, committed or not. */
+  public Membership getMembership() {
+    return context.getMembership();
+  }
+
+  /** Returns the index through which storage has reported the current log as synced. */
+  public long getDurableIndex() {
+    return log.getDurableIndex();
+  }
+
+  public RaftStatus getStatus() {
+    return new RaftStatus(
+        getReportedRole(),
+        context.state().getDiskState(),
+        getTerm(),
+        getLeaderId(),
+        log.getCommitIndex(),
+        log.getLastIndex(),
+        getMembership(),
+        role instanceof Leader leader ? leader.getFollowers().getStatuses() : List.of(),
+        context.coldStart().getUnreachableIds());
+  }
+
+  private RaftStatus.Role getReportedRole() {
+    if (!isVerified()) {
+      return RaftStatus.Role.RECOVERING;
+    }
+    if (isLeader()) {
+      return RaftStatus.Role.LEADER;
+    }
+    if (!getMembership().isVoter(context.getNodeId())) {
+      return RaftStatus.Role.LEARNER;
+    }
+    return role instanceof Candidate ? RaftStatus.Role.CANDIDATE : RaftStatus.Role.FOLLOWER;
+  }
+}

@@ -1,0 +1,87 @@
+package io.revmirror.raft;
+
+import io.revmirror.raft.message.VoteKind;
+import java.util.random.RandomGenerator;
+
+/**
+ * The core's clock and every timeout derived from the configuration.
+ *
+ * <p>One tick advances the clock by at most two heartbeat intervals. A node that was itself paused
+ * or starved of CPU therefore reads the messages waiting for it before any timeout expires.
+ */
+final class Timeouts {
+  private static final int MAX_BACKOFF_SHIFT = 3;
+
+  private final long heartbeatNanos;
+  private final long electionNanos;
+  private final RandomGenerator random;
+  private long lastTickNanos;
+  private long nowNanos;
+  private int leaderlessTermCount;
+
+  Timeouts(RaftConfig config, RandomGenerator random, long startNanos) {
+    this.heartbeatNanos = config.heartbeatIntervalNanos();
+    this.electionNanos = config.electionTimeoutNanos();
+    this.random = random;
+    this.lastTickNanos = startNanos;
+  }
+
+  void advanceClock(long tickNanos) {
+    nowNanos += Math.clamp(tickNanos - lastTickNanos, 0, 2 * heartbeatNanos);
+    lastTickNanos = tickNanos;
+  }
+
+  long getNowNanos() {
+    return nowNanos;
+  }
+
+  /** Doubles the next election's timeouts, so that it can finish even if votes sync slowly. */
+  void increaseBackoff() {
+    leaderlessTermCount++;
+  }
+
+  void resetBackoff() {
+    leaderlessTermCount = 0;
+  }
+
+  private long applyBackoff(long nanos) {
+    return nanos << Math.clamp(leaderlessTermCount - 1L, 0, MAX_BACKOFF_SHIFT);
+  }
+
+  boolean hasHeartbeatIntervalElapsed(long sinceNanos) {
+    return nowNanos - sinceNanos >= heartbeatNanos;
+  }
+
+  boolean hasElectionTimeoutElapsed(long sinceNanos) {
+    return nowNanos - sinceNanos >= electionNanos;
+  }
+
+  /** Returns whether a peer last heard at {@code contactNanos} is presumed to be running. */
+  boolean isRecent(long contactNanos) {
+    return nowNanos - contactNanos < electionNanos - heartbeatNanos;
+  }
+
+  /** Returns when a follower that hears nothing more presumes the leader lost. */
+  long getLeaderDeadline() {
+    return nowNanos + applyBackoff(electionNanos);
+  }
+
+  /** Returns how long the follower of {@code rank} lets others go first, to avoid split votes. */
+  long getCampaignDelayNanos(int rank) {
+    return heartbeatNanos * (1 + 3L * rank) / 5;
+  }
+
+  /** Returns when a candidate abandons a voting round that starts now. */
+  long drawVoteDeadline(VoteKind kind) {
+    long minimumNanos = kind == VoteKind.PRE_VOTE ? electionNanos : applyBackoff(electionNanos / 4);
+    return nowNanos + minimumNanos + random.nextLong(minimumNanos);
+  }
+
+  boolean isQuorumLost(long contactNanos) {
+    return nowNanos - contactNanos >= electionNanos * 3 / 2;
+  }
+
+  boolean isDiskStalled(long writeDelayNanos) {
+    return writeDelayNanos >= 4 * electionNanos;
+  }
+}
