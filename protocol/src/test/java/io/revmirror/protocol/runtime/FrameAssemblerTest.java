@@ -1,0 +1,55 @@
+package io.revmirror.protocol.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.Unpooled;
+import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.Success;
+import io.revmirror.protocol.wire.Frame;
+import io.revmirror.protocol.wire.FrameCodec;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class FrameAssemblerTest {
+  @Test
+  void assemblesFramesThatArriveOneByteAtATime() throws IOException {
+    List<Frame> expected =
+        List.of(new Frame(300, new Failure(ErrorCode.STALE, "text")), new Frame(0, new Success()));
+    ByteWriter writer = new ByteWriter();
+    expected.forEach(frame -> FrameCodec.writeFrame(writer, frame.requestId(), frame.message()));
+    FrameAssembler assembler = createAssembler(FrameBudget.createExclusive());
+    List<Frame> actual = new ArrayList<>();
+    for (byte next : writer.toByteArray()) {
+      Optional.ofNullable(assembler.readFrame(Unpooled.wrappedBuffer(new byte[] {next})))
+          .ifPresent(actual::add);
+    }
+    assertThat(actual).isEqualTo(expected);
+  }
+
+  @Test
+  void boundsTheIncompleteFramesOfAllConnections() throws IOException {
+    FrameBudget budget = new FrameBudget(1 << 20);
+    FrameAssembler first = createAssembler(budget);
+    assertThat(first.readFrame(Unpooled.copyInt(1 << 20))).isNull();
+
+    assertThatThrownBy(() -> createAssembler(budget).readFrame(Unpooled.copyInt(1 << 19)))
+        .hasMessageContaining("budget");
+    assertThat(
+            createAssembler(budget)
+                .readFrame(Unpooled.copyInt(FrameAssembler.MAX_UNBUDGETED_BYTES)))
+        .isNull();
+
+    first.discardFrame();
+    assertThat(createAssembler(budget).readFrame(Unpooled.copyInt(1 << 20))).isNull();
+  }
+
+  private static FrameAssembler createAssembler(FrameBudget budget) {
+    return new FrameAssembler(FrameCodec.MAX_BODY_BYTES, budget);
+  }
+}
