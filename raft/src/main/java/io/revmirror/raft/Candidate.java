@@ -7,6 +7,7 @@ import io.revmirror.raft.message.VoteRequest;
 import io.revmirror.raft.message.VoteResponse;
 import io.revmirror.raft.model.DiskState;
 import io.revmirror.raft.model.Member;
+import io.revmirror.raft.model.Membership;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,12 +115,11 @@ final class Candidate implements Role {
 
   /** A node whose removal is uncommitted may win, because it may have the only current log. */
   private boolean hasVerifiedMajority() {
-    Member self = context.getMembership().findMember(context.getNodeId());
+    Membership membership = context.getMembership();
     return context.state().isVerified()
-        && (self == null || self.voter())
-        && context
-            .getMembership()
-            .hasMajority(id -> ballot.hasGrantWithDisk(id, DiskState.VERIFIED));
+        && (membership.isVoter(context.getNodeId())
+            || membership.leavingId() == context.getNodeId())
+        && membership.hasMajority(id -> ballot.hasGrantWithDisk(id, DiskState.VERIFIED));
   }
 
   private boolean isUnanimous() {

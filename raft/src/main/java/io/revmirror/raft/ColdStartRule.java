@@ -1,6 +1,7 @@
 package io.revmirror.raft;
 
 import io.revmirror.raft.model.DiskState;
+import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
 import java.util.List;
 import java.util.NavigableSet;
@@ -29,6 +30,9 @@ final class ColdStartRule {
     NavigableSet<Integer> ids = new TreeSet<>(ballot.getConfiguredIds());
     membership.removedIds().forEach(ids::remove);
     membership.members().forEach(member -> ids.add(member.id()));
+    if (membership.leavingId() != Member.NONE) {
+      ids.add(membership.leavingId());
+    }
     ids.add(nodeId);
     return ids;
   }

@@ -167,20 +167,22 @@ final class Follower implements Role {
     }
   }
 
-  /** A node with an unfinished write does not campaign: it could depose others but never win. */
+  /**
+   * A node with an unfinished write does not campaign: it could depose others but never win. Nodes
+   * without a vote do, because a cold start can only elect the most current log.
+   */
   private boolean isCampaignDue() {
     long overdueNanos = context.getNowNanos() - leaderDeadlineNanos;
     if (overdueNanos < 0 || !context.state().isFullyPersisted()) {
       return false;
     }
     Membership membership = context.getMembership();
-    boolean removed =
-        log.isMembershipCommitted() && membership.findMember(context.getNodeId()) == null;
+
     int rank =
         (int)
             membership.members().stream()
                 .filter(member -> member.id() < context.getNodeId())
                 .count();
-    return !removed && overdueNanos >= context.timeouts().getCampaignDelayNanos(rank);
+    return membership.hasVoters() && overdueNanos >= context.timeouts().getCampaignDelayNanos(rank);
   }
 }

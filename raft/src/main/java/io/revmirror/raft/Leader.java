@@ -7,6 +7,8 @@ import io.revmirror.raft.message.ReadIndexRequest;
 import io.revmirror.raft.message.Resignation;
 import io.revmirror.raft.model.EntryType;
 import io.revmirror.raft.model.LogEntry;
+import io.revmirror.raft.model.Member;
+import io.revmirror.raft.model.Membership;
 
 /**
  * The leader of one term. It replicates entries while it syncs them, and counts itself toward a
@@ -74,6 +76,12 @@ final class Leader implements Role {
     return index;
   }
 
+  long appendMembership(Membership membership) {
+    long index = appendEntry(EntryType.MEMBERSHIP, membership.encode());
+    followers.updateMembers();
+    return index;
+  }
+
   long appendNoOp() {
     return appendEntry(EntryType.NO_OP, new byte[0]);
   }
@@ -99,6 +107,7 @@ final class Leader implements Role {
       return resign();
     }
     advanceCommitIndex();
+    recordCommittedRemoval();
     confirmReads();
     if (context.timeouts().hasHeartbeatIntervalElapsed(roundStartNanos)) {
       startRound();
@@ -121,6 +130,14 @@ final class Leader implements Role {
         followers.getMajorityValue(log.getDurableIndex(), FollowerProgress::getQuorumMatchIndex);
     if (index >= termStartIndex) {
       log.commitThrough(index);
+    }
+  }
+
+  /** The commit index is not persisted, so a second entry tells a cold start about the commit. */
+  private void recordCommittedRemoval() {
+    Membership membership = log.getMembership();
+    if (membership.leavingId() != Member.NONE && log.isMembershipCommitted()) {
+      appendMembership(membership.withRemovalCommitted());
     }
   }
 

@@ -1,6 +1,5 @@
 package io.revmirror.raft;
 
-import io.revmirror.raft.model.EntryType;
 import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
 
@@ -27,7 +26,7 @@ final class MembershipChanger {
           RefusedException.Reason.INVALID_ARGUMENT,
           "id " + id + " must be positive and not that of a current or removed member");
     }
-    return appendMembership(membership.withMember(new Member(id, address, false)));
+    return proposeMembership(membership.withMember(new Member(id, address, false)));
   }
 
   long promoteLearner(int id) {
@@ -41,12 +40,12 @@ final class MembershipChanger {
           RefusedException.Reason.NOT_READY,
           "learner " + id + " is unreachable or has not caught up");
     }
-    return appendMembership(
+    return proposeMembership(
         context.getMembership().withMember(new Member(id, member.address(), true)));
   }
 
   long removeMember(int id) {
-    return appendMembership(context.getMembership().withoutMember(requireMember(id).id()));
+    return proposeMembership(context.getMembership().withoutMember(requireMember(id).id()));
   }
 
   private Member requireMember(int id) {
@@ -58,7 +57,7 @@ final class MembershipChanger {
     return member;
   }
 
-  private long appendMembership(Membership membership) {
+  private long proposeMembership(Membership membership) {
     if (!membership.hasVoters()) {
       throw new RefusedException(
           RefusedException.Reason.INVALID_ARGUMENT, "the last voter cannot be removed");
@@ -73,8 +72,6 @@ final class MembershipChanger {
           RefusedException.Reason.NOT_READY,
           "the change would leave no majority of reachable, verified voters");
     }
-    long index = leader.appendEntry(EntryType.MEMBERSHIP, membership.encode());
-    leader.getFollowers().updateMembers();
-    return index;
+    return leader.appendMembership(membership);
   }
 }

@@ -176,7 +176,11 @@ public final class RaftNode {
     return new MembershipChanger(context, requireLeader()).promoteLearner(id);
   }
 
-  /** Removes a member for good. A leader that removes itself then transfers its leadership. */
+  /**
+   * Removes a member for good. Keep it running until the committed membership lists it in {@link
+   * Membership#removedIds}, one entry later. A leader that removes itself then transfers its
+   * leadership.
+   */
   public long removeMember(int id) {
     return new MembershipChanger(context, requireLeader()).removeMember(id);
   }

@@ -16,10 +16,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The members of the cluster, sorted by id.
  *
- * @param removedIds the ids of former members. They are never reused, so that a cold start can tell
- *     a removed node from one that an old disk has not heard of.
+ * @param leavingId a node that was just removed, or {@link Member#NONE}. Its removal may never
+ *     commit, so a cold start still needs its vote.
+ * @param removedIds the ids of former members whose removal has committed. They are never reused,
+ *     so that a cold start can tell a removed node from one that an old disk has not heard of.
  */
-public record Membership(List<Member> members, List<Integer> removedIds) {
+public record Membership(List<Member> members, int leavingId, List<Integer> removedIds) {
   /** The membership known to a node with an empty disk. */
   public static final Membership EMPTY = of(List.of());
 
@@ -38,7 +40,7 @@ public record Membership(List<Member> members, List<Integer> removedIds) {
   }
 
   public static Membership of(List<Member> members) {
-    return new Membership(members, List.of());
+    return new Membership(members, Member.NONE, List.of());
   }
 
   public @Nullable Member findMember(int id) {
@@ -81,13 +83,18 @@ public record Membership(List<Member> members, List<Integer> removedIds) {
   public Membership withMember(Member member) {
     List<Member> newMembers = new ArrayList<>(getMembersExcept(member.id()));
     newMembers.add(member);
-    return new Membership(newMembers, removedIds);
+    return new Membership(newMembers, leavingId, removedIds);
   }
 
   public Membership withoutMember(int id) {
+    return new Membership(getMembersExcept(id), id, removedIds);
+  }
+
+  /** Returns the membership that records the removal of {@link #leavingId} as committed. */
+  public Membership withRemovalCommitted() {
     List<Integer> newRemovedIds = new ArrayList<>(removedIds);
-    newRemovedIds.add(id);
-    return new Membership(getMembersExcept(id), newRemovedIds);
+    newRemovedIds.add(leavingId);
+    return new Membership(members, Member.NONE, newRemovedIds);
   }
 
   private List<Member> getMembersExcept(int id) {
@@ -98,14 +105,14 @@ public record Membership(List<Member> members, List<Integer> removedIds) {
   public byte[] encode() {
     int maxMemberBytes =
         members.stream().mapToInt(member -> 9 + 3 * member.address().length()).sum();
-    ByteBuffer buffer = ByteBuffer.allocate(9 + maxMemberBytes + 4 * removedIds.size());
+    ByteBuffer buffer = ByteBuffer.allocate(13 + maxMemberBytes + 4 * removedIds.size());
     buffer.put(FORMAT_VERSION).putInt(members.size());
     for (Member member : members) {
       byte[] address = member.address().getBytes(StandardCharsets.UTF_8);
       buffer.putInt(member.id()).putInt(address.length).put(address);
       buffer.put((byte) (member.voter() ? 1 : 0));
     }
-    buffer.putInt(removedIds.size());
+    buffer.putInt(leavingId).putInt(removedIds.size());
     removedIds.forEach(buffer::putInt);
     return Arrays.copyOf(buffer.array(), buffer.position());
   }
@@ -129,11 +136,12 @@ public record Membership(List<Member> members, List<Integer> removedIds) {
         buffer.get(address);
         members.add(new Member(id, new String(address, StandardCharsets.UTF_8), buffer.get() != 0));
       }
+      int leavingId = buffer.getInt();
       List<Integer> removedIds = new ArrayList<>();
       for (int remaining = readLength(buffer); remaining > 0; remaining--) {
         removedIds.add(buffer.getInt());
       }
-      return new Membership(members, removedIds);
+      return new Membership(members, leavingId, removedIds);
     } catch (BufferUnderflowException e) {
       throw new IllegalArgumentException(
           "membership of " + bytes.length + " bytes is truncated", e);

@@ -1,0 +1,201 @@
+package io.revmirror.raft.simulation;
+
+import io.revmirror.raft.RaftConfig;
+import io.revmirror.raft.RaftNode;
+import io.revmirror.raft.RaftStatus;
+import io.revmirror.raft.model.LogWrite;
+import io.revmirror.raft.model.Member;
+import io.revmirror.raft.model.Membership;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** A simulated cluster that checks every {@link Invariant} after each step of every node. */
+public final class Cluster {
+  /** The byte limits are tiny, so that short runs exercise flow control and log reads. */
+  public static final int MAX_APPEND_BYTES = 600;
+
+  public static final int MAX_IN_FLIGHT_BYTES = 2000;
+  private static final int MAX_CACHE_BYTES = 4000;
+  private static final long TIMEOUT_MILLIS = 60_000;
+
+  final Scheduler scheduler = new Scheduler();
+  final RandomGenerator random;
+  final FaultBudget faultBudget;
+  final List<Invariant> invariants;
+  private final SimulatedNetwork network = new SimulatedNetwork(this);
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+
+  /** Formats and starts voters with the ids 1 to {@code voterCount}. */
+  public Cluster(int voterCount, long seed) {
+    random = new SplittableRandom(seed);
+    Membership membership =
+        Membership.of(
+            IntStream.rangeClosed(1, voterCount)
+                .mapToObj(id -> new Member(id, "node-" + id, true))
+                .toList());
+    faultBudget = new FaultBudget(this, membership);
+    invariants =
+        List.of(
+            new OneLeaderPerTerm(),
+            new UniqueEntryPerPosition(),
+            new IdenticalStateMachines(),
+            new DurableCommits(this),
+            new DurableResponses(),
+            new LinearizableReads(),
+            faultBudget);
+    LogWrite initialWrite = LogWrite.createInitial(membership);
+    for (int count = 0; count < voterCount; count++) {
+      SimulatedStorage storage = addEmptyNode().storage;
+      storage.submitWrite(initialWrite);
+      storage.executeSteps(storage.getPendingStepCount());
+    }
+    nodes.forEach(SimulatedNode::start);
+  }
+
+  /** Returns a cluster in which node 1 leads and every node is verified and current. */
+  public static Cluster createSettled(int voterCount, long seed) {
+    Cluster cluster = new Cluster(voterCount, seed);
+    cluster.waitForConvergence();
+    cluster.transferLeadership(1);
+    return cluster;
+  }
+
+  /**
+   * Adds a stopped node with an empty disk. Nodes that start from now on are configured with it.
+   */
+  public SimulatedNode addEmptyNode() {
+    nodes.add(new SimulatedNode(this, nodes.size() + 1));
+    return nodes.getLast();
+  }
+
+  /** Starts a new node, adds it as a learner and promotes it. */
+  public SimulatedNode addVoter() {
+    SimulatedNode node = addEmptyNode();
+    node.start();
+    waitForLeader().getRaft().addLearner(node.getId(), "node-" + node.getId());
+    runUntil(() -> node.getRaft().isVerified());
+    commitCommand();
+    waitForLeader().getRaft().promoteLearner(node.getId());
+    commitCommand();
+    return node;
+  }
+
+  RaftConfig createConfig(int id) {
+    RaftConfig defaults =
+        RaftConfig.createDefault(id, nodes.stream().map(SimulatedNode::getId).toList());
+    return new RaftConfig(
+        id,
+        defaults.configuredIds(),
+        defaults.heartbeatIntervalNanos(),
+        defaults.electionTimeoutNanos(),
+        MAX_APPEND_BYTES,
+        MAX_IN_FLIGHT_BYTES,
+        MAX_CACHE_BYTES);
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  public List<SimulatedNode> getNodes() {
+    return nodes;
+  }
+
+  public SimulatedNode getNode(int id) {
+    return nodes.get(id - 1);
+  }
+
+  public RaftNode getRaft(int id) {
+    return getNode(id).getRaft();
+  }
+
+  public SimulatedDriver getDriver(int id) {
+    return getNode(id).getDriver();
+  }
+
+  public long getNowMillis() {
+    return scheduler.getNowMillis();
+  }
+
+  SimulatedNode drawNode() {
+    return nodes.get(random.nextInt(nodes.size()));
+  }
+
+  /** Draws a delay of up to 2 to the power {@code maxExponent} ms, favoring short ones. */
+  long drawDelayMillis(int maxExponent) {
+    return 1 + random.nextLong(1L << random.nextInt(maxExponent + 1));
+  }
+
+  public void runFor(long durationMillis) {
+    scheduler.runUntil(() -> false, durationMillis);
+  }
+
+  public void runUntil(BooleanSupplier condition) {
+    if (!scheduler.runUntil(condition, TIMEOUT_MILLIS)) {
+      StringBuilder message = new StringBuilder("no progress within " + TIMEOUT_MILLIS + " ms");
+      for (SimulatedNode node : nodes) {
+        message.append("\nnode ").append(node.getId()).append(": ");
+        message.append(node.isRunning() ? node.getRaft().getStatus() : "stopped");
+      }
+      throw new AssertionError(message.toString());
+    }
+  }
+
+  /** Returns the responsive, ready leader with the latest term. */
+  public Optional<SimulatedNode> findLeader() {
+    return nodes.stream()
+        .filter(node -> node.isResponsive() && node.getRaft().isLeaderReady())
+        .max(Comparator.comparingLong(node -> node.getRaft().getTerm()));
+  }
+
+  public SimulatedNode waitForLeader() {
+    runUntil(() -> findLeader().isPresent());
+    return findLeader().orElseThrow();
+  }
+
+  public SimulatedNode waitForLeaderOtherThan(int id) {
+    runUntil(() -> findLeader().filter(leader -> leader.getId() != id).isPresent());
+    return findLeader().orElseThrow();
+  }
+
+  public void transferLeadership(int id) {
+    if (waitForLeader().getId() != id) {
+      waitForLeader().getRaft().transferLeadership(id);
+      runUntil(() -> getRaft(id).isLeaderReady());
+      runFor(100);
+    }
+  }
+
+  /** Commits a command on the current leader and returns its index. */
+  public long commitCommand() {
+    SimulatedDriver leader = waitForLeader().getDriver();
+    long index = leader.proposeCommand();
+    runUntil(() -> leader.getAppliedIndex() >= index);
+    return index;
+  }
+
+  /** Waits until a voter leads and every running member is verified and has applied its log. */
+  public void waitForConvergence() {
+    runUntil(() -> findLeader().filter(this::isConverged).isPresent());
+    runFor(100);
+  }
+
+  private boolean isConverged(SimulatedNode leader) {
+    RaftStatus status = leader.getRaft().getStatus();
+    return status.membership().isVoter(leader.getId())
+        && status.membership().members().stream()
+            .map(member -> getNode(member.id()))
+            .filter(SimulatedNode::isRunning)
+            .allMatch(
+                node ->
+                    node.getRaft().isVerified()
+                        && node.getRaft().getTerm() == status.term()
+                        && node.getDriver().getAppliedIndex() == status.lastIndex());
+  }
+}

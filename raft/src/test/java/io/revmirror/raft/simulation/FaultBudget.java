@@ -1,0 +1,55 @@
+package io.revmirror.raft.simulation;
+
+import io.revmirror.raft.model.EntryType;
+import io.revmirror.raft.model.LogEntry;
+import io.revmirror.raft.model.Membership;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The assumption under which the other invariants hold: the nodes that have lost data and are not
+ * verified again are never a majority of a membership that is in effect or may come into effect.
+ */
+final class FaultBudget implements Invariant {
+  private final Cluster cluster;
+
+  /** The committed membership, followed by those proposed after it. */
+  private final List<Membership> memberships = new ArrayList<>();
+
+  private long committedIndex = 1;
+
+  FaultBudget(Cluster cluster, Membership initial) {
+    this.cluster = cluster;
+    memberships.add(initial);
+  }
+
+  Membership getCommittedMembership() {
+    return memberships.getFirst();
+  }
+
+  void addProposal(Membership membership) {
+    memberships.add(membership);
+  }
+
+  boolean allowsMembership(Membership membership) {
+    return !membership.hasMajority(id -> cluster.getNode(id).hasLostData());
+  }
+
+  boolean allowsDataLoss(SimulatedNode node) {
+    return memberships.stream()
+        .noneMatch(
+            membership ->
+                membership.hasMajority(
+                    id -> id == node.getId() || cluster.getNode(id).hasLostData()));
+  }
+
+  @Override
+  public void checkApplied(SimulatedNode node, LogEntry entry) {
+    if (entry.type() == EntryType.MEMBERSHIP && entry.index() > committedIndex) {
+      committedIndex = entry.index();
+      Membership committed = Membership.decode(entry.payload());
+      memberships.subList(0, Math.max(memberships.indexOf(committed), 0)).clear();
+      memberships.set(0, committed);
+    }
+  }
+}
