@@ -10,7 +10,9 @@ public final class ClusterMessages {
           new MessageType<>(10, Hello.class, Hello::readFrom),
           new MessageType<>(11, Welcome.class, Welcome::readFrom),
           new MessageType<>(12, Topology.class, Topology::readFrom),
-          new MessageType<>(13, RaftPayload.class, RaftPayload::readFrom));
+          new MessageType<>(13, RaftPayload.class, RaftPayload::readFrom),
+          new MessageType<>(14, PeerHeartbeat.class, PeerHeartbeat::readFrom),
+          new MessageType<>(15, ForwardedPayload.class, ForwardedPayload::readFrom));
 
   private ClusterMessages() {}
 }

@@ -1,0 +1,31 @@
+package io.revmirror.protocol.admin;
+
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.model.IndexState;
+
+/**
+ * An index and the progress of its build.
+ *
+ * @param indexedRowCount how many of the {@code coveredRowCount} rows the backfill has passed
+ * @param failure why the build failed; otherwise empty
+ */
+public record IndexStatus(
+    String name, IndexState state, long indexedRowCount, long coveredRowCount, String failure) {
+  public static IndexStatus readFrom(ByteReader reader) {
+    return new IndexStatus(
+        reader.readString(),
+        reader.readEnum(IndexState.values()),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readString());
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeString(name);
+    writer.writeEnum(state);
+    writer.writeVarLong(indexedRowCount);
+    writer.writeVarLong(coveredRowCount);
+    writer.writeString(failure);
+  }
+}

@@ -1,0 +1,43 @@
+package io.revmirror.protocol.admin;
+
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
+
+/**
+ * A mirror as of its last probe.
+ *
+ * @param lagRevisions how far the mirror was behind the node when the probe arrived
+ * @param totalBytes the size of the snapshot that the mirror is loading, or 0
+ */
+public record MirrorStatus(
+    String name,
+    String address,
+    String state,
+    long revision,
+    long lagRevisions,
+    long probeAgeMillis,
+    long loadedBytes,
+    long totalBytes) {
+  public static MirrorStatus readFrom(ByteReader reader) {
+    return new MirrorStatus(
+        reader.readString(),
+        reader.readString(),
+        reader.readString(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong());
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeString(name);
+    writer.writeString(address);
+    writer.writeString(state);
+    writer.writeVarLong(revision);
+    writer.writeVarLong(lagRevisions);
+    writer.writeVarLong(probeAgeMillis);
+    writer.writeVarLong(loadedBytes);
+    writer.writeVarLong(totalBytes);
+  }
+}
