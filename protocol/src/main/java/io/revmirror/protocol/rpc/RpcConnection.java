@@ -41,11 +41,15 @@ public final class RpcConnection {
   private volatile @Nullable Welcome welcome;
   private volatile boolean closed;
 
-  private RpcConnection(Network network, EventLoop loop, Endpoint endpoint, RpcListener listener) {
+  private RpcConnection(
+      Network network, EventLoop loop, Endpoint endpoint, Hello.Kind kind, RpcListener listener) {
     this.endpoint = endpoint;
     this.loop = loop;
     this.listener = listener;
-    this.connection = network.connect(endpoint, loop, new ReplyHandler());
+    this.connection =
+        kind == Hello.Kind.MIRROR
+            ? network.connectToMirror(endpoint, loop, new ReplyHandler())
+            : network.connect(endpoint, loop, new ReplyHandler());
   }
 
   /**
@@ -62,7 +66,7 @@ public final class RpcConnection {
     return CompletableFuture.completedFuture(endpoint)
         .thenComposeAsync(
             target ->
-                new RpcConnection(network, loop, target, listener)
+                new RpcConnection(network, loop, target, hello.kind(), listener)
                     .performHandshake(hello, timeoutNanos),
             loop);
   }

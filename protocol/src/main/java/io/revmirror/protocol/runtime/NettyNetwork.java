@@ -26,10 +26,20 @@ final class NettyNetwork implements Network {
 
   @Override
   public Connection connect(Endpoint endpoint, EventLoop loop, ConnectionHandler handler) {
+    return openConnection(endpoint, true, loop, handler);
+  }
+
+  @Override
+  public Connection connectToMirror(Endpoint endpoint, EventLoop loop, ConnectionHandler handler) {
+    return openConnection(endpoint, false, loop, handler);
+  }
+
+  private Connection openConnection(
+      Endpoint endpoint, boolean verifyHost, EventLoop loop, ConnectionHandler handler) {
     NioSocketChannel channel = new NioSocketChannel();
     channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
     if (tls != null) {
-      channel.pipeline().addLast(tls.createClientHandler(channel, endpoint));
+      channel.pipeline().addLast(tls.createClientHandler(channel, endpoint, verifyHost));
     }
     NettyConnection connection =
         NettyConnection.createOutbound(channel, endpoint, (NettyEventLoop) loop, handler);

@@ -13,6 +13,12 @@ public interface Network {
   Connection connect(Endpoint endpoint, EventLoop loop, ConnectionHandler handler);
 
   /**
+   * Like {@link #connect}, but accepts a trusted certificate for any host. Mirrors are known by
+   * their current address, which their certificates do not name.
+   */
+  Connection connectToMirror(Endpoint endpoint, EventLoop loop, ConnectionHandler handler);
+
+  /**
    * Binds {@code endpoint} and assigns accepted connections to {@code loops} in turn. {@code
    * handlerFactory} runs on the loop of the connection, once it is authenticated.
    *

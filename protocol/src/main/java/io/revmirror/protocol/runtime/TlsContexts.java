@@ -7,6 +7,7 @@ import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.security.TlsConfig;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
 
 /** The loaded certificates of a process. Handshake cryptography runs off the event loops. */
 final class TlsContexts {
@@ -28,8 +29,15 @@ final class TlsContexts {
     return serverContext.newHandler(channel.alloc(), handshakeExecutor);
   }
 
-  SslHandler createClientHandler(Channel channel, Endpoint server) {
-    return clientContext.newHandler(
-        channel.alloc(), server.host(), server.port(), handshakeExecutor);
+  SslHandler createClientHandler(Channel channel, Endpoint server, boolean verifyHost) {
+    SslHandler handler =
+        clientContext.newHandler(channel.alloc(), server.host(), server.port(), handshakeExecutor);
+    if (!verifyHost) {
+      SSLParameters parameters = handler.engine().getSSLParameters();
+      // The engine ignores null here; the empty string is what turns the check off.
+      parameters.setEndpointIdentificationAlgorithm("");
+      handler.engine().setSSLParameters(parameters);
+    }
+    return handler;
   }
 }
