@@ -7,10 +7,13 @@ import java.util.List;
 public final class SnapshotMessages {
   public static final List<MessageType<?>> TYPES =
       List.of(
-          new MessageType<>(100, ManifestRequest.class, reader -> new ManifestRequest()),
+          new MessageType<>(100, ManifestRequest.class, ManifestRequest::readFrom),
           new MessageType<>(101, ManifestReply.class, ManifestReply::readFrom),
           new MessageType<>(102, ChunkRequest.class, ChunkRequest::readFrom),
-          new MessageType<>(103, ChunkReply.class, ChunkReply::readFrom));
+          new MessageType<>(103, ChunkReply.class, ChunkReply::readFrom),
+          new MessageType<>(104, ChunkRedirect.class, ChunkRedirect::readFrom),
+          new MessageType<>(105, LeaseRequest.class, LeaseRequest::readFrom),
+          new MessageType<>(106, LeaseReply.class, LeaseReply::readFrom));
 
   private SnapshotMessages() {}
 }

@@ -1,0 +1,56 @@
+package io.revmirror.client.internal.peer;
+
+import static java.util.Objects.requireNonNull;
+
+import io.revmirror.engine.disk.Disk;
+import io.revmirror.engine.disk.DiskFile;
+import io.revmirror.engine.snapshot.SnapshotManifest;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The verified chunks of one snapshot, kept on disk so that sharing them costs no heap. The file is
+ * deleted as soon as it is open and never synced, so nothing outlives the process. Thread-safe.
+ */
+final class ChunkSpool implements Closeable {
+  private final SnapshotManifest manifest;
+  private final DiskFile file;
+  private final AtomicLong size = new AtomicLong();
+  private final Map<Integer, Long> chunkOffsets = new ConcurrentHashMap<>();
+
+  ChunkSpool(Disk disk, Path path, SnapshotManifest manifest) throws IOException {
+    this.manifest = manifest;
+    this.file = disk.openForWriting(path);
+    disk.delete(path);
+  }
+
+  SnapshotManifest getManifest() {
+    return manifest;
+  }
+
+  boolean hasChunk(int chunkIndex) {
+    return chunkOffsets.containsKey(chunkIndex);
+  }
+
+  void writeChunk(int chunkIndex, byte[] chunk) throws IOException {
+    long offset = size.getAndAdd(chunk.length);
+    file.write(offset, chunk);
+    chunkOffsets.put(chunkIndex, offset);
+  }
+
+  /** Requires {@link #hasChunk}. The receiver verifies the bytes. */
+  byte[] readChunk(int chunkIndex) throws IOException {
+    return file.read(
+        requireNonNull(chunkOffsets.get(chunkIndex)),
+        manifest.chunks().get(chunkIndex).compressedBytes());
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+}

@@ -1,0 +1,129 @@
+package io.revmirror.client.internal.peer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.revmirror.engine.disk.DiskTasks;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.runtime.Connection;
+import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.snapshot.ChunkReply;
+import io.revmirror.protocol.snapshot.ChunkRequest;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Answers chunk requests from the current {@link ChunkSpool}. The store names a mirror as a source
+ * as soon as that mirror has requested a chunk, so a request may arrive before the chunk and then
+ * waits for it. Confined to the peer loop.
+ */
+final class SpoolService {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SpoolService.class);
+  private static final long CHUNK_WAIT_TIMEOUT_NANOS = MILLISECONDS.toNanos(1500);
+  private static final int MAX_PENDING_REQUESTS = 256;
+
+  private record PendingRequest(Connection connection, long requestId, int chunkIndex) {
+    void sendFailure(ErrorCode code, String message) {
+      connection.send(requestId, new Failure(code, message));
+    }
+  }
+
+  private final EventLoop loop;
+  private final Executor diskWorker;
+  private final List<PendingRequest> waitingRequests = new ArrayList<>();
+  private int activeReadCount;
+  private @Nullable ChunkSpool spool;
+
+  SpoolService(EventLoop loop, Executor diskWorker) {
+    this.loop = loop;
+    this.diskWorker = diskWorker;
+  }
+
+  /** Closes the current spool and serves {@code newSpool} instead. */
+  void replaceSpool(@Nullable ChunkSpool newSpool) {
+    ChunkSpool oldSpool = spool;
+    spool = newSpool;
+    waitingRequests.forEach(SpoolService::refuseAsNotReady);
+    waitingRequests.clear();
+    if (oldSpool != null) {
+      diskWorker.execute(() -> closeSpool(oldSpool));
+    }
+  }
+
+  /** Closes {@code expiredSpool} unless it has been replaced already. */
+  void removeSpool(ChunkSpool expiredSpool) {
+    if (expiredSpool.equals(spool)) {
+      replaceSpool(null);
+    }
+  }
+
+  void handleRequest(Connection connection, long requestId, UUID clusterId, ChunkRequest request) {
+    PendingRequest pending = new PendingRequest(connection, requestId, request.chunkIndex());
+    if (spool == null
+        || spool.getManifest().revision() != request.snapshotRevision()
+        || !spool.getManifest().clusterId().equals(clusterId)) {
+      pending.sendFailure(
+          ErrorCode.SNAPSHOT_UNAVAILABLE,
+          "this mirror has no snapshot of revision " + request.snapshotRevision());
+    } else if (waitingRequests.size() + activeReadCount >= MAX_PENDING_REQUESTS) {
+      refuseAsNotReady(pending);
+    } else if (spool.hasChunk(request.chunkIndex())) {
+      sendChunk(spool, pending);
+    } else {
+      waitingRequests.add(pending);
+      loop.schedule(
+          CHUNK_WAIT_TIMEOUT_NANOS,
+          () -> {
+            if (waitingRequests.remove(pending)) {
+              refuseAsNotReady(pending);
+            }
+          });
+    }
+  }
+
+  /** Answers the waiting requests whose chunks have arrived. */
+  void serveWaitingRequests() {
+    for (Iterator<PendingRequest> iterator = waitingRequests.iterator(); iterator.hasNext(); ) {
+      PendingRequest request = iterator.next();
+      if (spool != null && spool.hasChunk(request.chunkIndex())) {
+        iterator.remove();
+        sendChunk(spool, request);
+      }
+    }
+  }
+
+  private void sendChunk(ChunkSpool source, PendingRequest request) {
+    activeReadCount++;
+    DiskTasks.handleResult(
+        DiskTasks.submitTask(diskWorker, () -> source.readChunk(request.chunkIndex())),
+        loop,
+        chunk -> {
+          activeReadCount--;
+          request.connection().send(request.requestId(), new ChunkReply(chunk));
+        },
+        error -> {
+          activeReadCount--;
+          request.sendFailure(ErrorCode.STORAGE_FAILURE, error.toString());
+        });
+  }
+
+  private static void refuseAsNotReady(PendingRequest request) {
+    request.sendFailure(
+        ErrorCode.NOT_READY, "chunk " + request.chunkIndex() + " cannot be served yet");
+  }
+
+  private static void closeSpool(ChunkSpool spool) {
+    try {
+      spool.close();
+    } catch (IOException e) {
+      LOGGER.warn("Could not close the spool of the {}", spool.getManifest(), e);
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package io.revmirror.engine.disk;
+
+import io.revmirror.engine.Engine;
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.engine.snapshot.SnapshotLoader;
+import io.revmirror.engine.snapshot.SnapshotManifest;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * An open snapshot file: a checkpoint, a mirror's cache or a backup. Methods are thread-safe.
+ *
+ * <pre>
+ * file    = magic:i32 version:i32 chunk* trailer trailerBytes:i32
+ * trailer = manifest:bytes chunkOffset:i64*
+ * </pre>
+ *
+ * <p>Chunks are stored in any order. The manifest has a checksum and holds each chunk's hash, so a
+ * damaged offset is detected as a damaged chunk.
+ */
+public final class SnapshotFile implements Closeable {
+  static final int MAGIC = 0x52564D53; // "RVMS"
+  static final int FORMAT_VERSION = 1;
+  static final int HEADER_BYTES = 8;
+  private static final int MAX_TRAILER_BYTES = 128 << 20;
+
+  private final Path path;
+  private final DiskFile file;
+  private final SnapshotManifest manifest;
+  private final long[] chunkOffsets;
+
+  private SnapshotFile(Path path, DiskFile file) throws IOException {
+    this.path = path;
+    this.file = file;
+    long trailerEnd = file.getSize() - Integer.BYTES;
+    if (trailerEnd < HEADER_BYTES || readInt(0) != MAGIC) {
+      throw new MalformedDataException("the snapshot file header is missing");
+    }
+    int version = readInt(Integer.BYTES);
+    if (version != FORMAT_VERSION) {
+      throw new MalformedDataException(
+          "format version is " + version + ", expected " + FORMAT_VERSION);
+    }
+    int trailerBytes = readInt(trailerEnd);
+    if (trailerBytes < 0 || trailerBytes > Math.min(MAX_TRAILER_BYTES, trailerEnd - HEADER_BYTES)) {
+      throw new MalformedDataException("trailer length " + trailerBytes + " is out of range");
+    }
+    long chunksEnd = trailerEnd - trailerBytes;
+    ByteReader trailer = new ByteReader(file.read(chunksEnd, trailerBytes));
+    manifest = SnapshotManifest.decode(trailer.readBytes());
+    chunkOffsets = new long[manifest.getChunkCount()];
+    for (int index = 0; index < chunkOffsets.length; index++) {
+      long offset = trailer.readLong();
+      if (offset < HEADER_BYTES
+          || offset > chunksEnd - manifest.chunks().get(index).compressedBytes()) {
+        throw new MalformedDataException(
+            "offset " + offset + " of chunk " + index + " is out of range");
+      }
+      chunkOffsets[index] = offset;
+    }
+    trailer.requireEnd();
+  }
+
+  /**
+   * Opens the file and reads its manifest.
+   *
+   * @throws MalformedDataException if it is not a complete snapshot file
+   */
+  public static SnapshotFile open(Disk disk, Path path) throws IOException {
+    DiskFile file = disk.openForReading(path);
+    try {
+      return new SnapshotFile(path, file);
+    } catch (MalformedDataException e) {
+      file.close();
+      throw new MalformedDataException(path + " is not a valid snapshot: " + e.getMessage(), e);
+    } catch (IOException e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  public SnapshotManifest getManifest() {
+    return manifest;
+  }
+
+  /**
+   * Reads a compressed chunk.
+   *
+   * @throws MalformedDataException if it does not match the manifest
+   */
+  public byte[] readChunk(int chunkIndex) throws IOException {
+    byte[] chunk = readUnverifiedChunk(chunkIndex);
+    if (!manifest.chunks().get(chunkIndex).matchesChunk(chunk)) {
+      throw new MalformedDataException(
+          "chunk " + chunkIndex + " of " + path + " does not match its hash");
+    }
+    return chunk;
+  }
+
+  /** Loads every chunk. The future fails with {@link MalformedDataException} if one is damaged. */
+  public CompletableFuture<Engine> loadEngine(Executor workers, int parallelism) {
+    return DiskTasks.submitTask(workers, () -> new SnapshotLoader(manifest))
+        .thenCompose(
+            loader -> {
+              AtomicInteger nextIndex = new AtomicInteger();
+              return DiskTasks.repeatStep(
+                      workers, parallelism, () -> loadChunk(loader, nextIndex.getAndIncrement()))
+                  .thenApplyAsync(_ -> loader.finish(), workers)
+                  .whenComplete((_, _) -> loader.close());
+            });
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+
+  private boolean loadChunk(SnapshotLoader loader, int chunkIndex) throws IOException {
+    if (chunkIndex >= chunkOffsets.length) {
+      return false;
+    }
+    loader.loadChunk(chunkIndex, readUnverifiedChunk(chunkIndex));
+    return true;
+  }
+
+  private byte[] readUnverifiedChunk(int chunkIndex) throws IOException {
+    return file.read(chunkOffsets[chunkIndex], manifest.chunks().get(chunkIndex).compressedBytes());
+  }
+
+  private int readInt(long position) throws IOException {
+    return new ByteReader(file.read(position, Integer.BYTES)).readInt();
+  }
+}

@@ -1,0 +1,133 @@
+package io.revmirror.engine.disk;
+
+import static java.util.Objects.requireNonNull;
+
+import io.revmirror.engine.EngineView;
+import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.snapshot.SnapshotManifest;
+import io.revmirror.engine.snapshot.SnapshotWriter;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+
+/**
+ * Writes a {@link SnapshotFile} under a temporary name, and renames it once it is complete and
+ * synced. Methods are thread-safe.
+ */
+public final class SnapshotFileWriter implements Closeable {
+  /** The suffix of a file that is incomplete and may be deleted after a restart. */
+  public static final String TEMPORARY_SUFFIX = ".tmp";
+
+  /** The {@code syncIntervalBytes} for a disk that holds no log. */
+  public static final int LARGE_SYNC_INTERVAL_BYTES = 256 << 20;
+
+  private final Disk disk;
+  private final Path path;
+  private final Path temporaryPath;
+  private final DiskFile file;
+  private final int syncIntervalBytes;
+  private final NavigableMap<Integer, Long> chunkOffsets = new TreeMap<>();
+  private long size;
+
+  /**
+   * Creates the temporary file.
+   *
+   * @param syncIntervalBytes the most bytes that one sync flushes, and so the most that a
+   *     concurrent sync of the log waits for
+   */
+  public SnapshotFileWriter(Disk disk, Path path, int syncIntervalBytes) throws IOException {
+    this.disk = disk;
+    this.path = path.toAbsolutePath();
+    this.temporaryPath = this.path.resolveSibling(path.getFileName() + TEMPORARY_SUFFIX);
+    this.syncIntervalBytes = syncIntervalBytes;
+    disk.delete(temporaryPath);
+    this.file = disk.openForWriting(temporaryPath);
+    this.size = SnapshotFile.HEADER_BYTES;
+  }
+
+  /** Writes {@code view} at full speed. The caller keeps it open until the future completes. */
+  public static CompletableFuture<Void> writeView(
+      Disk disk, Path path, EngineView view, UUID clusterId, Executor workers, int parallelism) {
+    return DiskTasks.submitTask(
+            workers, () -> new SnapshotFileWriter(disk, path, LARGE_SYNC_INTERVAL_BYTES))
+        .thenCompose(
+            writer -> {
+              SnapshotWriter source = new SnapshotWriter(view);
+              return DiskTasks.repeatStep(
+                      workers, parallelism, () -> writer.appendNextChunk(source) > 0)
+                  .<Void>handleAsync(
+                      (_, error) -> {
+                        try (writer) {
+                          if (error != null) {
+                            throw new CompletionException(error.getCause());
+                          }
+                          writer.commit(source.finish(clusterId, new byte[0]));
+                          return null;
+                        } catch (IOException e) {
+                          throw new CompletionException(e);
+                        }
+                      },
+                      workers);
+            });
+  }
+
+  /** Encodes and appends the next chunk of {@code source}. Returns its size, or 0 at the end. */
+  public int appendNextChunk(SnapshotWriter source) throws IOException {
+    SnapshotWriter.PendingChunk pendingChunk = source.nextChunk();
+    if (pendingChunk == null) {
+      return 0;
+    }
+    byte[] chunk = pendingChunk.encode();
+    appendChunk(pendingChunk.getIndex(), chunk);
+    return chunk.length;
+  }
+
+  /** Appends a chunk. Chunks may come in any order. */
+  public synchronized void appendChunk(int chunkIndex, byte[] chunk) throws IOException {
+    long chunkOffset = size;
+    int writtenBytes = 0;
+    while (writtenBytes < chunk.length) {
+      int length =
+          (int) Math.min(chunk.length - writtenBytes, syncIntervalBytes - size % syncIntervalBytes);
+      file.write(size, chunk, writtenBytes, length);
+      writtenBytes += length;
+      size += length;
+      if (size % syncIntervalBytes == 0) {
+        file.sync();
+      }
+    }
+    chunkOffsets.put(chunkIndex, chunkOffset);
+  }
+
+  /** Appends {@code manifest} and makes the file durable under its final name. */
+  public synchronized void commit(SnapshotManifest manifest) throws IOException {
+    if (chunkOffsets.size() != manifest.getChunkCount()) {
+      throw new IllegalStateException(chunkOffsets.size() + " chunks were written for " + manifest);
+    }
+    ByteWriter trailer = new ByteWriter().writeBytes(manifest.encode());
+    chunkOffsets.values().forEach(trailer::writeLong);
+    file.write(size, trailer.writeInt(trailer.getSize()).toByteArray());
+    file.write(
+        0,
+        new ByteWriter()
+            .writeInt(SnapshotFile.MAGIC)
+            .writeInt(SnapshotFile.FORMAT_VERSION)
+            .toByteArray());
+    file.sync();
+    disk.rename(temporaryPath, path);
+    disk.syncDirectory(requireNonNull(path.getParent()));
+  }
+
+  /** Closes the file, and deletes it unless it was committed. */
+  @Override
+  public synchronized void close() throws IOException {
+    file.close();
+    disk.delete(temporaryPath);
+  }
+}

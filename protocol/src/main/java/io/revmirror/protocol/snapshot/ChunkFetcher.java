@@ -1,0 +1,101 @@
+package io.revmirror.protocol.snapshot;
+
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.Message;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Fetches single chunks of one snapshot, retrying until some node or peer delivers. Confined to the
+ * download's loop.
+ */
+final class ChunkFetcher {
+  /**
+   * A chunk that has not been verified yet.
+   *
+   * @param sourceExclusion to run if the bytes do not match the manifest
+   */
+  record FetchedChunk(int index, byte[] bytes, Runnable sourceExclusion) {}
+
+  /** Receives the events of the fetcher. */
+  interface Listener {
+    void onChunk(FetchedChunk chunk);
+
+    /** A node is alive, but its bandwidth budget goes to older downloads. */
+    void onQueued();
+  }
+
+  private final NodeSources nodes;
+  private final PeerSources peers;
+  private final long snapshotRevision;
+  private final long startTimeMillis;
+  private final int peerPort;
+  private final Listener listener;
+  private final Queue<Integer> deferredIndexes = new ArrayDeque<>();
+
+  ChunkFetcher(
+      NodeSources nodes,
+      PeerSources peers,
+      long snapshotRevision,
+      long startTimeMillis,
+      int peerPort,
+      Listener listener) {
+    this.nodes = nodes;
+    this.peers = peers;
+    this.snapshotRevision = snapshotRevision;
+    this.startTimeMillis = startTimeMillis;
+    this.peerPort = peerPort;
+    this.listener = listener;
+  }
+
+  void fetchChunk(int chunkIndex) {
+    requestFromNode(chunkIndex, peerPort != 0);
+  }
+
+  /** Repeats the requests that had no source or were refused as overload. */
+  void retryDeferredChunks() {
+    for (int remaining = deferredIndexes.size(); remaining > 0; remaining--) {
+      fetchChunk(deferredIndexes.remove());
+    }
+  }
+
+  private void requestFromNode(int chunkIndex, boolean allowRedirect) {
+    if (!nodes.hasSource()) {
+      deferredIndexes.add(chunkIndex);
+      return;
+    }
+    ChunkRequest request =
+        new ChunkRequest(
+            snapshotRevision,
+            chunkIndex,
+            startTimeMillis,
+            !nodes.hasFollower(),
+            peerPort,
+            allowRedirect);
+    nodes.requestChunk(request, (node, reply) -> onNodeReply(request, node, reply));
+  }
+
+  private void onNodeReply(ChunkRequest request, Endpoint node, Message reply) {
+    int chunkIndex = request.chunkIndex();
+    switch (reply) {
+      case ChunkReply chunk ->
+          listener.onChunk(
+              new FetchedChunk(chunkIndex, chunk.bytes(), () -> nodes.excludeNode(node)));
+      case ChunkRedirect redirect ->
+          peers.requestChunk(
+              redirect.peers().iterator(),
+              request,
+              (peer, bytes) ->
+                  listener.onChunk(
+                      new FetchedChunk(chunkIndex, bytes, () -> peers.excludePeer(peer))),
+              () -> requestFromNode(chunkIndex, false));
+      case Failure failure when failure.code() == ErrorCode.OVERLOADED -> {
+        listener.onQueued();
+        deferredIndexes.add(chunkIndex);
+      }
+      default -> requestFromNode(chunkIndex, request.allowRedirect());
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package io.revmirror.protocol.snapshot;
+
+import io.revmirror.engine.Engine;
+import io.revmirror.engine.snapshot.SnapshotLoader;
+import io.revmirror.engine.snapshot.SnapshotManifest;
+
+/** Loads a downloaded snapshot into a new engine. */
+public final class EngineSink implements SnapshotSink<Engine> {
+  private final SnapshotLoader loader;
+
+  public EngineSink(SnapshotManifest manifest) {
+    loader = new SnapshotLoader(manifest);
+  }
+
+  @Override
+  public void acceptChunk(int chunkIndex, byte[] chunk) {
+    loader.loadChunk(chunkIndex, chunk);
+  }
+
+  @Override
+  public Engine finish() {
+    return loader.finish();
+  }
+
+  @Override
+  public void discardResult(Engine engine) {
+    engine.close();
+  }
+
+  @Override
+  public void close() {
+    loader.close();
+  }
+}

@@ -1,0 +1,93 @@
+package io.revmirror.protocol.snapshot;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.engine.snapshot.SnapshotManifest;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.rpc.RpcException;
+import io.revmirror.protocol.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Asks every node for its newest snapshot, and selects the newest that a follower has. The leader's
+ * is selected only if no follower offers one. Confined to the download's loop.
+ */
+final class ManifestSelection {
+  /** How long a silent node delays the selection once a follower has made an offer. */
+  private static final long REMAINING_REPLIES_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
+
+  private static final Comparator<Offer> PREFERENCE =
+      Comparator.comparing((Offer offer) -> !offer.isLeader())
+          .thenComparingLong(offer -> offer.manifest().revision());
+
+  private record Offer(SnapshotManifest manifest, boolean isLeader) {}
+
+  private final EventLoop loop;
+  private final int nodeCount;
+  private final CompletableFuture<SnapshotManifest> result = new CompletableFuture<>();
+  private final List<Offer> offers = new ArrayList<>();
+  private final List<Failure> failures = new ArrayList<>();
+
+  private ManifestSelection(EventLoop loop, int nodeCount) {
+    this.loop = loop;
+    this.nodeCount = nodeCount;
+  }
+
+  static CompletableFuture<SnapshotManifest> selectManifest(
+      EventLoop loop, SourceConnections connections, DownloadOptions options) {
+    ManifestSelection selection = new ManifestSelection(loop, options.nodes().size());
+    ManifestRequest request = new ManifestRequest(options.minRevision(), options.minLogIndex());
+    for (Endpoint node : options.nodes()) {
+      connections.sendRequest(node, request, NodeSources.INITIAL_TIMEOUT_NANOS, selection::onReply);
+    }
+    selection.completeIfAllReplied();
+    return selection.result;
+  }
+
+  private void onReply(Message reply) {
+    switch (reply) {
+      case ManifestReply manifestReply -> addOffer(manifestReply);
+      case Failure failure -> failures.add(failure);
+      default -> failures.add(new Failure(ErrorCode.INTERNAL, "unexpected reply " + reply));
+    }
+    completeIfAllReplied();
+  }
+
+  private void addOffer(ManifestReply reply) {
+    try {
+      offers.add(new Offer(SnapshotManifest.decode(reply.bytes()), reply.isLeader()));
+      if (!reply.isLeader()) {
+        loop.schedule(REMAINING_REPLIES_TIMEOUT_NANOS, this::completeSelection);
+      }
+    } catch (MalformedDataException e) {
+      failures.add(new Failure(ErrorCode.CORRUPT_DATA, String.valueOf(e.getMessage())));
+    }
+  }
+
+  private void completeIfAllReplied() {
+    if (offers.size() + failures.size() == nodeCount) {
+      completeSelection();
+    }
+  }
+
+  private void completeSelection() {
+    if (!offers.isEmpty()) {
+      result.complete(Collections.max(offers, PREFERENCE).manifest());
+      return;
+    }
+    List<ErrorCode> codes = failures.stream().map(Failure::code).distinct().toList();
+    result.completeExceptionally(
+        new RpcException(
+            codes.size() == 1 ? codes.getFirst() : ErrorCode.SNAPSHOT_UNAVAILABLE,
+            RpcException.Delivery.ANSWERED,
+            "no node offers a snapshot: " + failures.stream().map(Failure::message).toList()));
+  }
+}

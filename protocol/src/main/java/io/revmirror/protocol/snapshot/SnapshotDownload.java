@@ -1,0 +1,231 @@
+package io.revmirror.protocol.snapshot;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.engine.disk.DiskTasks;
+import io.revmirror.engine.snapshot.SnapshotManifest;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.rpc.RpcException;
+import io.revmirror.protocol.runtime.Environment;
+import io.revmirror.protocol.runtime.EventLoop;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Downloads the newest snapshot into a sink, in parallel from all followers and from other mirrors.
+ *
+ * <p>The manifest always comes from a store node, and every chunk is verified against it, so a
+ * failing source can only cost time: its chunks are requested elsewhere, and loaded chunks are
+ * kept. At most {@value #WINDOW_CHUNK_COUNT} chunks are in flight or in the sink at once. State is
+ * confined to the loop; public methods are thread-safe.
+ */
+public final class SnapshotDownload<T> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotDownload.class);
+  private static final int WINDOW_CHUNK_COUNT = 24;
+  private static final long LEASE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+  private static final long NO_SOURCE_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+  private final Environment environment;
+  private final EventLoop loop;
+  private final Executor workers;
+  private final DownloadOptions options;
+  private final SourceConnections nodeConnections;
+  private final NodeSources nodes;
+  private final CompletableFuture<T> result = new CompletableFuture<>();
+  private final AtomicLong loadedBytes = new AtomicLong();
+  private volatile @Nullable SnapshotManifest selectedManifest;
+  private volatile long lastProgressNanos;
+
+  private SnapshotDownload(
+      Environment environment, EventLoop loop, Executor workers, DownloadOptions options) {
+    this.environment = environment;
+    this.loop = loop;
+    this.workers = workers;
+    this.options = options;
+    this.nodeConnections = new SourceConnections(environment.getNetwork(), loop, options.hello());
+    this.nodes = new NodeSources(nodeConnections, options.nodes());
+    this.lastProgressNanos = environment.nanoTime();
+  }
+
+  /** Starts a download whose sink runs on {@code workers}. */
+  public static <T> SnapshotDownload<T> start(
+      Environment environment,
+      EventLoop loop,
+      Executor workers,
+      DownloadOptions options,
+      SnapshotSink.Factory<T> sinkFactory) {
+    SnapshotDownload<T> download = new SnapshotDownload<>(environment, loop, workers, options);
+    loop.execute(() -> download.selectManifest(sinkFactory));
+    return download;
+  }
+
+  /**
+   * Returns the sink's result. It completes on the loop, and fails with an {@link RpcException} if
+   * no node can serve the snapshot, or with the exception of the sink.
+   */
+  public CompletableFuture<T> getResult() {
+    return result;
+  }
+
+  /** Stops the download and frees its sink. Call it before closing the workers. */
+  public void cancel() {
+    result.cancel(false);
+  }
+
+  /** Returns the manifest, or null until it has been selected. */
+  public @Nullable SnapshotManifest getManifest() {
+    return selectedManifest;
+  }
+
+  /** Returns the compressed size of the chunks that the sink has accepted. */
+  public long getLoadedBytes() {
+    return loadedBytes.get();
+  }
+
+  /** Returns when a chunk was last loaded, or a node last reported the download as queued. */
+  public long getLastProgressNanos() {
+    return lastProgressNanos;
+  }
+
+  private void selectManifest(SnapshotSink.Factory<T> sinkFactory) {
+    runOnCompletion(loop, nodeConnections::close);
+    continueWith(
+        ManifestSelection.selectManifest(loop, nodeConnections, options),
+        manifest -> {
+          selectedManifest = manifest;
+          continueWith(
+              DiskTasks.submitTask(workers, () -> openSink(sinkFactory, manifest)),
+              sink -> new Transfer(manifest, sink).start());
+        });
+  }
+
+  private SnapshotSink<T> openSink(SnapshotSink.Factory<T> sinkFactory, SnapshotManifest manifest)
+      throws IOException {
+    SnapshotSink<T> sink = sinkFactory.openSink(manifest);
+    runOnCompletion(workers, () -> closeSink(sink));
+    return sink;
+  }
+
+  private static void closeSink(SnapshotSink<?> sink) {
+    try {
+      sink.close();
+    } catch (IOException e) {
+      LOGGER.warn("Could not close the sink of a snapshot download", e);
+    }
+  }
+
+  private void runOnCompletion(Executor executor, Runnable task) {
+    DiskTasks.handleResult(result, executor, _ -> task.run(), _ -> task.run());
+  }
+
+  private <V> void continueWith(CompletableFuture<V> step, Consumer<V> nextStep) {
+    DiskTasks.handleResult(step, loop, nextStep, result::completeExceptionally);
+  }
+
+  /** The transfer of the chunks, once the manifest and the sink exist. */
+  private final class Transfer implements ChunkFetcher.Listener {
+    private final SnapshotManifest manifest;
+    private final SnapshotSink<T> sink;
+    private final ChunkFetcher fetcher;
+    private int requestedCount;
+    private int loadedCount;
+    private int intervalsWithoutSource;
+
+    Transfer(SnapshotManifest manifest, SnapshotSink<T> sink) {
+      this.manifest = manifest;
+      this.sink = sink;
+      PeerSources peers =
+          new PeerSources(environment, loop, manifest.clusterId(), options.hello().clientName());
+      runOnCompletion(loop, peers::close);
+      // A store node goes before all mirrors, because the cluster is degraded until it is done.
+      long startTimeMillis = options.minLogIndex() > 0 ? 0 : environment.currentTimeMillis();
+      this.fetcher =
+          new ChunkFetcher(
+              nodes, peers, manifest.revision(), startTimeMillis, options.peerPort(), this);
+    }
+
+    void start() {
+      renewLeases();
+      fillWindow();
+    }
+
+    @Override
+    public void onChunk(ChunkFetcher.FetchedChunk chunk) {
+      continueWith(
+          DiskTasks.submitTask(workers, () -> loadChunk(chunk)),
+          isValid -> {
+            if (isValid) {
+              loadedCount++;
+              loadedBytes.addAndGet(chunk.bytes().length);
+              lastProgressNanos = environment.nanoTime();
+              fillWindow();
+            } else {
+              LOGGER.warn(
+                  "Chunk {} of the {} is corrupt; using another source", chunk.index(), manifest);
+              chunk.sourceExclusion().run();
+              fetcher.fetchChunk(chunk.index());
+            }
+          });
+    }
+
+    @Override
+    public void onQueued() {
+      lastProgressNanos = environment.nanoTime();
+    }
+
+    private boolean loadChunk(ChunkFetcher.FetchedChunk chunk) throws IOException {
+      try {
+        sink.acceptChunk(chunk.index(), chunk.bytes());
+        return true;
+      } catch (MalformedDataException e) {
+        if (manifest.chunks().get(chunk.index()).matchesChunk(chunk.bytes())) {
+          throw e;
+        }
+        return false;
+      }
+    }
+
+    private void fillWindow() {
+      while (requestedCount
+          < Math.min(manifest.getChunkCount(), loadedCount + WINDOW_CHUNK_COUNT)) {
+        fetcher.fetchChunk(requestedCount++);
+      }
+      if (loadedCount == manifest.getChunkCount()) {
+        continueWith(DiskTasks.submitTask(workers, sink::finish), this::deliverResult);
+      }
+    }
+
+    private void deliverResult(T value) {
+      if (!result.complete(value)) {
+        sink.discardResult(value);
+      }
+    }
+
+    private void renewLeases() {
+      if (result.isDone()) {
+        return;
+      }
+      boolean needsSource = loadedCount < manifest.getChunkCount() && !nodes.hasSource();
+      intervalsWithoutSource = needsSource ? intervalsWithoutSource + 1 : 0;
+      if (intervalsWithoutSource * LEASE_INTERVAL_NANOS >= NO_SOURCE_TIMEOUT_NANOS) {
+        result.completeExceptionally(
+            new RpcException(
+                ErrorCode.SNAPSHOT_UNAVAILABLE,
+                RpcException.Delivery.ANSWERED,
+                "no node serves the " + manifest + " any more"));
+        return;
+      }
+      nodes.renewLeases(manifest.revision());
+      fetcher.retryDeferredChunks();
+      loop.schedule(LEASE_INTERVAL_NANOS, this::renewLeases);
+    }
+  }
+}
