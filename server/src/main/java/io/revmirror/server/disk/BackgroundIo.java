@@ -1,0 +1,147 @@
+package io.revmirror.server.disk;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.revmirror.engine.disk.DiskFile;
+import io.revmirror.engine.disk.DiskTasks;
+import io.revmirror.engine.disk.SnapshotFileWriter;
+import io.revmirror.protocol.runtime.Environment;
+import io.revmirror.protocol.runtime.EventLoop;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Runs long disk jobs as small, synced steps with delays between them. A sync of the log then waits
+ * for at most one step of each job, instead of for a whole file's dirty pages or freed extents.
+ *
+ * <p>Thread-safe. It counts running steps, so that the directory's lock is released only once
+ * nothing can write to it any more.
+ */
+public final class BackgroundIo {
+  /** The most bytes that a background job flushes with one sync. */
+  public static final int SYNC_INTERVAL_BYTES = 256 << 10;
+
+  private static final int DELETION_STEP_BYTES = 8 << 20;
+
+  /** One step of a job. */
+  @FunctionalInterface
+  public interface Step {
+    /** Returns the bytes to charge against the rate limit, or 0 if the job is complete. */
+    long runStep() throws IOException;
+  }
+
+  private final Environment environment;
+  private final DataDirectory directory;
+  private final EventLoop timerLoop;
+  private final Executor workers;
+  private final long bytesPerSecond;
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private int runningTaskCount;
+  private boolean closed;
+
+  /** Creates a runner that limits each job to {@code bytesPerSecond}. */
+  public BackgroundIo(
+      Environment environment,
+      DataDirectory directory,
+      EventLoop timerLoop,
+      Executor workers,
+      long bytesPerSecond) {
+    this.environment = environment;
+    this.directory = directory;
+    this.timerLoop = timerLoop;
+    this.workers = workers;
+    this.bytesPerSecond = bytesPerSecond;
+  }
+
+  /** Returns an executor whose tasks {@link #close} waits for, or discards if not started. */
+  public Executor guardExecutor(Executor executor) {
+    return task ->
+        executor.execute(
+            () -> {
+              if (beginTask()) {
+                try {
+                  task.run();
+                } finally {
+                  endTask();
+                }
+              }
+            });
+  }
+
+  public <T> CompletableFuture<T> submitTask(Callable<T> task) {
+    return DiskTasks.submitTask(guardExecutor(workers), task);
+  }
+
+  /** Repeats {@code step} until it returns 0 or throws. */
+  public CompletableFuture<Void> runJob(Step step) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    submitStep(step, result);
+    return result;
+  }
+
+  /** Removes {@code path} from the directory durably, then frees its space in steps. */
+  public CompletableFuture<Void> deleteFile(Path path) {
+    return submitTask(() -> directory.renameWithSuffix(path, SnapshotFileWriter.TEMPORARY_SUFFIX))
+        .thenCompose(renamed -> runJob(() -> shrinkFile(renamed)));
+  }
+
+  /** Abandons all jobs. The future completes once no step is running. */
+  public CompletableFuture<Void> close() {
+    synchronized (this) {
+      closed = true;
+      runningTaskCount++;
+    }
+    endTask();
+    return termination;
+  }
+
+  private void submitStep(Step step, CompletableFuture<Void> result) {
+    long startNanos = environment.nanoTime();
+    DiskTasks.handleResult(
+        submitTask(step::runStep),
+        timerLoop,
+        chargedBytes -> {
+          if (chargedBytes == 0) {
+            result.complete(null);
+            return;
+          }
+          long delayNanos =
+              SECONDS.toNanos(chargedBytes) / bytesPerSecond
+                  - (environment.nanoTime() - startNanos);
+          timerLoop.schedule(Math.max(0, delayNanos), () -> submitStep(step, result));
+        },
+        result::completeExceptionally);
+  }
+
+  private long shrinkFile(Path path) throws IOException {
+    try (DiskFile file = directory.getDisk().openForWriting(path)) {
+      if (file.getSize() > DELETION_STEP_BYTES) {
+        file.truncate(file.getSize() - DELETION_STEP_BYTES);
+        file.sync();
+        return DELETION_STEP_BYTES / 4;
+      }
+    }
+    directory.getDisk().delete(path);
+    return 0;
+  }
+
+  private synchronized boolean beginTask() {
+    if (!closed) {
+      runningTaskCount++;
+    }
+    return !closed;
+  }
+
+  private void endTask() {
+    boolean isTerminated;
+    synchronized (this) {
+      isTerminated = --runningTaskCount == 0 && closed;
+    }
+    if (isTerminated) {
+      termination.complete(null);
+    }
+  }
+}

@@ -1,0 +1,174 @@
+package io.revmirror.server.disk;
+
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.disk.Disk;
+import io.revmirror.engine.disk.DiskFile;
+import io.revmirror.engine.disk.SnapshotFileWriter;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A locked data directory. Methods block, and are thread-safe for distinct file names. */
+public final class DataDirectory implements Closeable {
+  public static final String HARD_STATE_FILE = "hard-state";
+  public static final String SEGMENT_PREFIX = "log-";
+  public static final String CHECKPOINT_PREFIX = "checkpoint-";
+  private static final String IDENTITY_FILE = "identity";
+  private static final String LOCK_FILE = "lock";
+  private static final String QUARANTINE_SUFFIX = ".damaged";
+  private static final String NUMBER_PATTERN = "\\d{12}";
+  private static final String DATA_FILE_PATTERN =
+      "(" + SEGMENT_PREFIX + "|" + CHECKPOINT_PREFIX + ")" + NUMBER_PATTERN;
+
+  private final Disk disk;
+  private final Path path;
+  private final NodeIdentity identity;
+  private final Closeable lock;
+
+  private DataDirectory(Disk disk, Path path, NodeIdentity identity) throws IOException {
+    this.disk = disk;
+    this.path = path;
+    this.identity = identity;
+    disk.createDirectories(path);
+    this.lock = disk.acquireLock(path.resolve(LOCK_FILE));
+  }
+
+  /**
+   * Locks the directory and deletes incomplete files. An empty one is assigned to {@code identity}.
+   *
+   * @throws IOException if it is in use, or belongs to another or an unknown node
+   */
+  public static DataDirectory open(Disk disk, Path path, NodeIdentity identity) throws IOException {
+    DataDirectory directory = new DataDirectory(disk, path, identity);
+    try {
+      directory.claimIdentity();
+      for (String name : directory.listDataFiles(SnapshotFileWriter.TEMPORARY_SUFFIX)) {
+        disk.delete(path.resolve(name));
+      }
+      // A rename by a process that crashed may be visible without being durable.
+      directory.sync();
+      return directory;
+    } catch (IOException e) {
+      directory.close();
+      throw e;
+    }
+  }
+
+  /** Returns the owner of the directory, or null if no readable file names one. */
+  public static @Nullable NodeIdentity readIdentity(Disk disk, Path path) throws IOException {
+    for (String name : List.of(IDENTITY_FILE, HARD_STATE_FILE)) {
+      StateRecord record = StateRecord.readFile(disk, path.resolve(name));
+      if (record != null) {
+        return record.identity();
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether a node has ever used the directory. */
+  public static boolean isUsed(Disk disk, Path path) throws IOException {
+    return disk.exists(path)
+        && disk.listNames(path).stream()
+            .anyMatch(
+                name ->
+                    name.equals(IDENTITY_FILE)
+                        || name.equals(HARD_STATE_FILE)
+                        || name.matches(DATA_FILE_PATTERN));
+  }
+
+  public Disk getDisk() {
+    return disk;
+  }
+
+  public NodeIdentity getIdentity() {
+    return identity;
+  }
+
+  /** Returns the path of a segment or checkpoint. */
+  public Path getFilePath(String prefix, long number) {
+    return path.resolve(String.format(Locale.ROOT, "%s%012d", prefix, number));
+  }
+
+  /** Returns the numbers of the segments or checkpoints in ascending order. */
+  public List<Long> listFileNumbers(String prefix) throws IOException {
+    return disk.listNames(path).stream()
+        .filter(name -> name.matches(prefix + NUMBER_PATTERN))
+        .map(name -> Long.valueOf(name.substring(prefix.length())))
+        .toList();
+  }
+
+  /** Returns the payload of a state file, or null if it is absent, damaged or another node's. */
+  public @Nullable ByteReader readState(String name) throws IOException {
+    StateRecord record = StateRecord.readFile(disk, path.resolve(name));
+    return record != null && record.identity().equals(identity)
+        ? new ByteReader(record.payload())
+        : null;
+  }
+
+  /** Replaces a state file atomically and durably. */
+  public void writeState(String name, ByteWriter payload) throws IOException {
+    Path temporaryPath = path.resolve(name + SnapshotFileWriter.TEMPORARY_SUFFIX);
+    try (DiskFile file = disk.openForWriting(temporaryPath)) {
+      file.truncate(0);
+      file.write(0, new StateRecord(identity, payload.toByteArray()).encode());
+      file.sync();
+    }
+    disk.rename(temporaryPath, path.resolve(name));
+    sync();
+  }
+
+  /** Sets an unusable file aside, because it may hold the only copy of some data. */
+  public void quarantineFile(Path file) throws IOException {
+    renameWithSuffix(file, QUARANTINE_SUFFIX);
+  }
+
+  public void deleteQuarantinedFiles() throws IOException {
+    for (String name : listDataFiles(QUARANTINE_SUFFIX)) {
+      disk.delete(path.resolve(name));
+    }
+  }
+
+  public void sync() throws IOException {
+    disk.syncDirectory(path);
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+
+  Path renameWithSuffix(Path file, String suffix) throws IOException {
+    Path target = file.resolveSibling(file.getFileName() + suffix);
+    disk.rename(file, target);
+    sync();
+    return target;
+  }
+
+  private List<String> listDataFiles(String suffix) throws IOException {
+    return disk.listNames(path).stream()
+        .filter(name -> name.matches(DATA_FILE_PATTERN + Pattern.quote(suffix)))
+        .toList();
+  }
+
+  private void claimIdentity() throws IOException {
+    NodeIdentity owner = readIdentity(disk, path);
+    if (owner == null && !listDataFiles("").isEmpty()) {
+      throw new IOException(
+          "data directory "
+              + path
+              + " has data but no readable identity; move it away to recover this node from the others");
+    }
+    if (owner != null && !owner.equals(identity)) {
+      throw new IOException(
+          "data directory " + path + " belongs to " + owner + ", expected " + identity);
+    }
+    if (readState(IDENTITY_FILE) == null) {
+      writeState(IDENTITY_FILE, new ByteWriter());
+    }
+  }
+}

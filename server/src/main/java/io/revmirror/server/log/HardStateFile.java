@@ -1,0 +1,29 @@
+package io.revmirror.server.log;
+
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.raft.model.HardState;
+import io.revmirror.server.disk.DataDirectory;
+import java.io.IOException;
+
+/** Reads and atomically replaces a node's term and vote. */
+public final class HardStateFile {
+  private HardStateFile() {}
+
+  /** Returns the hard state, or {@link HardState#LOST} if the file is absent or damaged. */
+  public static HardState readHardState(DataDirectory directory) throws IOException {
+    ByteReader reader = directory.readState(DataDirectory.HARD_STATE_FILE);
+    return reader == null
+        ? HardState.LOST
+        : new HardState(reader.readLong(), reader.readInt(), reader.readBoolean());
+  }
+
+  static void writeHardState(DataDirectory directory, HardState state) throws IOException {
+    directory.writeState(
+        DataDirectory.HARD_STATE_FILE,
+        new ByteWriter()
+            .writeLong(state.term())
+            .writeInt(state.votedFor())
+            .writeBoolean(state.damaged()));
+  }
+}

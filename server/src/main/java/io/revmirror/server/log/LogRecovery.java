@@ -1,0 +1,202 @@
+package io.revmirror.server.log;
+
+import io.revmirror.engine.disk.DiskFile;
+import io.revmirror.raft.model.EntryType;
+import io.revmirror.raft.model.LogEntry;
+import io.revmirror.raft.model.LogSummary;
+import io.revmirror.server.disk.DataDirectory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Scans the segments at start-up and leaves a durable log that the checkpoint can be continued by.
+ *
+ * <p>The writer syncs each group before it writes the next. An invalid group is therefore a torn
+ * tail only if no group follows it; otherwise synced data is damaged. Damage is harmless if a later
+ * segment starts at or before the checkpoint. Any other damage is recorded in the hard state before
+ * anything is discarded, and the node then recovers from the other nodes.
+ */
+public final class LogRecovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
+
+  private final DataDirectory directory;
+  private final long checkpointIndex;
+  private final NavigableMap<Long, LogEntry> membershipEntries = new TreeMap<>();
+  private final List<Long> acceptedSegments = new ArrayList<>();
+  private final List<Long> rejectedSegments = new ArrayList<>();
+  private LogIndex index = new LogIndex();
+  private long lastSegmentNumber;
+  private long lastSequence;
+  private int lastGroupOffset;
+  private int lastGroupBytes;
+
+  /** Why the accepted groups are not the whole log, or null if they are. */
+  private @Nullable String damage;
+
+  private LogRecovery(DataDirectory directory, long checkpointIndex) {
+    this.directory = directory;
+    this.checkpointIndex = checkpointIndex;
+  }
+
+  /** Recovers the log of a node whose newest intact checkpoint is at {@code checkpointIndex}. */
+  public static LogRecovery recoverLog(DataDirectory directory, long checkpointIndex)
+      throws IOException {
+    LogRecovery recovery = new LogRecovery(directory, checkpointIndex);
+    for (long number : directory.listFileNumbers(DataDirectory.SEGMENT_PREFIX)) {
+      recovery.scanSegment(number);
+    }
+    recovery.requireContinuityWithCheckpoint();
+    recovery.repairFiles();
+    return recovery;
+  }
+
+  /** Returns what the consensus core needs to know about the recovered entries. */
+  public LogSummary createSummary() {
+    LogSummary summary = new LogSummary(index.getPosition(index.getBaseIndex()));
+    byte[] noPayload = new byte[0];
+    for (long entryIndex = index.getBaseIndex() + 1;
+        entryIndex <= index.getLastIndex();
+        entryIndex++) {
+      LogEntry entry = membershipEntries.get(entryIndex);
+      summary.add(
+          entry != null
+              ? entry
+              : new LogEntry(
+                  entryIndex, index.getPosition(entryIndex).term(), EntryType.NO_OP, noPayload));
+    }
+    return summary;
+  }
+
+  LogIndex getIndex() {
+    return index;
+  }
+
+  long getLastSegmentNumber() {
+    return lastSegmentNumber;
+  }
+
+  long getLastSequence() {
+    return lastSequence;
+  }
+
+  private void scanSegment(long number) throws IOException {
+    lastSegmentNumber = number;
+    byte[] bytes;
+    try (DiskFile file = directory.getDisk().openForReading(getPath(number))) {
+      bytes = file.read(0, Math.toIntExact(file.getSize()));
+    }
+    int offset = 0;
+    while (true) {
+      int groupBytes = EntryGroup.readGroupBytes(bytes, offset, number, offset);
+      EntryGroup group = EntryGroup.decode(bytes, offset, groupBytes);
+      if (group == null) {
+        break;
+      }
+      if (offset == 0) {
+        group = admitSegment(number, group);
+        if (group == null) {
+          return;
+        }
+      }
+      acceptGroup(group, number, offset, groupBytes, bytes.length);
+      offset += groupBytes;
+    }
+    classifyRemainder(bytes, number, offset);
+  }
+
+  /** Returns the first group as it is to be applied, or null if the segment is unusable. */
+  private @Nullable EntryGroup admitSegment(long number, EntryGroup firstGroup) {
+    if (damage == null
+        && !acceptedSegments.isEmpty()
+        && firstGroup.sequence() != lastSequence + 1) {
+      damage = "groups are missing before " + getPath(number);
+    }
+    if (damage != null && firstGroup.base().index() > checkpointIndex) {
+      rejectedSegments.add(number);
+      return null;
+    }
+    acceptedSegments.add(number);
+    if (damage == null) {
+      return firstGroup;
+    }
+    LOGGER.warn("Dropping history that the checkpoint covers: {}", damage);
+    damage = null;
+    return new EntryGroup(firstGroup.sequence(), true, firstGroup.base(), firstGroup.entries());
+  }
+
+  private void acceptGroup(
+      EntryGroup group, long number, int offset, int groupBytes, int fileBytes) {
+    index.addGroup(group, number, offset, groupBytes, fileBytes);
+    membershipEntries.tailMap(group.base().index(), false).clear();
+    for (LogEntry entry : group.entries()) {
+      if (entry.type() == EntryType.MEMBERSHIP) {
+        membershipEntries.put(entry.index(), entry);
+      }
+    }
+    lastSequence = group.sequence();
+    lastGroupOffset = offset;
+    lastGroupBytes = groupBytes;
+  }
+
+  private void classifyRemainder(byte[] bytes, long number, int validBytes) throws IOException {
+    for (int offset = validBytes + 1; offset < bytes.length; offset++) {
+      if (EntryGroup.readGroupBytes(bytes, offset, number, offset) > 0) {
+        damage = getPath(number) + " is corrupt at offset " + validBytes;
+        if (validBytes == 0) {
+          rejectedSegments.add(number);
+        }
+        return;
+      }
+    }
+    if (validBytes == 0) {
+      directory.getDisk().delete(getPath(number));
+    }
+  }
+
+  private void requireContinuityWithCheckpoint() {
+    if (index.getBaseIndex() > checkpointIndex) {
+      damage =
+          "the log starts after index "
+              + index.getBaseIndex()
+              + ", but the newest intact checkpoint is at index "
+              + checkpointIndex;
+      rejectedSegments.addAll(acceptedSegments);
+      acceptedSegments.clear();
+      index = new LogIndex();
+    } else if (acceptedSegments.isEmpty() && damage == null) {
+      damage = "the data directory has no log";
+    }
+  }
+
+  private void repairFiles() throws IOException {
+    if (damage != null) {
+      LOGGER.warn("This node must recover from the other nodes: {}", damage);
+      HardStateFile.writeHardState(
+          directory, HardStateFile.readHardState(directory).withDamaged(true));
+    }
+    for (long number : rejectedSegments) {
+      directory.quarantineFile(getPath(number));
+    }
+    if (!acceptedSegments.isEmpty()) {
+      try (DiskFile file =
+          directory.getDisk().openForWriting(getPath(acceptedSegments.getLast()))) {
+        // After a failed sync, Linux keeps the pages readable but clean; only a rewrite saves them.
+        file.write(lastGroupOffset, file.read(lastGroupOffset, lastGroupBytes));
+        file.truncate((long) lastGroupOffset + lastGroupBytes);
+        file.sync();
+      }
+    }
+    directory.sync();
+  }
+
+  private Path getPath(long number) {
+    return directory.getFilePath(DataDirectory.SEGMENT_PREFIX, number);
+  }
+}

@@ -1,0 +1,85 @@
+package io.revmirror.server.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.disk.Disk;
+import io.revmirror.engine.disk.DiskFile;
+import io.revmirror.raft.model.LogPosition;
+import io.revmirror.raft.model.Marker;
+import io.revmirror.server.disk.NodeIdentity;
+import io.revmirror.server.disk.StateRecord;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The memory-backed file that holds a verified node's {@link Marker}. An update is one write of a
+ * fixed size within one page, which a process crash cannot split, and it is never synced. Confined
+ * to the log writer.
+ */
+public final class MarkerFile implements Closeable {
+  private final Disk disk;
+  private final Path path;
+  private final NodeIdentity identity;
+  private @Nullable DiskFile file;
+
+  /**
+   * Names the marker of {@code dataDirectory} within {@code markerDirectory}, and creates the
+   * latter.
+   */
+  public MarkerFile(Disk disk, Path markerDirectory, Path dataDirectory, NodeIdentity identity)
+      throws IOException {
+    UUID pathHash =
+        UUID.nameUUIDFromBytes(
+            dataDirectory.toAbsolutePath().normalize().toString().getBytes(UTF_8));
+    this.disk = disk;
+    this.path =
+        markerDirectory.resolve("revmirror-" + identity.nodeId() + "-" + pathHash + ".marker");
+    this.identity = identity;
+    disk.createDirectories(markerDirectory);
+  }
+
+  /** Returns the marker, or null if it is absent, damaged or another node's. */
+  public @Nullable Marker readMarker() throws IOException {
+    StateRecord record = StateRecord.readFile(disk, path);
+    if (record == null || !record.identity().equals(identity)) {
+      return null;
+    }
+    ByteReader reader = new ByteReader(record.payload());
+    return new Marker(
+        reader.readLong(),
+        reader.readLong(),
+        reader.readInt(),
+        new LogPosition(reader.readLong(), reader.readLong()));
+  }
+
+  void writeMarker(Marker marker) throws IOException {
+    if (file == null) {
+      file = disk.openForWriting(path);
+    }
+    ByteWriter writer =
+        new ByteWriter()
+            .writeLong(marker.incarnation())
+            .writeLong(marker.term())
+            .writeInt(marker.votedFor());
+    writer.writeLong(marker.lastPosition().index()).writeLong(marker.lastPosition().term());
+    file.write(0, new StateRecord(identity, writer.toByteArray()).encode());
+  }
+
+  void deleteMarker() throws IOException {
+    close();
+    disk.delete(path);
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (file != null) {
+      file.close();
+      file = null;
+    }
+  }
+}

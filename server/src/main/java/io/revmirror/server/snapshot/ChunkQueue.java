@@ -1,0 +1,110 @@
+package io.revmirror.server.snapshot;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.runtime.Environment;
+import io.revmirror.protocol.runtime.EventLoop;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Predicate;
+
+/**
+ * Releases chunk requests at the rate of the bandwidth budget, oldest download first. With equal
+ * shares all downloads would finish at the end; this way the mean finishes in half the time.
+ * Confined to the storage loop.
+ */
+final class ChunkQueue {
+  private static final int MAX_QUEUE_LENGTH = 16_384;
+  private static final int MAX_ACTIVE_READS = 2;
+  private static final long MAX_WAIT_NANOS = SECONDS.toNanos(2);
+
+  /** The unused budget that carries over, so that timer delays do not reduce the rate. */
+  private static final long MAX_BURST_NANOS = MILLISECONDS.toNanos(20);
+
+  /** Answers released requests. */
+  @FunctionalInterface
+  interface Server {
+    /** Returns the size of the read that it started, or 0 if it answered without one. */
+    int serveRequest(QueuedChunkRequest request);
+  }
+
+  private final Environment environment;
+  private final EventLoop loop;
+  private final long bytesPerSecond;
+  private final Server server;
+  private final Queue<QueuedChunkRequest> requests =
+      new PriorityQueue<>(
+          Comparator.comparingLong(
+                  (QueuedChunkRequest queued) -> queued.request().startTimeMillis())
+              .thenComparingLong(QueuedChunkRequest::arrivalNanos));
+  private long nextReleaseNanos;
+  private int activeReadCount;
+  private boolean isTimerSet;
+
+  ChunkQueue(Environment environment, EventLoop loop, long bytesPerSecond, Server server) {
+    this.environment = environment;
+    this.loop = loop;
+    this.bytesPerSecond = bytesPerSecond;
+    this.server = server;
+    this.nextReleaseNanos = environment.nanoTime();
+  }
+
+  void addRequest(QueuedChunkRequest request) {
+    if (requests.size() >= MAX_QUEUE_LENGTH) {
+      refuseRequest(request);
+    } else {
+      requests.add(request);
+      releaseRequests();
+    }
+  }
+
+  /** Reports the end of a read that {@link Server#serveRequest} started. */
+  void finishRead() {
+    activeReadCount--;
+    releaseRequests();
+  }
+
+  private void releaseRequests() {
+    long nowNanos = environment.nanoTime();
+    if (nowNanos - nextReleaseNanos > MAX_BURST_NANOS) {
+      nextReleaseNanos = nowNanos - MAX_BURST_NANOS;
+    }
+    while (!requests.isEmpty()
+        && activeReadCount < MAX_ACTIVE_READS
+        && nowNanos - nextReleaseNanos >= 0) {
+      int readBytes = server.serveRequest(requests.remove());
+      if (readBytes > 0) {
+        activeReadCount++;
+        nextReleaseNanos += SECONDS.toNanos(readBytes) / bytesPerSecond;
+      }
+    }
+    if (!requests.isEmpty() && !isTimerSet) {
+      isTimerSet = true;
+      long delayNanos = nextReleaseNanos - nowNanos;
+      loop.schedule(
+          delayNanos > 0 ? Math.min(delayNanos, MAX_WAIT_NANOS / 2) : MAX_BURST_NANOS,
+          this::onTimer);
+    }
+  }
+
+  /** Refuses long-waiting requests, so that their senders can tell a busy node from a dead one. */
+  private void onTimer() {
+    isTimerSet = false;
+    long nowNanos = environment.nanoTime();
+    Predicate<QueuedChunkRequest> isOverdue =
+        request -> nowNanos - request.arrivalNanos() > MAX_WAIT_NANOS;
+    requests.stream().filter(isOverdue).forEach(ChunkQueue::refuseRequest);
+    requests.removeIf(isOverdue);
+    releaseRequests();
+  }
+
+  private static void refuseRequest(QueuedChunkRequest request) {
+    request.sendReply(
+        new Failure(
+            ErrorCode.OVERLOADED, "older downloads are using this node's snapshot bandwidth"));
+  }
+}

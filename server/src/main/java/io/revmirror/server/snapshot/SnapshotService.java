@@ -1,0 +1,206 @@
+package io.revmirror.server.snapshot;
+
+import io.revmirror.engine.disk.DiskTasks;
+import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.snapshot.SnapshotManifest;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.runtime.Connection;
+import io.revmirror.protocol.runtime.Environment;
+import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.security.Identity;
+import io.revmirror.protocol.security.Role;
+import io.revmirror.protocol.snapshot.ChunkRedirect;
+import io.revmirror.protocol.snapshot.ChunkReply;
+import io.revmirror.protocol.snapshot.ChunkRequest;
+import io.revmirror.protocol.snapshot.LeaseReply;
+import io.revmirror.protocol.snapshot.LeaseRequest;
+import io.revmirror.protocol.snapshot.ManifestReply;
+import io.revmirror.protocol.snapshot.ManifestRequest;
+import io.revmirror.protocol.snapshot.SnapshotRequest;
+import io.revmirror.server.stream.ChangeFeed;
+import io.revmirror.server.stream.Leases;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves this node's checkpoints to mirrors, other nodes and backups. Each chunk is verified when
+ * it is read; a damaged checkpoint is withdrawn and written again from memory. State is confined to
+ * the storage loop; public methods are thread-safe.
+ */
+public final class SnapshotService {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotService.class);
+
+  private final Environment environment;
+  private final CheckpointStore store;
+  private final Leases leases;
+  private final EventLoop loop;
+  private final Executor readers;
+  private final Runnable onDamage;
+  private final PeerTracker peerTracker;
+  private final ChunkQueue queue;
+  private final AtomicLong servedBytes = new AtomicLong();
+  private volatile boolean isLeader;
+
+  public SnapshotService(
+      Environment environment,
+      CheckpointStore store,
+      Leases leases,
+      EventLoop loop,
+      Executor readers,
+      long bytesPerSecond,
+      Runnable onDamage) {
+    this.environment = environment;
+    this.store = store;
+    this.leases = leases;
+    this.loop = loop;
+    this.readers = readers;
+    this.onDamage = onDamage;
+    this.peerTracker = new PeerTracker(environment);
+    this.queue = new ChunkQueue(environment, loop, bytesPerSecond, this::serveRequest);
+  }
+
+  /** Answers {@code request}. The caller has checked that the sender may read all keys. */
+  public void handleRequest(Connection connection, long requestId, SnapshotRequest request) {
+    switch (request) {
+      case ManifestRequest manifestRequest ->
+          connection.send(requestId, findManifest(connection.getIdentity(), manifestRequest));
+      case LeaseRequest(long revision) -> {
+        leases.renewLease(revision);
+        connection.send(
+            requestId, new LeaseReply(store.findByRevision(revision) != null, isLeader));
+      }
+      case ChunkRequest chunkRequest ->
+          loop.execute(
+              () ->
+                  admitRequest(
+                      new QueuedChunkRequest(
+                          connection, requestId, chunkRequest, environment.nanoTime())));
+    }
+  }
+
+  public void setLeader(boolean isLeader) {
+    this.isLeader = isLeader;
+  }
+
+  /** Returns the chunk bytes that this node has sent since it started. */
+  public long getServedBytes() {
+    return servedBytes.get();
+  }
+
+  private Message findManifest(Identity identity, ManifestRequest request) {
+    boolean isForNode = request.minLogIndex() > 0;
+    if (isForNode && !identity.hasRole(Role.NODE)) {
+      return new Failure(
+          ErrorCode.PERMISSION_DENIED, "only store nodes may request a checkpoint by log index");
+    }
+    Checkpoint checkpoint = store.findNewest();
+    SnapshotManifest manifest =
+        checkpoint != null ? checkpoint.getManifest() : createEmptyManifest();
+    long logIndex = checkpoint != null ? checkpoint.logIndex() : 0;
+    if (manifest.revision() < request.minRevision()
+        || logIndex < request.minLogIndex()
+        || (checkpoint == null && store.hasDamagedCheckpoint())) {
+      return new Failure(
+          ErrorCode.SNAPSHOT_UNAVAILABLE,
+          "the newest intact snapshot has revision "
+              + manifest.revision()
+              + " and log index "
+              + logIndex);
+    }
+    leases.renewLease(manifest.revision());
+    return new ManifestReply(
+        (isForNode ? manifest : manifest.withAttachment(new byte[0])).encode(), isLeader);
+  }
+
+  private SnapshotManifest createEmptyManifest() {
+    return new SnapshotManifest(
+        store.getClusterId(),
+        ChangeFeed.INITIAL_REVISION,
+        0,
+        0,
+        IndexCatalog.EMPTY,
+        List.of(),
+        new byte[0]);
+  }
+
+  private void admitRequest(QueuedChunkRequest queued) {
+    if (findCheckpointOrReply(queued) != null) {
+      queue.addRequest(queued);
+    }
+  }
+
+  /** Returns the checkpoint to read the chunk from, or null after sending any other reply. */
+  private @Nullable Checkpoint findCheckpointOrReply(QueuedChunkRequest queued) {
+    ChunkRequest request = queued.request();
+    Checkpoint checkpoint = store.findByRevision(request.snapshotRevision());
+    if (checkpoint == null || request.chunkIndex() >= checkpoint.getManifest().getChunkCount()) {
+      queued.sendReply(
+          new Failure(
+              ErrorCode.SNAPSHOT_UNAVAILABLE,
+              "this node has no chunk "
+                  + request.chunkIndex()
+                  + " of revision "
+                  + request.snapshotRevision()));
+      return null;
+    }
+    if (isLeader && !request.allowLeader()) {
+      queued.sendReply(
+          new Failure(
+              ErrorCode.PRECONDITION_FAILED, "the leader serves no chunks while a follower can"));
+      return null;
+    }
+    Endpoint requester = queued.getPeerEndpoint();
+    if (requester != null && request.allowRedirect()) {
+      List<Endpoint> peers = peerTracker.selectPeers(request, requester);
+      if (!peers.isEmpty()) {
+        peerTracker.addHolder(request, requester);
+        queued.sendReply(new ChunkRedirect(peers));
+        return null;
+      }
+    }
+    return checkpoint;
+  }
+
+  private int serveRequest(QueuedChunkRequest queued) {
+    Checkpoint checkpoint = findCheckpointOrReply(queued);
+    if (checkpoint == null) {
+      return 0;
+    }
+    Endpoint requester = queued.getPeerEndpoint();
+    if (requester != null) {
+      peerTracker.addHolder(queued.request(), requester);
+    }
+    int chunkIndex = queued.request().chunkIndex();
+    DiskTasks.handleResult(
+        DiskTasks.submitTask(readers, () -> checkpoint.file().readChunk(chunkIndex)),
+        loop,
+        chunk -> {
+          servedBytes.addAndGet(chunk.length);
+          queued.sendReply(new ChunkReply(chunk));
+          queue.finishRead();
+        },
+        error -> {
+          withdrawCheckpoint(checkpoint, error);
+          queued.sendReply(
+              new Failure(
+                  ErrorCode.SNAPSHOT_UNAVAILABLE,
+                  "chunk " + chunkIndex + " is unreadable on this node"));
+          queue.finishRead();
+        });
+    return checkpoint.getManifest().chunks().get(chunkIndex).compressedBytes();
+  }
+
+  private void withdrawCheckpoint(Checkpoint checkpoint, Throwable error) {
+    if (store.markDamaged(checkpoint)) {
+      LOGGER.warn("Replacing a damaged checkpoint: {}", error.toString());
+      onDamage.run();
+    }
+  }
+}

@@ -1,0 +1,287 @@
+package io.revmirror.server.storage;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.revmirror.engine.EngineView;
+import io.revmirror.engine.disk.Disk;
+import io.revmirror.engine.disk.DiskTasks;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.runtime.Environment;
+import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.snapshot.DownloadOptions;
+import io.revmirror.protocol.snapshot.SnapshotDownload;
+import io.revmirror.raft.model.LogEntry;
+import io.revmirror.raft.model.LogRead;
+import io.revmirror.raft.model.LogWrite;
+import io.revmirror.raft.model.Membership;
+import io.revmirror.raft.model.RecoveredState;
+import io.revmirror.raft.model.SnapshotMetadata;
+import io.revmirror.server.disk.BackgroundIo;
+import io.revmirror.server.disk.DataDirectory;
+import io.revmirror.server.disk.NodeIdentity;
+import io.revmirror.server.log.DurableLog;
+import io.revmirror.server.log.LogIndex;
+import io.revmirror.server.snapshot.CheckpointStore;
+import io.revmirror.server.snapshot.CheckpointWriter;
+import io.revmirror.server.snapshot.InstallSink;
+import io.revmirror.server.snapshot.LoadedCheckpoint;
+import io.revmirror.server.snapshot.SnapshotService;
+import io.revmirror.server.stream.ChangeFeed;
+import io.revmirror.server.stream.Leases;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that a node keeps on disk, and the services that read it. Instance methods belong to
+ * the core loop, never block, and return futures that complete on that loop.
+ */
+public final class NodeStorage {
+  private static final long RETENTION_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  /** An open storage with the state that the node starts from. */
+  public record Opened(
+      NodeStorage storage, RecoveredState raftState, LoadedCheckpoint checkpoint) {}
+
+  private final Environment environment;
+  private final EventLoop coreLoop;
+  private final StorageListener listener;
+  private final StorageThreads threads;
+  private final DataDirectory directory;
+  private final CheckpointStore checkpoints;
+  private final BackgroundIo background;
+  private final DurableLog log;
+  private final ChangeFeed feed;
+  private final CheckpointWriter checkpointWriter;
+  private final SnapshotService snapshotService;
+  private final Retention retention;
+  private @Nullable SnapshotDownload<LoadedCheckpoint> download;
+  private boolean isDamaged;
+  private @Nullable CompletableFuture<Void> closeResult;
+
+  private NodeStorage(
+      StorageConfig config,
+      Environment environment,
+      EventLoop coreLoop,
+      StorageListener listener,
+      StorageThreads threads,
+      RecoveredFiles files) {
+    this.environment = environment;
+    this.coreLoop = coreLoop;
+    this.listener = listener;
+    this.threads = threads;
+    directory = files.directory();
+    checkpoints = files.checkpoints();
+    isDamaged = files.raftState().hardState().damaged();
+    background =
+        new BackgroundIo(
+            environment,
+            directory,
+            threads.loop(),
+            threads.background(),
+            config.backgroundBytesPerSecond());
+    log =
+        new DurableLog(
+            directory,
+            files.log(),
+            files.markerFile(),
+            background,
+            threads.logWriter(),
+            config.segmentBytes(),
+            sequence -> runOnCoreLoop(() -> listener.onPersisted(sequence)),
+            error -> runOnCoreLoop(() -> listener.onFailure(error)));
+    Leases leases = new Leases(environment::nanoTime);
+    feed = new ChangeFeed(log, leases, threads.readers(), threads.loop(), config.feedBufferBytes());
+    startFeed(feed, log.getIndex(), files.checkpoint());
+    Runnable requestCheckpoint = () -> runOnCoreLoop(listener::onCheckpointNeeded);
+    checkpointWriter = new CheckpointWriter(checkpoints, background, coreLoop, requestCheckpoint);
+    snapshotService =
+        new SnapshotService(
+            environment,
+            checkpoints,
+            leases,
+            threads.loop(),
+            threads.readers(),
+            config.snapshotBytesPerSecond(),
+            requestCheckpoint);
+    retention = new Retention(config, files, log, feed, leases, background);
+  }
+
+  /** Makes an unused directory a founding member of a new cluster. Blocks. */
+  public static void format(
+      StorageConfig config, Disk disk, NodeIdentity identity, Membership membership)
+      throws IOException {
+    StorageFormat.formatDirectory(config, disk, identity, membership);
+  }
+
+  /** Like {@link #format}, with the content of a backup as the state at {@code newRevision}. */
+  public static void restore(
+      StorageConfig config,
+      Disk disk,
+      NodeIdentity identity,
+      Membership membership,
+      Path backupFile,
+      long newRevision)
+      throws IOException {
+    StorageFormat.restoreDirectory(config, disk, identity, membership, backupFile, newRevision);
+  }
+
+  /** Returns whether a node has ever used the directory. Blocks. */
+  public static boolean isFormatted(StorageConfig config, Disk disk) throws IOException {
+    return DataDirectory.isUsed(disk, config.dataDirectory());
+  }
+
+  /** Returns the owner of the directory, or null if no readable file names one. Blocks. */
+  public static @Nullable NodeIdentity readIdentity(StorageConfig config, Disk disk)
+      throws IOException {
+    return DataDirectory.readIdentity(disk, config.dataDirectory());
+  }
+
+  /**
+   * Locks the directory and recovers it in the background.
+   *
+   * @throws IOException if it is in use or belongs to another node
+   */
+  public static CompletableFuture<Opened> open(
+      StorageConfig config,
+      Environment environment,
+      NodeIdentity identity,
+      EventLoop coreLoop,
+      StorageListener listener)
+      throws IOException {
+    DataDirectory directory =
+        DataDirectory.open(environment.getDisk(), config.dataDirectory(), identity);
+    StorageThreads threads = StorageThreads.start(environment);
+    CompletableFuture<Opened> result = new CompletableFuture<>();
+    DiskTasks.handleResult(
+        RecoveredFiles.recoverFiles(config, directory, threads.background()),
+        coreLoop,
+        files -> {
+          NodeStorage storage =
+              new NodeStorage(config, environment, coreLoop, listener, threads, files);
+          storage.scheduleRetention();
+          result.complete(new Opened(storage, files.raftState(), files.checkpoint()));
+        },
+        error -> {
+          threads.close();
+          result.completeExceptionally(error);
+        });
+    return result;
+  }
+
+  /** Queues {@code write}. Call it before publishing any of its entries to the feed. */
+  public void write(LogWrite write) {
+    log.submitWrite(write);
+    if (isDamaged && write.marker() != null) {
+      isDamaged = false;
+      // The node has been repaired. If this deletion fails, the next start repeats it.
+      var _ =
+          background.runJob(
+              () -> {
+                directory.deleteQuarantinedFiles();
+                return 0;
+              });
+    }
+  }
+
+  /** Reads entries for the consensus core. A failure is also reported to the listener. */
+  public CompletableFuture<List<LogEntry>> readLog(LogRead request) {
+    return DiskTasks.submitTask(threads.readers(), () -> log.readEntries(request))
+        .whenCompleteAsync((_, _) -> {}, this::runOnCoreLoop);
+  }
+
+  /**
+   * Writes a checkpoint of {@code view} in the background, and closes the view.
+   *
+   * @param compactHistory whether to drop the history that the checkpoint covers
+   */
+  public CompletableFuture<Void> writeCheckpoint(
+      EngineView view, SnapshotMetadata metadata, byte[] stateAttachment, boolean compactHistory) {
+    CompactionPoint point = new CompactionPoint(metadata.position().index(), view.getRevision());
+    return checkpointWriter
+        .writeCheckpoint(view, metadata, stateAttachment)
+        .thenRun(() -> retention.onCheckpoint(point, compactHistory));
+  }
+
+  /** Downloads, saves and loads a checkpoint of at least {@code minLogIndex}, one at a time. */
+  public CompletableFuture<LoadedCheckpoint> downloadCheckpoint(
+      List<Endpoint> otherNodes, long minLogIndex) {
+    NodeIdentity identity = directory.getIdentity();
+    Hello hello = Hello.forClient(identity.clusterId(), "node-" + identity.nodeId());
+    download =
+        SnapshotDownload.start(
+            environment,
+            threads.loop(),
+            background.guardExecutor(threads.background()),
+            new DownloadOptions(otherNodes, hello, 0, minLogIndex, 0),
+            manifest -> new InstallSink(checkpoints, manifest));
+    return download.getResult().whenCompleteAsync((_, _) -> {}, this::runOnCoreLoop);
+  }
+
+  public ChangeFeed getFeed() {
+    return feed;
+  }
+
+  public SnapshotService getSnapshotService() {
+    return snapshotService;
+  }
+
+  /** Returns the size of the log and of the complete checkpoints. Thread-safe. */
+  public long getDiskBytes() {
+    return log.getIndex().getFileBytes() + checkpoints.getFileBytes();
+  }
+
+  /** Abandons unfinished work. The future completes on a worker once the lock is released. */
+  public CompletableFuture<Void> close() {
+    if (closeResult == null) {
+      if (download != null) {
+        download.cancel();
+      }
+      closeResult = background.close().thenRunAsync(this::closeFiles, threads.logWriter());
+    }
+    return closeResult;
+  }
+
+  private static void startFeed(ChangeFeed feed, LogIndex index, LoadedCheckpoint checkpoint) {
+    try (EngineView view = checkpoint.engine().openView()) {
+      boolean hasHistory = index.containsPosition(checkpoint.metadata().position());
+      long oldestRevision =
+          hasHistory ? Math.min(index.getFirstRevision(), view.getRevision()) : view.getRevision();
+      feed.startAt(view.getRevision(), view.getHistoryHash(), oldestRevision);
+    }
+  }
+
+  private void closeFiles() {
+    try (directory;
+        checkpoints;
+        log) {
+      threads.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void scheduleRetention() {
+    coreLoop.schedule(
+        RETENTION_INTERVAL_NANOS,
+        () -> {
+          if (closeResult == null) {
+            scheduleRetention();
+            retention.deleteObsoleteFiles(listener::onCompactLog);
+          }
+        });
+  }
+
+  private void runOnCoreLoop(Runnable task) {
+    coreLoop.execute(
+        () -> {
+          if (closeResult == null) {
+            task.run();
+          }
+        });
+  }
+}

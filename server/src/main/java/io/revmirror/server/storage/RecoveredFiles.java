@@ -1,0 +1,82 @@
+package io.revmirror.server.storage;
+
+import io.revmirror.engine.disk.DiskTasks;
+import io.revmirror.raft.model.HardState;
+import io.revmirror.raft.model.RecoveredState;
+import io.revmirror.server.disk.DataDirectory;
+import io.revmirror.server.log.HardStateFile;
+import io.revmirror.server.log.LogRecovery;
+import io.revmirror.server.log.MarkerFile;
+import io.revmirror.server.snapshot.CheckpointStore;
+import io.revmirror.server.snapshot.LoadedCheckpoint;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+
+/** What a start found in the data directory, after repairing it. */
+record RecoveredFiles(
+    DataDirectory directory,
+    CheckpointStore checkpoints,
+    LoadedCheckpoint checkpoint,
+    LogRecovery log,
+    MarkerFile markerFile,
+    RecoveredState raftState,
+    CompactionPoint compactionPoint) {
+  /** Loads the checkpoint, then scans the log. On failure the directory is closed. */
+  static CompletableFuture<RecoveredFiles> recoverFiles(
+      StorageConfig config, DataDirectory directory, Executor workers) {
+    CheckpointStore checkpoints = new CheckpointStore(directory);
+    return checkpoints
+        .recoverCheckpoint(workers)
+        .thenCompose(
+            checkpoint ->
+                DiskTasks.submitTask(
+                    workers, () -> recoverLog(config, directory, checkpoints, checkpoint)))
+        .exceptionallyCompose(
+            error ->
+                DiskTasks.submitTask(
+                    workers,
+                    () -> {
+                      try (directory;
+                          checkpoints) {
+                        throw new CompletionException(error.getCause());
+                      }
+                    }));
+  }
+
+  private static RecoveredFiles recoverLog(
+      StorageConfig config,
+      DataDirectory directory,
+      CheckpointStore checkpoints,
+      LoadedCheckpoint checkpoint)
+      throws IOException {
+    try {
+      LogRecovery log = LogRecovery.recoverLog(directory, checkpoint.metadata().position().index());
+      MarkerFile markerFile =
+          new MarkerFile(
+              directory.getDisk(),
+              config.markerDirectory(),
+              config.dataDirectory(),
+              directory.getIdentity());
+      HardState hardState = HardStateFile.readHardState(directory);
+      if (!hardState.damaged()) {
+        directory.deleteQuarantinedFiles();
+      }
+      RecoveredState raftState =
+          new RecoveredState(
+              hardState, checkpoint.metadata(), log.createSummary(), markerFile.readMarker());
+      return new RecoveredFiles(
+          directory,
+          checkpoints,
+          checkpoint,
+          log,
+          markerFile,
+          raftState,
+          CompactionPoint.readFile(directory));
+    } catch (IOException e) {
+      checkpoint.engine().close();
+      throw e;
+    }
+  }
+}

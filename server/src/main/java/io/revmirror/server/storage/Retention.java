@@ -1,0 +1,99 @@
+package io.revmirror.server.storage;
+
+import io.revmirror.server.disk.BackgroundIo;
+import io.revmirror.server.disk.DataDirectory;
+import io.revmirror.server.log.DurableLog;
+import io.revmirror.server.log.LogIndex;
+import io.revmirror.server.snapshot.CheckpointStore;
+import io.revmirror.server.stream.ChangeFeed;
+import io.revmirror.server.stream.Leases;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+
+/**
+ * Decides which checkpoints and log segments to delete. In order of precedence:
+ *
+ * <ol>
+ *   <li>Entries after the newest intact checkpoint are never deleted.
+ *   <li>The log and superseded checkpoints stay within {@link StorageConfig#getMaxHeldBytes}.
+ *   <li>Leased checkpoints, and the history after a leased revision, are kept.
+ *   <li>History beyond {@code maxHistoryBytes}, or before the compaction point, is deleted.
+ * </ol>
+ *
+ * <p>Confined to the core loop.
+ */
+final class Retention {
+  private final StorageConfig config;
+  private final DataDirectory directory;
+  private final CheckpointStore checkpoints;
+  private final DurableLog log;
+  private final ChangeFeed feed;
+  private final Leases leases;
+  private final BackgroundIo background;
+  private CompactionPoint compactionPoint;
+  private CompletableFuture<?> lastPointWrite = CompletableFuture.completedFuture(null);
+
+  /** A downloaded checkpoint can be ahead of this, if the consensus core did not install it. */
+  private long appliedIndex;
+
+  Retention(
+      StorageConfig config,
+      RecoveredFiles files,
+      DurableLog log,
+      ChangeFeed feed,
+      Leases leases,
+      BackgroundIo background) {
+    this.config = config;
+    this.directory = files.directory();
+    this.checkpoints = files.checkpoints();
+    this.log = log;
+    this.feed = feed;
+    this.leases = leases;
+    this.background = background;
+    this.compactionPoint = files.compactionPoint();
+    this.appliedIndex = checkpoints.getNewestLogIndex();
+    feed.markCompacted(Math.min(compactionPoint.revision(), feed.getRevision()));
+  }
+
+  /** Takes note of a durable checkpoint of the applied state. */
+  void onCheckpoint(CompactionPoint point, boolean compactHistory) {
+    appliedIndex = Math.max(appliedIndex, point.logIndex());
+    feed.markCheckpoint(point.revision());
+    if (compactHistory && point.logIndex() >= compactionPoint.logIndex()) {
+      compactionPoint = point;
+      feed.markCompacted(point.revision());
+      Callable<CompactionPoint> writeTask =
+          () -> {
+            point.writeFile(directory);
+            return point;
+          };
+      lastPointWrite =
+          lastPointWrite.handle((_, _) -> writeTask).thenCompose(background::submitTask);
+    }
+  }
+
+  /** Deletes what the rules allow. {@code onCompactLog} first receives the log's new base index. */
+  void deleteObsoleteFiles(LongConsumer onCompactLog) {
+    leases.expireLeases();
+    LogIndex index = log.getIndex();
+    long heldBytes =
+        checkpoints.deleteSupersededCheckpoints(
+            leases, config.getMaxHeldBytes() - config.maxHistoryBytes(), background);
+    long throughIndex =
+        Math.max(index.findIndexForSize(config.maxHistoryBytes()), compactionPoint.logIndex());
+    Long leasedRevision = leases.findOldestLease(feed.getStoredRevision());
+    if (leasedRevision != null) {
+      throughIndex = Math.min(throughIndex, index.findIndexBeforeRevision(leasedRevision));
+    }
+    throughIndex =
+        Math.max(throughIndex, index.findIndexForSize(config.getMaxHeldBytes() - heldBytes));
+    throughIndex = Math.min(throughIndex, Math.min(appliedIndex, checkpoints.getNewestLogIndex()));
+    log.compactLog(
+        throughIndex,
+        baseIndex -> {
+          feed.markDeleted(Math.min(index.getFirstRevision(), checkpoints.getNewestRevision()));
+          onCompactLog.accept(baseIndex);
+        });
+  }
+}

@@ -1,0 +1,126 @@
+package io.revmirror.server.storage;
+
+import java.nio.file.Path;
+
+/**
+ * Where a node stores its data, and the bounds on that.
+ *
+ * @param markerDirectory a memory-backed directory that outlives the process but not a reboot
+ * @param segmentBytes the largest size of a log segment
+ * @param maxHistoryBytes the log size above which entries that a checkpoint covers are deleted
+ * @param feedBufferBytes the recent batches kept in memory for subscribers
+ * @param snapshotBytesPerSecond the budget for sending snapshot chunks
+ * @param backgroundBytesPerSecond the pace of each of checkpoint writing and segment prewriting
+ */
+public record StorageConfig(
+    Path dataDirectory,
+    Path markerDirectory,
+    int segmentBytes,
+    long maxHistoryBytes,
+    long feedBufferBytes,
+    long snapshotBytesPerSecond,
+    long backgroundBytesPerSecond) {
+  private static final int MAX_SEGMENT_BYTES = 256 << 20;
+  private static final long MAX_SIZE_BYTES = 1L << 50;
+
+  public StorageConfig {
+    requireInRange("segmentBytes", segmentBytes, MAX_SEGMENT_BYTES);
+    requireInRange("maxHistoryBytes", maxHistoryBytes, MAX_SIZE_BYTES);
+    requireInRange("feedBufferBytes", feedBufferBytes, MAX_SIZE_BYTES);
+    requireInRange("snapshotBytesPerSecond", snapshotBytesPerSecond, MAX_SIZE_BYTES);
+    requireInRange("backgroundBytesPerSecond", backgroundBytesPerSecond, MAX_SIZE_BYTES);
+    if (markerDirectory
+        .toAbsolutePath()
+        .normalize()
+        .startsWith(dataDirectory.toAbsolutePath().normalize())) {
+      throw new IllegalArgumentException(
+          "markerDirectory " + markerDirectory + " must be outside dataDirectory " + dataDirectory);
+    }
+  }
+
+  public static StorageConfig createDefault(Path dataDirectory) {
+    return new StorageConfig(
+        dataDirectory, Path.of("/dev/shm"), 32 << 20, 1L << 30, 16L << 20, 100_000_000, 64L << 20);
+  }
+
+  /**
+   * Returns the bound on the log plus superseded checkpoints while downloads hold them. With the
+   * newest checkpoint and the one being written, it bounds the data directory.
+   */
+  long getMaxHeldBytes() {
+    return 4 * maxHistoryBytes;
+  }
+
+  public StorageConfig withMarkerDirectory(Path value) {
+    return new StorageConfig(
+        dataDirectory,
+        value,
+        segmentBytes,
+        maxHistoryBytes,
+        feedBufferBytes,
+        snapshotBytesPerSecond,
+        backgroundBytesPerSecond);
+  }
+
+  public StorageConfig withSegmentBytes(int value) {
+    return new StorageConfig(
+        dataDirectory,
+        markerDirectory,
+        value,
+        maxHistoryBytes,
+        feedBufferBytes,
+        snapshotBytesPerSecond,
+        backgroundBytesPerSecond);
+  }
+
+  public StorageConfig withMaxHistoryBytes(long value) {
+    return new StorageConfig(
+        dataDirectory,
+        markerDirectory,
+        segmentBytes,
+        value,
+        feedBufferBytes,
+        snapshotBytesPerSecond,
+        backgroundBytesPerSecond);
+  }
+
+  public StorageConfig withFeedBufferBytes(long value) {
+    return new StorageConfig(
+        dataDirectory,
+        markerDirectory,
+        segmentBytes,
+        maxHistoryBytes,
+        value,
+        snapshotBytesPerSecond,
+        backgroundBytesPerSecond);
+  }
+
+  public StorageConfig withSnapshotBytesPerSecond(long value) {
+    return new StorageConfig(
+        dataDirectory,
+        markerDirectory,
+        segmentBytes,
+        maxHistoryBytes,
+        feedBufferBytes,
+        value,
+        backgroundBytesPerSecond);
+  }
+
+  public StorageConfig withBackgroundBytesPerSecond(long value) {
+    return new StorageConfig(
+        dataDirectory,
+        markerDirectory,
+        segmentBytes,
+        maxHistoryBytes,
+        feedBufferBytes,
+        snapshotBytesPerSecond,
+        value);
+  }
+
+  private static void requireInRange(String name, long value, long maxValue) {
+    if (value < 1 || value > maxValue) {
+      throw new IllegalArgumentException(
+          name + " must be from 1 to " + maxValue + ", but is " + value);
+    }
+  }
+}

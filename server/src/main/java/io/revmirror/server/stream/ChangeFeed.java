@@ -1,0 +1,201 @@
+package io.revmirror.server.stream;
+
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.disk.DiskTasks;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.runtime.Connection;
+import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.stream.Subscribe;
+import io.revmirror.protocol.stream.Subscribed;
+import io.revmirror.server.log.DurableLog;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The applied batches of this node, for subscribers and for scans.
+ *
+ * <p>The core loop publishes a batch once and never waits for a subscriber; subscribers pull on
+ * their own loops. Every batch after {@code storedRevision} is in the log or on its way there, and
+ * the newest are also in memory. Methods that change the feed belong to the core loop.
+ */
+public final class ChangeFeed implements History {
+  /** The revision of an empty store, from which a new mirror subscribes. */
+  public static final long INITIAL_REVISION = 1;
+
+  private record Head(long revision, long historyHash) {}
+
+  private final DurableLog log;
+  private final Leases leases;
+  private final Executor readers;
+  private final EventLoop timerLoop;
+  private final RecentBatches recentBatches;
+  private final List<SubscriberGroup> groups = new CopyOnWriteArrayList<>();
+  private volatile Head head = new Head(INITIAL_REVISION, 0);
+  private volatile long storedRevision;
+  private volatile long compactedRevision;
+  private volatile long checkpointRevision;
+
+  public ChangeFeed(
+      DurableLog log, Leases leases, Executor readers, EventLoop timerLoop, long bufferBytes) {
+    this.log = log;
+    this.leases = leases;
+    this.readers = readers;
+    this.timerLoop = timerLoop;
+    this.recentBatches = new RecentBatches(bufferBytes);
+  }
+
+  /** Starts at a checkpoint, with the log holding the history after {@code oldestRevision}. */
+  public void startAt(long revision, long historyHash, long oldestRevision) {
+    recentBatches.clear();
+    storedRevision = oldestRevision;
+    checkpointRevision = revision;
+    advanceHead(revision, historyHash);
+  }
+
+  /** Continues from an installed checkpoint. Subscribers behind it get {@code COMPACTED}. */
+  public void reset(long revision, long historyHash) {
+    startAt(revision, historyHash, revision);
+  }
+
+  /** Publishes an applied batch whose log write has been submitted. */
+  public void publish(ChangeBatch batch) {
+    if (batch.hasCommits()) {
+      recentBatches.addBatch(batch);
+      advanceHead(batch.getRevision(), batch.getHistoryHash());
+    }
+  }
+
+  /** Records that the log no longer holds the history up to {@code revision}. */
+  public void markDeleted(long revision) {
+    storedRevision = Math.max(storedRevision, Math.min(revision, getRevision()));
+  }
+
+  /** Refuses new subscriptions before {@code revision}, even if the log still has their history. */
+  public void markCompacted(long revision) {
+    compactedRevision = revision;
+  }
+
+  /** Records that a snapshot of {@code revision} exists, which new mirrors should load. */
+  public void markCheckpoint(long revision) {
+    checkpointRevision = Math.max(checkpointRevision, revision);
+  }
+
+  public long getRevision() {
+    return head.revision();
+  }
+
+  /** Returns the lowest revision after which a subscription can start. */
+  public long getOldestRevision() {
+    return Math.max(storedRevision, compactedRevision);
+  }
+
+  /** Answers {@code request} and starts pushing batches. Call it on the connection's loop. */
+  public Subscription subscribe(Connection connection, long requestId, Subscribe request) {
+    SubscriberGroup group = getGroup(connection.getEventLoop());
+    Subscription subscription =
+        new Subscription(
+            this, group, request.revision(), new ConnectionSubscriber(connection, request));
+    Failure failure = checkRequest(request);
+    connection.send(requestId, failure != null ? failure : new Subscribed());
+    if (failure != null) {
+      subscription.close();
+    } else {
+      group.addSubscription(subscription);
+      subscription.resume();
+    }
+    return subscription;
+  }
+
+  /**
+   * Delivers the batches after {@code afterRevision} on {@code loop}, never inline. The caller
+   * checks {@link #getOldestRevision} first.
+   */
+  public Subscription watch(EventLoop loop, long afterRevision, BatchSubscriber subscriber) {
+    SubscriberGroup group = getGroup(loop);
+    Subscription subscription = new Subscription(this, group, afterRevision, subscriber);
+    group.addSubscription(subscription);
+    group.scheduleDelivery();
+    return subscription;
+  }
+
+  @Override
+  public CompletableFuture<Void> scan(
+      long afterRevision, long throughRevision, Predicate<ChangeBatch> visitor) {
+    return new HistoryScan(this, readers, timerLoop, throughRevision, visitor).start(afterRevision);
+  }
+
+  /** Returns the lowest revision after which the log still holds the history. */
+  public long getStoredRevision() {
+    return storedRevision;
+  }
+
+  void renewLease(long revision) {
+    leases.renewLease(revision);
+  }
+
+  @Nullable ChangeBatch findRecentBatch(long afterRevision) {
+    return recentBatches.findBatchAfter(afterRevision);
+  }
+
+  CompletableFuture<List<ChangeBatch>> readBatches(long afterRevision) {
+    return DiskTasks.submitTask(readers, () -> fetchBatches(afterRevision));
+  }
+
+  /** Returns the next batches, or none if they are deleted or not in the log yet. Blocks. */
+  List<ChangeBatch> fetchBatches(long afterRevision) throws IOException {
+    // The head is read first: after a reset it would otherwise admit entries of the discarded log.
+    long appliedRevision = getRevision();
+    List<ChangeBatch> batches =
+        afterRevision < storedRevision
+            ? List.of()
+            : log.readBatches(afterRevision, appliedRevision);
+    ChangeBatch recentBatch = batches.isEmpty() ? findRecentBatch(afterRevision) : null;
+    return recentBatch != null ? List.of(recentBatch) : batches;
+  }
+
+  Failure createCompactedFailure(long revision) {
+    return new Failure(
+        ErrorCode.COMPACTED,
+        "revision "
+            + revision
+            + " precedes the retained history, which starts at "
+            + getOldestRevision());
+  }
+
+  private @Nullable Failure checkRequest(Subscribe request) {
+    long revision = request.revision();
+    if (revision == INITIAL_REVISION && checkpointRevision > INITIAL_REVISION) {
+      return new Failure(
+          ErrorCode.COMPACTED,
+          "the snapshot of revision " + checkpointRevision + " loads faster than the history");
+    }
+    if (revision < storedRevision || (revision < compactedRevision && !leases.isLeased(revision))) {
+      return createCompactedFailure(revision);
+    }
+    Head current = head;
+    boolean isMismatch =
+        revision == current.revision() && request.historyHash() != current.historyHash();
+    return isMismatch ? ConnectionSubscriber.createMismatchFailure(revision) : null;
+  }
+
+  private void advanceHead(long revision, long historyHash) {
+    head = new Head(revision, historyHash);
+    groups.forEach(SubscriberGroup::scheduleDelivery);
+  }
+
+  private synchronized SubscriberGroup getGroup(EventLoop loop) {
+    for (SubscriberGroup group : groups) {
+      if (group.getLoop().equals(loop)) {
+        return group;
+      }
+    }
+    groups.add(new SubscriberGroup(loop));
+    return groups.getLast();
+  }
+}

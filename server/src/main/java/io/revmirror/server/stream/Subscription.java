@@ -1,0 +1,96 @@
+package io.revmirror.server.stream;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.disk.DiskTasks;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * One subscriber's position in the history. It pulls batches while the subscriber is writable, from
+ * memory or else from the log, so a slow subscriber holds one log extent and no queue. Confined to
+ * its loop.
+ */
+public final class Subscription {
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
+
+  /** Log reads between lease renewals, which bounds the leases of one subscriber. */
+  private static final int READS_PER_LEASE = 32;
+
+  private final ChangeFeed feed;
+  private final SubscriberGroup group;
+  private final BatchSubscriber subscriber;
+  private final Queue<ChangeBatch> batchesFromLog = new ArrayDeque<>();
+  private long revision;
+  private long logReadCount;
+  private boolean isReadingLog;
+  private boolean closed;
+
+  Subscription(
+      ChangeFeed feed, SubscriberGroup group, long afterRevision, BatchSubscriber subscriber) {
+    this.feed = feed;
+    this.group = group;
+    this.revision = afterRevision;
+    this.subscriber = subscriber;
+  }
+
+  /** Delivers what is available. Call it when the subscriber has become writable again. */
+  public void resume() {
+    long feedRevision = feed.getRevision();
+    while (revision < feedRevision && !closed && !isReadingLog && subscriber.isWritable()) {
+      ChangeBatch batch =
+          batchesFromLog.isEmpty() ? feed.findRecentBatch(revision) : batchesFromLog.remove();
+      if (batch == null) {
+        readFromLog();
+      } else {
+        revision = batch.getRevision();
+        subscriber.onBatch(batch);
+      }
+    }
+  }
+
+  public void close() {
+    closed = true;
+    group.removeSubscription(this);
+  }
+
+  private void readFromLog() {
+    if (revision < feed.getStoredRevision()) {
+      endWithFailure(feed.createCompactedFailure(revision));
+      return;
+    }
+    if (logReadCount++ % READS_PER_LEASE == 0) {
+      feed.renewLease(revision);
+    }
+    isReadingLog = true;
+    DiskTasks.handleResult(
+        feed.readBatches(revision),
+        group.getLoop(),
+        batches -> {
+          batchesFromLog.addAll(batches);
+          if (batches.isEmpty()) {
+            group.getLoop().schedule(RETRY_DELAY_NANOS, this::finishLogRead);
+          } else {
+            finishLogRead();
+          }
+        },
+        error ->
+            endWithFailure(
+                new Failure(ErrorCode.STORAGE_FAILURE, String.valueOf(error.getMessage()))));
+  }
+
+  private void finishLogRead() {
+    isReadingLog = false;
+    resume();
+  }
+
+  private void endWithFailure(Failure failure) {
+    if (!closed) {
+      close();
+      subscriber.onFailure(failure);
+    }
+  }
+}
