@@ -27,6 +27,7 @@ final class Follower implements Role {
   private int leaderId = Member.NONE;
   private long contactNanos;
   private long leaderDeadlineNanos;
+  private long lateMessageDeadlineNanos;
   private long receivedIndex;
   private long acknowledgedIndex;
   private long round;
@@ -48,6 +49,7 @@ final class Follower implements Role {
   void expireTimeout() {
     leaderId = Member.NONE;
     leaderDeadlineNanos = context.getNowNanos();
+    lateMessageDeadlineNanos = context.timeouts().getLateMessageDeadline();
   }
 
   @Override
@@ -57,7 +59,9 @@ final class Follower implements Role {
 
   @Override
   public boolean hasActiveLeader() {
-    return leaderId != Member.NONE && context.timeouts().isRecent(contactNanos);
+    return leaderId != Member.NONE
+        && context.getNowNanos() < leaderDeadlineNanos
+        && context.timeouts().isRecent(contactNanos);
   }
 
   @Override
@@ -77,8 +81,10 @@ final class Follower implements Role {
   private void onAppendRequest(int senderId, AppendRequest request) {
     context.onLeaderFound();
     leaderId = senderId;
-    contactNanos = context.getNowNanos();
-    restartTimeout();
+    if (context.getNowNanos() >= lateMessageDeadlineNanos) {
+      contactNanos = context.getNowNanos();
+      restartTimeout();
+    }
     responseDue |= request.round() > round;
     round = Math.max(round, request.round());
     AppendRequest.Admission admission = request.admission();

@@ -10,7 +10,8 @@ import java.util.random.RandomGenerator;
  * or starved of CPU therefore reads the messages waiting for it before any timeout expires.
  */
 final class Timeouts {
-  private static final int MAX_BACKOFF_SHIFT = 3;
+  private static final int MAX_BACKOFF_SHIFT = 6;
+  private static final int MAX_BACKOFF_ELECTION_TIMEOUTS = 16;
 
   private final long heartbeatNanos;
   private final long electionNanos;
@@ -45,7 +46,8 @@ final class Timeouts {
   }
 
   private long applyBackoff(long nanos) {
-    return nanos << Math.clamp(leaderlessTermCount - 1L, 0, MAX_BACKOFF_SHIFT);
+    int shift = Math.clamp(leaderlessTermCount - 1L, 0, MAX_BACKOFF_SHIFT);
+    return Math.min(nanos << shift, MAX_BACKOFF_ELECTION_TIMEOUTS * electionNanos);
   }
 
   boolean hasHeartbeatIntervalElapsed(long sinceNanos) {
@@ -64,6 +66,11 @@ final class Timeouts {
   /** Returns when a follower that hears nothing more presumes the leader lost. */
   long getLeaderDeadline() {
     return nowNanos + applyBackoff(electionNanos);
+  }
+
+  /** Returns until when messages may still arrive that a peer sent before it disconnected. */
+  long getLateMessageDeadline() {
+    return nowNanos + heartbeatNanos / 2;
   }
 
   /** Returns how long the follower of {@code rank} lets others go first, to avoid split votes. */

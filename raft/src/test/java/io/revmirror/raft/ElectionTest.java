@@ -1,0 +1,122 @@
+package io.revmirror.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.revmirror.raft.simulation.Cluster;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** All durations are simulated time. */
+class ElectionTest {
+  private static final int SEED_COUNT = 100;
+
+  private final Cluster cluster = Cluster.createSettled(5, 1);
+
+  @Test
+  void commitsResumeSoonAfterTheLeaderIsKilled() {
+    assertFailoverWithin(
+        500,
+        faulty -> {
+          faulty.getNode(1).crash();
+          IntStream.rangeClosed(2, 5).forEach(id -> faulty.getRaft(id).onPeerDisconnected(1));
+        });
+  }
+
+  @Test
+  void commitsResumeSoonAfterTheLeaderIsPaused() {
+    assertFailoverWithin(1000, faulty -> faulty.getNode(1).pause(10_000));
+  }
+
+  @Test
+  void commitsResumeSoonAfterTheLeaderIsIsolated() {
+    assertFailoverWithin(1000, faulty -> faulty.getNetwork().isolateNode(1));
+  }
+
+  @Test
+  void commitsResumeSoonAfterTheLeaderCanOnlySend() {
+    assertFailoverWithin(
+        1000, faulty -> faulty.getNetwork().dropPackets(packet -> packet.recipientId() == 1));
+  }
+
+  private static void assertFailoverWithin(long limitMillis, Consumer<Cluster> fault) {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      Cluster faulty = Cluster.createSettled(5, seed);
+      faulty.runFor(seed);
+      faulty.getDriver(1).proposeCommand();
+      faulty.runFor(seed % 5);
+      long startMillis = faulty.getNowMillis();
+      fault.accept(faulty);
+      faulty.waitForLeaderOtherThan(1);
+      faulty.commitCommand();
+      assertThat(faulty.getNowMillis() - startMillis).as("seed %d", seed).isLessThan(limitMillis);
+    }
+  }
+
+  @Test
+  void followerWithoutALinkToTheLeaderCausesNoElection() {
+    long term = cluster.getRaft(1).getTerm();
+    cluster.getNetwork().dropPackets(packet -> packet.involves(1) && packet.involves(2));
+    cluster.getRaft(2).onPeerDisconnected(1);
+    cluster.runFor(5000);
+    cluster.getNetwork().clearFilters();
+    cluster.waitForConvergence();
+    assertThat(cluster.getRaft(1).getTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void shortLeaderPauseOrPauseOfAllNodesCausesNoElection() {
+    long term = cluster.getRaft(1).getTerm();
+    cluster.getNode(1).pause(400);
+    cluster.runFor(1000);
+    cluster.getNodes().forEach(node -> node.pause(5200 - 40L * node.getId()));
+    cluster.runFor(8000);
+    assertThat(cluster.waitForLeader().getRaft().getTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void electionFinishesWhenSyncsAreSlowerThanTheTimeout() {
+    IntStream.rangeClosed(3, 5).forEach(id -> cluster.getNode(id).setSyncMillis(3000));
+    cluster.getNode(1).crash();
+    assertThat(cluster.commitCommand()).isPositive();
+  }
+
+  @Test
+  void transferCommitsPendingProposalsFirst() {
+    long index = cluster.getDriver(1).proposeCommand();
+    cluster.getRaft(1).transferLeadership(4);
+    assertThat(cluster.getRaft(1).isAcceptingProposals()).isFalse();
+    cluster.runUntil(() -> !cluster.getRaft(1).isLeader());
+    assertThat(cluster.getDriver(1).getAppliedIndex()).isEqualTo(index);
+    assertThat(cluster.waitForLeader().getId()).isEqualTo(4);
+  }
+
+  @Test
+  void transferToACrashedNodeIsAbandoned() {
+    cluster.getNode(4).crash();
+    cluster.getRaft(1).transferLeadership(4);
+    cluster.runFor(1000);
+    assertThat(cluster.getRaft(1).isAcceptingProposals()).isTrue();
+    assertThatThrownBy(() -> cluster.getRaft(1).transferLeadership(4))
+        .isInstanceOf(RefusedException.class);
+  }
+
+  @Test
+  void leaderWithAStalledDiskCommitsAndThenTransfers() {
+    cluster.getNode(1).setSyncMillis(1_000_000);
+    assertThat(cluster.commitCommand()).isGreaterThan(cluster.getRaft(1).getDurableIndex());
+    long term = cluster.waitForLeaderOtherThan(1).getRaft().getTerm();
+    cluster.runFor(10_000);
+    assertThat(cluster.waitForLeader().getRaft().getTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void singleNodeSurvivesAPowerLoss() {
+    Cluster single = Cluster.createSettled(1, 1);
+    long index = single.commitCommand();
+    single.getNode(1).powerOff();
+    single.getNode(1).start();
+    assertThat(single.commitCommand()).isEqualTo(index + 2);
+  }
+}

@@ -1,0 +1,29 @@
+package io.revmirror.raft.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MembershipTest {
+  private final Membership membership =
+      new Membership(
+          List.of(new Member(1, "störe:7400", true), new Member(4, "", false)), 3, List.of(2));
+
+  @Test
+  void decodesWhatItEncodes() {
+    assertThat(Membership.decode(membership.encode())).isEqualTo(membership);
+  }
+
+  @Test
+  void rejectsEveryTruncatedEncoding() {
+    byte[] bytes = membership.encode();
+    for (int length = 0; length < bytes.length; length++) {
+      byte[] truncated = Arrays.copyOf(bytes, length);
+      assertThatThrownBy(() -> Membership.decode(truncated))
+          .isInstanceOf(IllegalArgumentException.class);
+    }
+  }
+}
