@@ -1,74 +1,73 @@
 package io.revmirror.engine;
 
 import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.store.OffHeapEngine;
 import java.util.concurrent.CompletableFuture;
 
-/** Signatures only; the implementation follows. */
-@SuppressWarnings("DoNotCallSuggester")
-public final class Engine implements AutoCloseable {
-  private Engine() {}
-
-  public static Engine createEmpty(long revision, long historyHash) {
-    throw new UnsupportedOperationException();
+/**
+ * A multi-version, off-heap copy of the rows and indexes, used by store nodes and mirrors alike.
+ *
+ * <p>One thread, the writer, applies batches and publishes them. Any thread may call {@link
+ * #openView}, {@link #getRevision} and {@link #getMemoryUsage}; readers take no lock and never
+ * block the writer. All other methods belong to the writer.
+ */
+public interface Engine extends AutoCloseable {
+  /** Returns an engine without rows or indexes, published at {@code revision}. */
+  static Engine createEmpty(long revision, long historyHash) {
+    return OffHeapEngine.createEmpty(revision, historyHash);
   }
 
-  /** Writer. Throws IllegalArgumentException, changing nothing, on a gap or hash mismatch. */
-  public void apply(ChangeBatch batch) {
-    throw new UnsupportedOperationException();
-  }
+  /**
+   * Applies {@code batch} without publishing it. Adding a present index member, removing an absent
+   * one and deleting an absent row have no effect. A FAILED index has no members.
+   *
+   * <p>If a change is invalid, the exception leaves the published revision readable, and the engine
+   * refuses to apply or publish anything further.
+   *
+   * @throws IllegalArgumentException if the batch does not follow the applied revision and history
+   *     hash; nothing changes
+   */
+  void apply(ChangeBatch batch);
 
-  /** Writer. Makes the applied state visible to new views. */
-  public void publish() {
-    throw new UnsupportedOperationException();
-  }
+  /** Makes the applied state visible to new views, and reclaims memory in proportion. */
+  void publish();
 
-  /** Writer. Always shows the applied state; needs no closing. */
-  public EngineView getWriterView() {
-    throw new UnsupportedOperationException();
-  }
+  /** Returns a view that always shows the applied state. Closing it has no effect. */
+  EngineView getWriterView();
 
-  /** Writer. Keeps rows readable from {@code revision} on, within the memory bound. */
-  public void retainRowHistoryFrom(long revision) {
-    throw new UnsupportedOperationException();
-  }
+  /**
+   * Keeps rows readable through {@link EngineView#getRowsAt} from {@code revision} on, within the
+   * memory bound. History starts at the first call, and its floor never moves backward.
+   */
+  void retainRowHistoryFrom(long revision);
 
-  /** Writer. Sets the bound on memory that only older revisions use. */
-  public void setMaxRetainedBytes(long maxRetainedBytes) {
-    throw new UnsupportedOperationException();
-  }
+  /**
+   * Bounds the memory that open views retain, and separately that of the row history. Past it, the
+   * oldest views expire and the history's floor rises. The default is half the size of all keys and
+   * values, and at least 256 MiB.
+   */
+  void setMaxRetainedBytes(long maxRetainedBytes);
 
-  /** Writer. One bounded reclamation step for idle periods; returns whether work remains. */
-  public boolean reclaimMemory() {
-    throw new UnsupportedOperationException();
-  }
+  /** Runs one bounded reclamation step, for idle periods, and returns whether work remains. */
+  boolean reclaimMemory();
 
-  /** Throws ViewExpiredException once the engine is closed. */
-  public EngineView openView() {
-    throw new UnsupportedOperationException();
-  }
+  /**
+   * Opens a view of the published revision.
+   *
+   * @throws ViewExpiredException if the engine is closed
+   */
+  EngineView openView();
 
-  /** Opens a view whose getRowsAt reaches back to the retained floor. */
-  public EngineView openViewWithHistory() {
-    throw new UnsupportedOperationException();
-  }
+  /** Returns the last published revision. */
+  long getRevision();
 
-  /** Returns the published revision. */
-  public long getRevision() {
-    throw new UnsupportedOperationException();
-  }
+  /** Returns the usage as of the last publication. */
+  MemoryUsage getMemoryUsage();
 
-  public MemoryUsage getMemoryUsage() {
-    throw new UnsupportedOperationException();
-  }
+  /** Refuses new views; completes once the open views have ended and the memory is freed. */
+  CompletableFuture<Void> closeAfterViews();
 
-  /** Writer. Refuses new views; completes once the open views have ended and memory is freed. */
-  public CompletableFuture<Void> closeAfterViews() {
-    throw new UnsupportedOperationException();
-  }
-
-  /** Writer. Expires the open views and frees the memory. */
+  /** Expires the open views and frees the memory. */
   @Override
-  public void close() {
-    throw new UnsupportedOperationException();
-  }
+  void close();
 }

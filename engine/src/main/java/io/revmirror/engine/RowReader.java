@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 public interface RowReader {
   long getRevision();
 
+  /** Returns the row, which shares the array {@code key}, or null if it is absent. */
   @Nullable StoredRow getRow(byte[] key);
 
   /**

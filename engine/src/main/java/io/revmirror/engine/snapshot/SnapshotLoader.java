@@ -1,25 +1,141 @@
 package io.revmirror.engine.snapshot;
 
 import io.revmirror.engine.Engine;
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.engine.memory.ResourceGuard;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.row.RowSlice;
+import io.revmirror.engine.store.ChunkImporter;
+import io.revmirror.engine.store.StateImporter;
+import java.util.BitSet;
 
-/** Signatures only; the implementation follows. */
-@SuppressWarnings({"DoNotCallSuggester", "unused"})
+/**
+ * Builds an {@link Engine} from a snapshot's chunks. Chunks may be loaded in any order and from any
+ * number of threads, and no call waits for another.
+ */
 public final class SnapshotLoader implements AutoCloseable {
-  public SnapshotLoader(SnapshotManifest manifest) {}
+  private final SnapshotManifest manifest;
 
-  /** Thread-safe, any order; a repeat is ignored; MalformedDataException on a hash mismatch. */
+  /** For each chunk, the number of rows in the chunks before it; then the total. */
+  private final int[] firstRowRanks;
+
+  private final StateImporter importer;
+  private final ResourceGuard importerGuard;
+  private final BitSet startedChunks = new BitSet();
+  private int loadedChunkCount;
+
+  /**
+   * Allocates the tables for the rows of {@code manifest}.
+   *
+   * @throws MalformedDataException if its chunk list is invalid
+   */
+  public SnapshotLoader(SnapshotManifest manifest) {
+    this.manifest = manifest;
+    firstRowRanks = computeFirstRowRanks(manifest);
+    importer = new StateImporter(firstRowRanks[manifest.getChunkCount()]);
+    importerGuard = new ResourceGuard("snapshot loader", importer::freeMemory);
+  }
+
+  /**
+   * Verifies and loads one chunk. A repeated chunk is ignored.
+   *
+   * @throws MalformedDataException if {@code chunk} does not match the manifest, in which case
+   *     another copy may be tried, or if its content is invalid, in which case the load has failed
+   * @throws IllegalStateException if the loader is closed
+   */
   public void loadChunk(int chunkIndex, byte[] chunk) {
-    throw new UnsupportedOperationException();
+    ChunkDescriptor descriptor = manifest.chunks().get(chunkIndex);
+    if (!descriptor.matchesChunk(chunk)) {
+      throw new MalformedDataException(
+          "chunk " + chunkIndex + " of the " + manifest + " does not match its hash");
+    }
+    if (markStarted(chunkIndex)) {
+      importerGuard.runGuarded(
+          () ->
+              importer.importChunk(
+                  chunkIndex,
+                  descriptor.space(),
+                  target -> decodeChunk(chunkIndex, chunk, target)));
+      markLoaded();
+    }
   }
 
-  /** Verifies the digest and returns the engine, already published. Call it on a worker. */
-  public Engine finish() {
-    throw new UnsupportedOperationException();
+  /**
+   * Builds the trees, verifies the digest, closes this loader and returns the published engine.
+   * This takes time linear in the size of the snapshot.
+   *
+   * @throws MalformedDataException if the content does not match the manifest's digest
+   * @throws IllegalStateException if a chunk has not been loaded
+   */
+  public synchronized Engine finish() {
+    if (loadedChunkCount != manifest.getChunkCount()) {
+      throw new IllegalStateException("loaded " + loadedChunkCount + " chunks of the " + manifest);
+    }
+    try (ResourceGuard guard = importerGuard) {
+      return guard.callGuarded(
+          () ->
+              importer.buildEngine(
+                  manifest.revision(),
+                  manifest.historyHash(),
+                  manifest.catalog(),
+                  manifest.digest()));
+    }
   }
 
-  /** Frees an unfinished load; safe while loadChunk runs; does nothing after finish. */
+  /** Frees an unfinished load as soon as no chunk is being loaded. */
   @Override
   public void close() {
-    throw new UnsupportedOperationException();
+    importerGuard.close();
+  }
+
+  private synchronized boolean markStarted(int chunkIndex) {
+    boolean isFirstCopy = !startedChunks.get(chunkIndex);
+    startedChunks.set(chunkIndex);
+    return isFirstCopy;
+  }
+
+  private synchronized void markLoaded() {
+    loadedChunkCount++;
+  }
+
+  private void decodeChunk(int chunkIndex, byte[] chunk, ChunkImporter target) {
+    ChunkDescriptor descriptor = manifest.chunks().get(chunkIndex);
+    byte[] buffer = target.getChunkBuffer(descriptor.rawBytes());
+    ChunkCodec.decompressChunk(chunk, buffer, descriptor.rawBytes());
+    ByteReader reader = new ByteReader(buffer, 0, descriptor.rawBytes());
+    if (descriptor.space() == Keys.ROW_SPACE) {
+      for (int rank = firstRowRanks[chunkIndex]; rank < firstRowRanks[chunkIndex + 1]; rank++) {
+        target.addRow(requireVisible(ChunkCodec.readRow(reader, buffer)), rank);
+      }
+    } else {
+      ChunkCodec.readMembers(reader, descriptor.entryCount(), target);
+    }
+    reader.requireEnd();
+  }
+
+  private RowSlice requireVisible(RowSlice row) {
+    if (row.modRevision() > manifest.revision()) {
+      throw new MalformedDataException(
+          "a row of the " + manifest + " has modRevision " + row.modRevision());
+    }
+    return row;
+  }
+
+  private static int[] computeFirstRowRanks(SnapshotManifest manifest) {
+    int[] ranks = new int[manifest.getChunkCount() + 1];
+    for (int index = 0; index < manifest.getChunkCount(); index++) {
+      ChunkDescriptor chunk = manifest.chunks().get(index);
+      boolean hasRows = chunk.space() == Keys.ROW_SPACE;
+      if (!hasRows && manifest.catalog().findById(chunk.space()) == null) {
+        throw new MalformedDataException(
+            "chunk " + index + " belongs to the unknown index " + chunk.space());
+      }
+      ranks[index + 1] = ranks[index] + (hasRows ? chunk.entryCount() : 0);
+      if (ranks[index + 1] < 0) {
+        throw new MalformedDataException(manifest + " exceeds " + Integer.MAX_VALUE + " rows");
+      }
+    }
+    return ranks;
   }
 }

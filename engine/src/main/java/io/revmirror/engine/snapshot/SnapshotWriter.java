@@ -1,33 +1,134 @@
 package io.revmirror.engine.snapshot;
 
 import io.revmirror.engine.EngineView;
+import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.memory.ResourceGuard;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.snapshot.ChunkCodec.Compressor;
+import io.revmirror.engine.store.StateExporter;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
-/** Signatures only; the implementation follows. */
-@SuppressWarnings({"DoNotCallSuggester", "unused"})
-public final class SnapshotWriter {
+/**
+ * Encodes a view as chunks and a manifest. Thread-safe: chunks are delimited one after another,
+ * which is cheap, and can be encoded in parallel.
+ *
+ * <p>Chunk boundaries and bytes depend only on the rows and index members, so replicas of one
+ * revision write identical chunks.
+ */
+public final class SnapshotWriter implements AutoCloseable {
+  private static final int TARGET_CHUNK_BYTES = 1 << 20;
+
+  private final EngineView view;
+  private final int targetChunkBytes;
+  private final StateExporter exporter;
+  private final ResourceGuard exporterGuard;
+  private final Queue<Compressor> idleCompressors = new ConcurrentLinkedQueue<>();
+  private final Map<Integer, ChunkDescriptor> descriptorsByIndex = new ConcurrentSkipListMap<>();
+  private final Deque<Integer> remainingSpaces = new ArrayDeque<>(List.of(Keys.ROW_SPACE));
+  private int nextRank;
+  private int chunkCount;
+
   /** The caller keeps {@code view} open until {@link #finish}, and closes it. */
-  public SnapshotWriter(EngineView view) {}
-
-  /** Delimits the next chunk (cheap, thread-safe), or returns null after the last. */
-  public @Nullable PendingChunk nextChunk() {
-    throw new UnsupportedOperationException();
+  public SnapshotWriter(EngineView view) {
+    this(view, TARGET_CHUNK_BYTES);
   }
 
-  /** Returns the manifest once every chunk has been encoded. */
-  public SnapshotManifest finish(UUID clusterId, byte[] attachment) {
-    throw new UnsupportedOperationException();
+  SnapshotWriter(EngineView view, int targetChunkBytes) {
+    this.view = view;
+    this.targetChunkBytes = targetChunkBytes;
+    exporter = new StateExporter(view);
+    exporterGuard = new ResourceGuard("snapshot writer", exporter::freeMemory);
+    view.getCatalog().definitions().forEach(definition -> remainingSpaces.add(definition.id()));
   }
 
-  /** A chunk that any thread can encode, in parallel with others. */
-  public static final class PendingChunk {
-    public int getIndex() {
-      throw new UnsupportedOperationException();
+  /** Delimits the next chunk, or returns null after the last. */
+  public synchronized @Nullable PendingChunk nextChunk() {
+    while (!remainingSpaces.isEmpty()) {
+      int space = remainingSpaces.getFirst();
+      int fromRank = nextRank;
+      int entryCount =
+          exporterGuard.callGuarded(() -> exporter.delimitChunk(space, fromRank, targetChunkBytes));
+      if (entryCount > 0) {
+        nextRank += entryCount;
+        return new PendingChunk(chunkCount++, space, fromRank, entryCount);
+      }
+      remainingSpaces.removeFirst();
+      nextRank = 0;
+    }
+    return null;
+  }
+
+  /** Returns the manifest and closes this writer. Every chunk must have been encoded. */
+  public synchronized SnapshotManifest finish(UUID clusterId, byte[] attachment) {
+    List<ChunkDescriptor> chunks = List.copyOf(descriptorsByIndex.values());
+    if (!remainingSpaces.isEmpty() || chunks.size() != chunkCount) {
+      throw new IllegalStateException(
+          "the snapshot is incomplete after " + chunks.size() + " encoded chunks");
+    }
+    close();
+    return new SnapshotManifest(
+        clusterId,
+        view.getRevision(),
+        view.getHistoryHash(),
+        view.getDigest(),
+        view.getCatalog(),
+        chunks,
+        attachment);
+  }
+
+  /** Frees the writer's memory as soon as no chunk is being encoded. */
+  @Override
+  public void close() {
+    exporterGuard.close();
+  }
+
+  /** A delimited chunk that any thread can encode. */
+  public final class PendingChunk {
+    private final int index;
+    private final int space;
+    private final int fromRank;
+    private final int entryCount;
+
+    private PendingChunk(int index, int space, int fromRank, int entryCount) {
+      this.index = index;
+      this.space = space;
+      this.fromRank = fromRank;
+      this.entryCount = entryCount;
     }
 
+    /** Returns the index of this chunk in the manifest. */
+    public int getIndex() {
+      return index;
+    }
+
+    /** Returns the compressed chunk. */
     public byte[] encode() {
-      throw new UnsupportedOperationException();
+      Compressor idleCompressor = idleCompressors.poll();
+      Compressor compressor = idleCompressor != null ? idleCompressor : new Compressor();
+      ByteWriter raw = compressor.beginChunk();
+      exporterGuard.runGuarded(() -> writeEntries(raw));
+      byte[] chunk = compressor.compressChunk();
+      byte[] sha256 = ChunkDescriptor.computeSha256(chunk);
+      descriptorsByIndex.put(
+          index, new ChunkDescriptor(space, entryCount, raw.getSize(), chunk.length, sha256));
+      idleCompressors.add(compressor);
+      return chunk;
+    }
+
+    private void writeEntries(ByteWriter raw) {
+      if (space == Keys.ROW_SPACE) {
+        exporter.exportRows(fromRank, entryCount, row -> ChunkCodec.writeRow(row, raw));
+      } else {
+        exporter.exportMembers(space, fromRank, entryCount, new ChunkCodec.MemberWriter(raw));
+      }
     }
   }
 }

@@ -1,0 +1,68 @@
+package io.revmirror.engine.memory;
+
+import static io.revmirror.engine.memory.NativeMemory.NULL;
+import static io.revmirror.engine.memory.NativeMemory.getLong;
+import static io.revmirror.engine.memory.NativeMemory.putLong;
+
+import java.util.BitSet;
+
+/**
+ * Free blocks by size class, doubly linked through their first 16 bytes. Below 2 KiB each multiple
+ * of 8 is a class; above, each power of two has 16 classes.
+ */
+final class FreeLists {
+  private static final int EXACT_LIMIT_BITS = 11;
+  private static final int EXACT_CLASS_COUNT = (1 << EXACT_LIMIT_BITS) / Long.BYTES;
+  private static final int SUBCLASS_BITS = 4;
+  private static final int CLASS_COUNT = getSizeClass(Integer.MAX_VALUE) + 1;
+  private static final int NEXT_OFFSET = 0;
+  private static final int PREVIOUS_OFFSET = 8;
+
+  private final long[] heads = new long[CLASS_COUNT];
+  private final BitSet nonEmptyClasses = new BitSet(CLASS_COUNT);
+
+  /** Returns a block from the lowest class whose blocks all have {@code sizeBytes}, or NULL. */
+  long findBlock(int sizeBytes) {
+    int sizeClass = nonEmptyClasses.nextSetBit(getSizeClass(sizeBytes - 1) + 1);
+    return sizeClass < 0 ? NULL : heads[sizeClass];
+  }
+
+  void addBlock(long block, int sizeBytes) {
+    int sizeClass = getSizeClass(sizeBytes);
+    long head = heads[sizeClass];
+    putLong(block + NEXT_OFFSET, head);
+    if (head == NULL) {
+      nonEmptyClasses.set(sizeClass);
+    } else {
+      putLong(head + PREVIOUS_OFFSET, block);
+    }
+    heads[sizeClass] = block;
+  }
+
+  /** A head's previous link is never read, so removing a head does not touch its successor. */
+  void removeBlock(long block, int sizeBytes) {
+    int sizeClass = getSizeClass(sizeBytes);
+    long next = getLong(block + NEXT_OFFSET);
+    if (heads[sizeClass] == block) {
+      heads[sizeClass] = next;
+      if (next == NULL) {
+        nonEmptyClasses.clear(sizeClass);
+      }
+      return;
+    }
+    long previous = getLong(block + PREVIOUS_OFFSET);
+    putLong(previous + NEXT_OFFSET, next);
+    if (next != NULL) {
+      putLong(next + PREVIOUS_OFFSET, previous);
+    }
+  }
+
+  private static int getSizeClass(int sizeBytes) {
+    if (sizeBytes < 1 << EXACT_LIMIT_BITS) {
+      return sizeBytes / Long.BYTES;
+    }
+    int exponent = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(sizeBytes);
+    int subclass = (sizeBytes >>> (exponent - SUBCLASS_BITS)) - (1 << SUBCLASS_BITS);
+    return EXACT_CLASS_COUNT + ((exponent - EXACT_LIMIT_BITS) << SUBCLASS_BITS) + subclass;
+  }
+}

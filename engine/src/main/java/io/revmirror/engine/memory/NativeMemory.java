@@ -1,0 +1,134 @@
+package io.revmirror.engine.memory;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/**
+ * Loads and stores at absolute addresses.
+ *
+ * <p>All accesses go through one constant segment that spans the address space, so the JIT removes
+ * the liveness and thread checks. Nothing here protects against a stale address: the {@code
+ * reclaim} package does.
+ */
+public final class NativeMemory {
+  public static final long NULL = 0;
+  public static final int CACHE_LINE_BYTES = 64;
+
+  private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+  private static final VarHandle BYTE = JAVA_BYTE.varHandle();
+  private static final VarHandle INT = ValueLayout.JAVA_INT_UNALIGNED.varHandle();
+  private static final VarHandle LONG = ValueLayout.JAVA_LONG_UNALIGNED.varHandle();
+  private static final VarHandle ALIGNED_LONG = ValueLayout.JAVA_LONG.varHandle();
+  private static final VarHandle BIG_ENDIAN_LONG =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN).varHandle();
+  private static final VarHandle BIG_ENDIAN_ARRAY_LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final int IMPROBABLE_VALUE = 0x9E3779B9;
+
+  private NativeMemory() {}
+
+  private static byte getByte(long address) {
+    return (byte) BYTE.get(ALL, address);
+  }
+
+  public static int getInt(long address) {
+    return (int) INT.get(ALL, address);
+  }
+
+  public static void putInt(long address, int value) {
+    INT.set(ALL, address, value);
+  }
+
+  public static long getLong(long address) {
+    return (long) LONG.get(ALL, address);
+  }
+
+  public static void putLong(long address, long value) {
+    LONG.set(ALL, address, value);
+  }
+
+  public static long getBigEndianLong(long address) {
+    return (long) BIG_ENDIAN_LONG.get(ALL, address);
+  }
+
+  public static void putBigEndianLong(long address, long value) {
+    BIG_ENDIAN_LONG.set(ALL, address, value);
+  }
+
+  public static long getLongAcquire(long address) {
+    return (long) ALIGNED_LONG.getAcquire(ALL, address);
+  }
+
+  public static void putLongRelease(long address, long value) {
+    ALIGNED_LONG.setRelease(ALL, address, value);
+  }
+
+  public static boolean compareAndSetLong(long address, long expected, long value) {
+    return ALIGNED_LONG.compareAndSet(ALL, address, expected, value);
+  }
+
+  /**
+   * Starts loading the cache line at {@code address}, which must be mapped. Java has no prefetch
+   * instruction, so this is a load that feeds only a predictable branch: the JIT must keep it, and
+   * the processor executes past it.
+   */
+  public static void prefetchLine(long address) {
+    if (getInt(address) == IMPROBABLE_VALUE) {
+      Thread.onSpinWait();
+    }
+  }
+
+  public static byte[] copyToNewArray(long address, int length) {
+    byte[] target = new byte[length];
+    copyToArray(address, target, 0, length);
+    return target;
+  }
+
+  public static void copyToArray(long address, byte[] target, int offset, int length) {
+    MemorySegment.copy(ALL, JAVA_BYTE, address, target, offset, length);
+  }
+
+  public static void copyFromArray(byte[] source, int offset, long address, int length) {
+    MemorySegment.copy(source, offset, ALL, JAVA_BYTE, address, length);
+  }
+
+  public static void copyBytes(long sourceAddress, long targetAddress, int length) {
+    MemorySegment.copy(ALL, sourceAddress, ALL, targetAddress, length);
+  }
+
+  public static void clearBytes(long address, long length) {
+    ALL.asSlice(address, length).fill((byte) 0);
+  }
+
+  /** Compares off-heap bytes with an array slice in unsigned lexicographic order. */
+  public static int compareBytes(
+      long address, int length, byte[] other, int otherOffset, int otherLength) {
+    int commonLength = Math.min(length, otherLength);
+    if (commonLength < Long.BYTES) {
+      for (int index = 0; index < commonLength; index++) {
+        int order = Byte.compareUnsigned(getByte(address + index), other[otherOffset + index]);
+        if (order != 0) {
+          return order;
+        }
+      }
+      return length - otherLength;
+    }
+    // The last word overlaps its predecessor, which avoids a loop over the trailing bytes.
+    int lastIndex = commonLength - Long.BYTES;
+    for (int index = 0; ; index = Math.min(index + Long.BYTES, lastIndex)) {
+      long word = getBigEndianLong(address + index);
+      long otherWord = (long) BIG_ENDIAN_ARRAY_LONG.get(other, otherOffset + index);
+      if (word != otherWord) {
+        return Long.compareUnsigned(word, otherWord);
+      }
+      if (index == lastIndex) {
+        return length - otherLength;
+      }
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Internal: raw off-heap memory and its allocator. */
+package io.revmirror.engine.memory;

@@ -1,0 +1,39 @@
+package io.revmirror.engine.reclaim;
+
+import io.revmirror.engine.memory.BlockAllocator;
+import io.revmirror.engine.memory.LongQueue;
+
+/** A FIFO queue of retired blocks. The kind is kept in the low bits of the aligned address. */
+final class GarbageQueue {
+  private static final GarbageKind[] KINDS = GarbageKind.values();
+  private static final long KIND_MASK = 7;
+
+  private final LongQueue entries;
+  private long totalBytes;
+
+  GarbageQueue(BlockAllocator allocator) {
+    entries = new LongQueue(allocator);
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  void addLast(GarbageKind kind, long block) {
+    entries.addLast(block | kind.ordinal());
+    totalBytes += BlockAllocator.getBlockBytes(block);
+  }
+
+  /** Passes the oldest block of a non-empty queue to {@code consumer}. */
+  void moveFirstTo(GarbageConsumer consumer) {
+    long entry = entries.removeFirst();
+    long block = entry & ~KIND_MASK;
+    totalBytes -= BlockAllocator.getBlockBytes(block);
+    consumer.acceptGarbage(KINDS[(int) (entry & KIND_MASK)], block);
+  }
+
+  boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
+  long getTotalBytes() {
+    return totalBytes;
+  }
+}

@@ -1,0 +1,81 @@
+package io.revmirror.engine.reclaim;
+
+import io.revmirror.engine.memory.BlockAllocator;
+import io.revmirror.engine.memory.LongQueue;
+
+/**
+ * Delays the retirement of row versions, so that rows stay readable at revisions from a floor on.
+ * Until a floor is set, versions go straight to the {@link Reclaimer}.
+ *
+ * <p>A view keeps the floor of its epoch: versions released by a later floor are retired in a later
+ * epoch, where the view's pin protects them.
+ */
+public final class RowHistory {
+  private static final int MIN_STEP_BLOCKS = 64;
+
+  private final Reclaimer reclaimer;
+  private final GarbageQueue versions;
+
+  /** For each element of {@code versions}, the lowest revision that does not need it. */
+  private final LongQueue endRevisions;
+
+  private boolean isEnabled;
+  private long floorRevision;
+  private long additionsSinceStep;
+
+  public RowHistory(BlockAllocator allocator, Reclaimer reclaimer) {
+    this.reclaimer = reclaimer;
+    this.versions = new GarbageQueue(allocator);
+    this.endRevisions = new LongQueue(allocator);
+  }
+
+  public boolean isEnabled() {
+    return isEnabled;
+  }
+
+  /** Raises the floor. History starts at the {@code appliedRevision} of the first call. */
+  public void raiseFloor(long revision, long appliedRevision) {
+    floorRevision = Math.max(revision, isEnabled ? floorRevision : appliedRevision);
+    isEnabled = true;
+  }
+
+  public long getOldestRevision(long appliedRevision) {
+    return isEnabled ? Math.min(floorRevision, appliedRevision) : appliedRevision;
+  }
+
+  /** Takes over a version that only revisions below {@code endRevision} need. */
+  public void retireVersion(GarbageKind kind, long version, long endRevision) {
+    if (isEnabled) {
+      versions.addLast(kind, version);
+      endRevisions.addLast(endRevision);
+      additionsSinceStep++;
+    } else {
+      reclaimer.retireBlock(kind, version);
+    }
+  }
+
+  /**
+   * Retires a bounded number of versions below the floor, and raises the floor while the history
+   * exceeds {@code maxBytes}.
+   *
+   * @return whether more versions may be ready to retire
+   */
+  public boolean runStep(long maxBytes) {
+    long budget = MIN_STEP_BLOCKS + 2 * additionsSinceStep;
+    additionsSinceStep = 0;
+    for (; budget > 0 && canRetireOldest(maxBytes); budget--) {
+      floorRevision = Math.max(floorRevision, endRevisions.removeFirst());
+      versions.moveFirstTo(reclaimer::retireBlock);
+    }
+    return budget == 0;
+  }
+
+  public long getTotalBytes() {
+    return versions.getTotalBytes();
+  }
+
+  private boolean canRetireOldest(long maxBytes) {
+    return !versions.isEmpty()
+        && (endRevisions.getFirst() <= floorRevision || versions.getTotalBytes() > maxBytes);
+  }
+}

@@ -1,0 +1,167 @@
+package io.revmirror.engine.row;
+
+import static io.revmirror.engine.memory.NativeMemory.NULL;
+import static io.revmirror.engine.memory.NativeMemory.getInt;
+import static io.revmirror.engine.memory.NativeMemory.getLong;
+import static io.revmirror.engine.memory.NativeMemory.putInt;
+import static io.revmirror.engine.memory.NativeMemory.putLongRelease;
+
+import io.revmirror.engine.memory.BlockAllocator;
+import io.revmirror.engine.memory.NativeMemory;
+import java.util.Arrays;
+
+/**
+ * A fixed-size, linearly probed part of a {@link RowHashTable}.
+ *
+ * <pre>
+ * segment = depth:32 usedSlotCount:32 slot[4096]
+ * slot    = tag:19 | versionAddress / 8:45
+ * </pre>
+ *
+ * <p>The tag is the top of the key's hash, and its own top 12 bits are the first slot to probe. An
+ * entry never moves within a segment, and some slot is always empty, so a concurrent probe finds
+ * every key that was present when it began, and terminates.
+ */
+final class HashSegment {
+  private static final int SLOT_INDEX_BITS = 12;
+  static final int SLOT_COUNT = 1 << SLOT_INDEX_BITS;
+
+  private static final int USED_COUNT_OFFSET = 4;
+  private static final int SLOTS_OFFSET = 8;
+  private static final int SEGMENT_BYTES = SLOTS_OFFSET + SLOT_COUNT * Long.BYTES;
+  private static final long TAG_MASK = -1L << 45;
+  private static final int ALIGNMENT_BITS = 3;
+  private static final long EMPTY = 0;
+  private static final long REMOVED = 1;
+
+  private HashSegment() {}
+
+  static long createSegment(BlockAllocator allocator, int depth) {
+    long segment = allocator.allocateBlock(SEGMENT_BYTES);
+    NativeMemory.clearBytes(segment, SEGMENT_BYTES);
+    putInt(segment, depth);
+    return segment;
+  }
+
+  /** Returns the number of low hash bits that all keys of the segment share. */
+  static int getDepth(long segment) {
+    return getInt(segment);
+  }
+
+  /** Returns the number of slots that hold an entry or a removal marker. */
+  static int getUsedSlotCount(long segment) {
+    return getInt(segment + USED_COUNT_OFFSET);
+  }
+
+  static long findVersion(long segment, long hash, byte[] buffer, int offset, int length) {
+    for (int index = getFirstIndex(hash); ; index++) {
+      long entry = NativeMemory.getLongAcquire(getSlotAddress(segment, index));
+      if (entry == EMPTY) {
+        return NULL;
+      }
+      if (((entry ^ hash) & TAG_MASK) == 0 && entry != REMOVED) {
+        long version = getVersion(entry);
+        RowVersion.prefetchVersion(version);
+        if (RowVersion.compareKey(version, buffer, offset, length) == 0) {
+          return version;
+        }
+      }
+    }
+  }
+
+  /** Adds an entry for a key that has none. */
+  static void insertEntry(long segment, long entry) {
+    for (int index = getFirstIndex(entry); ; index++) {
+      long slot = getSlotAddress(segment, index);
+      long current = getLong(slot);
+      if (!isEntry(current)) {
+        putLongRelease(slot, entry);
+        addToUsedSlotCount(segment, current == EMPTY ? 1 : 0);
+        return;
+      }
+    }
+  }
+
+  /** Adds an entry from any thread, without counting it; returns false if the segment is full. */
+  static boolean tryInsertConcurrently(long segment, long entry) {
+    for (int probe = 0; probe < SLOT_COUNT; probe++) {
+      long slot = getSlotAddress(segment, getFirstIndex(entry) + probe);
+      if (getLong(slot) == EMPTY && NativeMemory.compareAndSetLong(slot, EMPTY, entry)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static void recountUsedSlots(long segment) {
+    int usedSlotCount = 0;
+    for (int index = 0; index < SLOT_COUNT; index++) {
+      usedSlotCount += Long.signum(getLong(getSlotAddress(segment, index))) & 1;
+    }
+    putInt(segment + USED_COUNT_OFFSET, usedSlotCount);
+  }
+
+  static void replaceEntry(long segment, long oldEntry, long newEntry) {
+    putLongRelease(getSlotAddress(segment, findIndex(segment, oldEntry)), newEntry);
+  }
+
+  /** Leaves a removal marker, unless no probe continues past the slot. */
+  static void removeEntry(long segment, long entry) {
+    int index = findIndex(segment, entry);
+    putLongRelease(getSlotAddress(segment, index), REMOVED);
+    if (getLong(getSlotAddress(segment, index + 1)) == EMPTY) {
+      for (; getLong(getSlotAddress(segment, index)) == REMOVED; index--) {
+        putLongRelease(getSlotAddress(segment, index), EMPTY);
+        addToUsedSlotCount(segment, -1);
+      }
+    }
+  }
+
+  static long[] copyEntries(long segment) {
+    long[] entries = new long[getUsedSlotCount(segment)];
+    int entryCount = 0;
+    for (int index = 0; index < SLOT_COUNT; index++) {
+      long entry = getLong(getSlotAddress(segment, index));
+      if (isEntry(entry)) {
+        entries[entryCount++] = entry;
+      }
+    }
+    return Arrays.copyOf(entries, entryCount);
+  }
+
+  static void prefetchSlot(long segment, long hash) {
+    NativeMemory.prefetchLine(getSlotAddress(segment, getFirstIndex(hash)));
+  }
+
+  static long createEntry(long hash, long version) {
+    return (hash & TAG_MASK) | (version >>> ALIGNMENT_BITS);
+  }
+
+  static long getVersion(long entry) {
+    return (entry & ~TAG_MASK) << ALIGNMENT_BITS;
+  }
+
+  private static boolean isEntry(long slotValue) {
+    return slotValue != EMPTY && slotValue != REMOVED;
+  }
+
+  private static int findIndex(long segment, long presentEntry) {
+    int index = getFirstIndex(presentEntry);
+    while (getLong(getSlotAddress(segment, index)) != presentEntry) {
+      index++;
+    }
+    return index;
+  }
+
+  private static void addToUsedSlotCount(long segment, int delta) {
+    putInt(segment + USED_COUNT_OFFSET, getUsedSlotCount(segment) + delta);
+  }
+
+  private static int getFirstIndex(long hashOrEntry) {
+    return (int) (hashOrEntry >>> (Long.SIZE - SLOT_INDEX_BITS));
+  }
+
+  private static long getSlotAddress(long segment, int index) {
+    return segment + SLOTS_OFFSET + (long) (index & (SLOT_COUNT - 1)) * Long.BYTES;
+  }
+}

@@ -1,0 +1,138 @@
+package io.revmirror.engine.snapshot;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.row.RowSlice;
+import io.revmirror.engine.store.ChunkImporter;
+import java.util.Arrays;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The encoding of a chunk: one zstd frame of rows or of index members. All numbers are varints.
+ *
+ * <pre>
+ * row    = keyLength valueLength version age modRevision key value
+ * member = 0 indexKeyLength indexKey rowRank     the first member with this index key
+ *        | rowRankDelta                          a further one; the delta is positive
+ * </pre>
+ */
+final class ChunkCodec {
+  private static final int COMPRESSION_LEVEL = 1;
+  private static final int NEW_INDEX_KEY = 0;
+
+  private ChunkCodec() {}
+
+  static void writeRow(RowSlice row, ByteWriter writer) {
+    writer.writeVarInt(row.keyLength()).writeVarInt(row.valueLength()).writeVarLong(row.version());
+    writer.writeVarLong(row.modRevision() - row.createRevision()).writeVarLong(row.modRevision());
+    writer.writeRaw(row.buffer(), row.keyOffset(), row.keyLength());
+    writer.writeRaw(row.buffer(), row.valueOffset(), row.valueLength());
+  }
+
+  /** Reads a row from {@code reader}, which must read {@code buffer}. */
+  static RowSlice readRow(ByteReader reader, byte[] buffer) {
+    int keyLength = reader.readVarInt();
+    int valueLength = reader.readVarInt();
+    long version = reader.readVarLong();
+    long age = reader.readVarLong();
+    long modRevision = reader.readVarLong();
+    int keyOffset = reader.skipBytes(keyLength);
+    int valueOffset = reader.skipBytes(valueLength);
+    return new RowSlice(
+        buffer,
+        keyOffset,
+        keyLength,
+        valueOffset,
+        valueLength,
+        modRevision - age,
+        modRevision,
+        version);
+  }
+
+  /** Writes members given as index key and row rank. */
+  static final class MemberWriter implements ObjIntConsumer<byte[]> {
+    private final ByteWriter writer;
+    private byte @Nullable [] previousKey;
+    private int previousRank;
+
+    MemberWriter(ByteWriter writer) {
+      this.writer = writer;
+    }
+
+    @Override
+    public void accept(byte[] indexKey, int rowRank) {
+      if (Arrays.equals(indexKey, previousKey)) {
+        writer.writeVarInt(rowRank - previousRank);
+      } else {
+        writer.writeVarInt(NEW_INDEX_KEY).writeBytes(indexKey).writeVarInt(rowRank);
+      }
+      previousKey = indexKey;
+      previousRank = rowRank;
+    }
+  }
+
+  static void readMembers(ByteReader reader, int memberCount, ChunkImporter importer) {
+    byte[] indexKey = null;
+    long rowRank = 0;
+    for (int count = 0; count < memberCount; count++) {
+      int rankDelta = reader.readVarInt();
+      if (rankDelta == NEW_INDEX_KEY) {
+        indexKey = readAscendingKey(reader, indexKey);
+        rowRank = reader.readVarInt();
+      } else if (indexKey == null) {
+        throw new MalformedDataException("the first member of a chunk has no index key");
+      }
+      rowRank += rankDelta;
+      importer.addMember(indexKey, rowRank);
+    }
+  }
+
+  /** Reusable buffers for encoding one chunk at a time. */
+  static final class Compressor {
+    private final ByteWriter raw = new ByteWriter();
+    private byte[] compressed = new byte[0];
+
+    /** Returns the empty writer that takes the entries of the next chunk. */
+    ByteWriter beginChunk() {
+      raw.truncateTo(0);
+      return raw;
+    }
+
+    byte[] compressChunk() {
+      int maxBytes = Math.toIntExact(Zstd.compressBound(raw.getSize()));
+      if (compressed.length < maxBytes) {
+        compressed = new byte[maxBytes];
+      }
+      long size =
+          Zstd.compressByteArray(
+              compressed, 0, maxBytes, raw.getBuffer(), 0, raw.getSize(), COMPRESSION_LEVEL);
+      return Arrays.copyOf(compressed, Math.toIntExact(size));
+    }
+  }
+
+  static void decompressChunk(byte[] chunk, byte[] target, int rawBytes) {
+    long size;
+    try {
+      size = Zstd.decompressByteArray(target, 0, rawBytes, chunk, 0, chunk.length);
+    } catch (ZstdException e) {
+      throw new MalformedDataException("cannot decompress a chunk: " + e.getMessage(), e);
+    }
+    if (size != rawBytes) {
+      throw new MalformedDataException("a chunk holds " + size + " bytes, expected " + rawBytes);
+    }
+  }
+
+  private static byte[] readAscendingKey(ByteReader reader, byte @Nullable [] previousKey) {
+    byte[] key = reader.readBytes();
+    if (previousKey != null && Keys.ORDER.compare(previousKey, key) >= 0) {
+      throw new MalformedDataException(
+          "index key " + Keys.toDisplayString(key) + " is not above its predecessor");
+    }
+    return key;
+  }
+}

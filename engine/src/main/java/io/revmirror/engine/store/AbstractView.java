@@ -1,0 +1,214 @@
+package io.revmirror.engine.store;
+
+import static io.revmirror.engine.memory.NativeMemory.NULL;
+
+import io.revmirror.engine.EngineView;
+import io.revmirror.engine.IndexMemberVisitor;
+import io.revmirror.engine.RowReader;
+import io.revmirror.engine.RowVisitor;
+import io.revmirror.engine.ViewExpiredException;
+import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.StoredRow;
+import io.revmirror.engine.reclaim.Pin;
+import io.revmirror.engine.row.RowHashTable;
+import io.revmirror.engine.row.RowIdTable;
+import io.revmirror.engine.row.RowVersion;
+import io.revmirror.engine.tree.TreeCursor;
+import java.lang.ref.Reference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The read operations of a view. Off-heap memory is read only between {@link #beginAccess} and
+ * {@link #endAccess}, and visitors run only outside, so a slow visitor cannot delay expiry.
+ */
+abstract sealed class AbstractView implements EngineView permits PinnedView, WriterView {
+  final OffHeapEngine engine;
+  final Pin pin;
+
+  AbstractView(OffHeapEngine engine, Pin pin) {
+    this.engine = engine;
+    this.pin = pin;
+  }
+
+  abstract EngineState getState();
+
+  /** Throws unless this view may still read {@code state}, an earlier result of getState. */
+  abstract void requireReadable(EngineState state);
+
+  final void beginAccess(EngineState state) {
+    requireReadable(state);
+    if (!pin.tryBeginAccess()) {
+      requireReadable(state);
+      throw new ViewExpiredException(
+          "the view of revision "
+              + state.revision()
+              + " has expired: it retained too much memory, or its engine was closed");
+    }
+  }
+
+  @SuppressWarnings("ReachabilityFenceUsage") // Every caller is a finally block.
+  final void endAccess() {
+    pin.endAccess();
+    Reference.reachabilityFence(engine);
+  }
+
+  final RowIdTable getRowIds() {
+    return engine.getMemory().rowIds();
+  }
+
+  @Override
+  public final long getRevision() {
+    return getState().revision();
+  }
+
+  @Override
+  public final long getHistoryHash() {
+    return getState().historyHash();
+  }
+
+  @Override
+  public final long getDigest() {
+    return getState().digest();
+  }
+
+  @Override
+  public final IndexCatalog getCatalog() {
+    return getState().catalog();
+  }
+
+  @Override
+  public final long getRowCount() {
+    return getState().rowCount();
+  }
+
+  @Override
+  public final long getDataBytes() {
+    return getState().dataBytes();
+  }
+
+  @Override
+  public final long getOldestRowRevision() {
+    return getState().oldestRowRevision();
+  }
+
+  @Override
+  public final @Nullable StoredRow getRow(byte[] key) {
+    EngineState state = getState();
+    return getRowAt(state, key, state.revision());
+  }
+
+  final @Nullable StoredRow getRowAt(EngineState state, byte[] key, long revision) {
+    beginAccess(state);
+    try {
+      long version = findVersion(key, revision);
+      return version == NULL ? null : RowVersion.copyRow(version, key);
+    } finally {
+      endAccess();
+    }
+  }
+
+  @Override
+  public final long getModRevision(byte[] key) {
+    EngineState state = getState();
+    beginAccess(state);
+    try {
+      long version = findVersion(key, state.revision());
+      return version == NULL ? 0 : RowVersion.getModRevision(version);
+    } finally {
+      endAccess();
+    }
+  }
+
+  @Override
+  public final void scanRows(KeyRange range, boolean reverse, long limit, RowVisitor visitor) {
+    scanTree(getState().rowRoot(), range, reverse, limit, (_, row) -> visitor.visitRow(row));
+  }
+
+  @Override
+  public final void scanIndex(
+      int indexId,
+      KeyRange positionRange,
+      boolean reverse,
+      long limit,
+      IndexMemberVisitor visitor) {
+    long root = getState().findIndexRoot(indexId);
+    if (root != NULL) {
+      scanTree(root, positionRange, reverse, limit, visitor);
+    }
+  }
+
+  @Override
+  public final long countRows(KeyRange range) {
+    EngineState state = getState();
+    return openCursor(state, state.rowRoot(), range, false).getRemainingCount();
+  }
+
+  @Override
+  public final long countIndex(int indexId, KeyRange positionRange) {
+    EngineState state = getState();
+    long root = state.findIndexRoot(indexId);
+    return root == NULL ? 0 : openCursor(state, root, positionRange, false).getRemainingCount();
+  }
+
+  @Override
+  public final RowReader getRowsAt(long revision) {
+    EngineState state = getState();
+    if (revision < state.oldestRowRevision() || revision > state.revision()) {
+      throw new IllegalArgumentException(
+          "revision %d is outside the retained range %d..%d"
+              .formatted(revision, state.oldestRowRevision(), state.revision()));
+    }
+    return new HistoricalRows(this, state, revision);
+  }
+
+  @Override
+  public final long recomputeDigest() {
+    long[] digest = {0};
+    scanRows(
+        KeyRange.ALL,
+        false,
+        row -> {
+          digest[0] += Digests.computeRowTerm(row);
+          return true;
+        });
+    for (int indexId : getState().indexIds()) {
+      scanIndex(
+          indexId,
+          KeyRange.ALL,
+          false,
+          (indexKey, row) -> {
+            long keyHash = Digests.hashBytes(row.key());
+            digest[0] += Digests.computeMemberTerm(indexId, Digests.hashBytes(indexKey), keyHash);
+            return true;
+          });
+    }
+    return digest[0];
+  }
+
+  final TreeCursor openCursor(EngineState state, long root, KeyRange range, boolean reverse) {
+    beginAccess(state);
+    try {
+      return TreeCursor.openRange(root, range, reverse, getRowIds());
+    } finally {
+      endAccess();
+    }
+  }
+
+  private void scanTree(
+      long root, KeyRange range, boolean reverse, long limit, IndexMemberVisitor visitor) {
+    EngineState state = getState();
+    TreeCursor cursor = openCursor(state, root, range, reverse);
+    RowScanner scanner = new RowScanner(this, state, cursor, state.revision(), limit);
+    StoredRow row = scanner.nextRow();
+    while (row != null && visitor.visitMember(scanner.getIndexKey(), row)) {
+      row = scanner.nextRow();
+    }
+  }
+
+  private long findVersion(byte[] key, long revision) {
+    long hash = RowHashTable.hashKey(key, 0, key.length);
+    long newest = engine.getMemory().hashTable().findNewestVersion(hash, key, 0, key.length);
+    return RowVersion.findVisibleVersion(newest, revision);
+  }
+}

@@ -1,0 +1,42 @@
+package io.revmirror.engine.store;
+
+import io.revmirror.engine.memory.BlockAllocator;
+import io.revmirror.engine.reclaim.PinTable;
+import io.revmirror.engine.reclaim.Reclaimer;
+import io.revmirror.engine.reclaim.RowHistory;
+import io.revmirror.engine.row.RowHashTable;
+import io.revmirror.engine.row.RowIdTable;
+import io.revmirror.engine.tree.TreeEditor;
+
+/** The off-heap structures of one engine, which all allocate from {@code allocator}. */
+record EngineMemory(
+    BlockAllocator allocator,
+    PinTable pins,
+    Reclaimer reclaimer,
+    RowHistory history,
+    RowHashTable hashTable,
+    RowIdTable rowIds,
+    TreeEditor trees) {
+
+  /** Sizes the tables for {@code initialRowCount} rows, which the caller then loads. */
+  static EngineMemory create(int initialRowCount) {
+    BlockAllocator allocator = new BlockAllocator();
+    PinTable pins = new PinTable();
+    Reclaimer reclaimer = new Reclaimer(allocator, pins);
+    RowIdTable rowIds = new RowIdTable(allocator, initialRowCount);
+    return new EngineMemory(
+        allocator,
+        pins,
+        reclaimer,
+        new RowHistory(allocator, reclaimer),
+        new RowHashTable(allocator, reclaimer, initialRowCount),
+        rowIds,
+        new TreeEditor(allocator, reclaimer, rowIds));
+  }
+
+  /** Expires all views and frees everything. No new view may be handed out from here on. */
+  void freeAll() {
+    pins.expireAllAndAwaitAccesses();
+    allocator.freeAllRegions();
+  }
+}

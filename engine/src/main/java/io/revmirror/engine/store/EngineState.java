@@ -1,0 +1,35 @@
+package io.revmirror.engine.store;
+
+import io.revmirror.engine.memory.NativeMemory;
+import io.revmirror.engine.model.IndexCatalog;
+import java.util.Arrays;
+
+/**
+ * Everything that a view needs to read one revision. Immutable.
+ *
+ * @param rowRoot the tree of the rows present at {@code revision}
+ * @param deletedRowRoot the tree of the rows absent at {@code revision} that the history may hold
+ * @param indexIds the ids of the indexes that have a tree, in ascending order
+ * @param indexRoots the tree of each element of {@code indexIds}
+ */
+record EngineState(
+    long epoch,
+    long revision,
+    long historyHash,
+    long oldestRowRevision,
+    long digest,
+    int rowCount,
+    int rowIdLimit,
+    long dataBytes,
+    long rowRoot,
+    long deletedRowRoot,
+    IndexCatalog catalog,
+    int[] indexIds,
+    long[] indexRoots) {
+
+  /** Returns the root of the index's tree, or NULL if it has none. */
+  long findIndexRoot(int indexId) {
+    int slot = Arrays.binarySearch(indexIds, indexId);
+    return slot < 0 ? NativeMemory.NULL : indexRoots[slot];
+  }
+}

@@ -1,0 +1,199 @@
+package io.revmirror.engine.store;
+
+import io.revmirror.engine.Engine;
+import io.revmirror.engine.EngineView;
+import io.revmirror.engine.MemoryUsage;
+import io.revmirror.engine.ViewExpiredException;
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.memory.BlockAllocator;
+import io.revmirror.engine.memory.ResourceGuard;
+import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.reclaim.Pin;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Publication and lifecycle of an {@link Engine}.
+ *
+ * <p>Readers see the writer's work through one volatile reference to an immutable {@link
+ * EngineState}. The writer's methods are synchronized only so that closing from another thread
+ * cannot free memory under them; readers never take the monitor while the engine is open.
+ */
+public final class OffHeapEngine implements Engine {
+  private static final long MIN_DEFAULT_RETAINED_BYTES = 256 << 20;
+  private static final long USE_DEFAULT = -1;
+  private static final int IDLE_STEP_COUNT = 8;
+
+  private final EngineMemory memory;
+  private final StateWriter writer;
+  private final WriterView writerView;
+  private final Pin writerPin;
+  private final ResourceGuard memoryGuard;
+  private final CompletableFuture<Void> memoryFreed = new CompletableFuture<>();
+
+  private volatile EngineState publishedState;
+  private volatile MemoryUsage memoryUsage = new MemoryUsage(0, 0, 0);
+  private volatile boolean isClosed;
+  private boolean hasPartialBatch;
+  private long maxRetainedBytes = USE_DEFAULT;
+
+  OffHeapEngine(EngineMemory memory, StateWriter writer) {
+    this.memory = memory;
+    this.writer = writer;
+    memoryGuard = new ResourceGuard("engine", memory::freeAll);
+    publishedState = writer.captureState();
+    writerPin = memory.pins().pinEpoch(Pin.MAX_EPOCH);
+    writerView = new WriterView(this, writerPin, publishedState);
+    publish();
+  }
+
+  /** See {@link Engine#createEmpty}. */
+  public static Engine createEmpty(long revision, long historyHash) {
+    EngineMemory memory = EngineMemory.create(0);
+    RowWriter rows = new RowWriter(memory, memory.trees().createEmptyTree(), 0, 0);
+    IndexWriter indexes = new IndexWriter(memory, IndexCatalog.EMPTY);
+    return new OffHeapEngine(memory, new StateWriter(memory, rows, indexes, revision, historyHash));
+  }
+
+  @Override
+  public synchronized void apply(ChangeBatch batch) {
+    requireWritable();
+    writer.requireSuccessor(batch);
+    hasPartialBatch = true;
+    writer.applyBatch(batch);
+    hasPartialBatch = false;
+    writerView.setState(writer.captureState());
+  }
+
+  @Override
+  public synchronized void publish() {
+    requireWritable();
+    publishEpoch(false);
+  }
+
+  @Override
+  public synchronized boolean reclaimMemory() {
+    // Reclamation needs new epochs, which must not expose a batch that is only applied.
+    boolean hasWork = !isClosed && !hasPartialBatch && writerView.getRevision() == getRevision();
+    for (int step = 0; hasWork && step < IDLE_STEP_COUNT; step++) {
+      hasWork = publishEpoch(true);
+    }
+    return hasWork;
+  }
+
+  @Override
+  public EngineView getWriterView() {
+    return writerView;
+  }
+
+  @Override
+  public synchronized void retainRowHistoryFrom(long revision) {
+    memory.history().raiseFloor(revision, writerView.getRevision());
+  }
+
+  @Override
+  public synchronized void setMaxRetainedBytes(long maxRetainedBytes) {
+    if (maxRetainedBytes < 0) {
+      throw new IllegalArgumentException(
+          "maxRetainedBytes must not be negative: " + maxRetainedBytes);
+    }
+    this.maxRetainedBytes = maxRetainedBytes;
+  }
+
+  @Override
+  public EngineView openView() {
+    while (true) {
+      EngineState state = publishedState;
+      Pin pin = memory.pins().pinEpoch(state.epoch());
+      if (publishedState.epoch() == state.epoch() && !isClosed) {
+        return new PinnedView(this, pin, state);
+      }
+      releasePin(pin);
+      if (isClosed) {
+        throw new ViewExpiredException("the engine was closed at revision " + getRevision());
+      }
+    }
+  }
+
+  @Override
+  public long getRevision() {
+    return publishedState.revision();
+  }
+
+  @Override
+  public MemoryUsage getMemoryUsage() {
+    return memoryUsage;
+  }
+
+  @Override
+  public CompletableFuture<Void> closeAfterViews() {
+    if (markClosed()) {
+      releasePin(writerPin);
+    }
+    return memoryFreed.copy();
+  }
+
+  @Override
+  public void close() {
+    markClosed();
+    memoryGuard.close();
+    memoryUsage = new MemoryUsage(0, 0, 0);
+    memoryFreed.complete(null);
+  }
+
+  EngineMemory getMemory() {
+    return memory;
+  }
+
+  void releasePin(Pin pin) {
+    pin.release();
+    if (isClosed && !memory.pins().hasValidPins()) {
+      close();
+    }
+  }
+
+  void requireWholeBatches() {
+    if (hasPartialBatch) {
+      throw new IllegalStateException(
+          "the engine failed to apply the batch after revision " + writerView.getRevision());
+    }
+  }
+
+  private void requireWritable() {
+    if (isClosed) {
+      throw new IllegalStateException("the engine is closed");
+    }
+    requireWholeBatches();
+  }
+
+  /** Returns whether the engine was open. */
+  private synchronized boolean markClosed() {
+    boolean wasOpen = !isClosed;
+    isClosed = true;
+    return wasOpen;
+  }
+
+  /** Returns whether reclamation work remains. */
+  private boolean publishEpoch(boolean forceReclamation) {
+    long maxBytes = getMaxRetainedBytes();
+    boolean hasWork = memory.history().runStep(maxBytes);
+    EngineState state = writer.captureState();
+    publishedState = state;
+    memory.reclaimer().advanceEpoch();
+    long retainedBytes = memoryUsage.retainedBytes();
+    if (forceReclamation || memory.reclaimer().isStepDue()) {
+      hasWork |= memory.reclaimer().runStep(writer::disposeGarbage, maxBytes);
+      retainedBytes = memory.reclaimer().computeRetiredBytes() + memory.history().getTotalBytes();
+    }
+    writerView.setState(state);
+    BlockAllocator allocator = memory.allocator();
+    memoryUsage =
+        new MemoryUsage(allocator.getReservedBytes(), allocator.getAllocatedBytes(), retainedBytes);
+    return hasWork;
+  }
+
+  private long getMaxRetainedBytes() {
+    return maxRetainedBytes == USE_DEFAULT
+        ? Math.max(MIN_DEFAULT_RETAINED_BYTES, writerView.getDataBytes() / 2)
+        : maxRetainedBytes;
+  }
+}

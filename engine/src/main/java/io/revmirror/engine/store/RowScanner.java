@@ -1,0 +1,104 @@
+package io.revmirror.engine.store;
+
+import static io.revmirror.engine.memory.NativeMemory.NULL;
+
+import io.revmirror.engine.model.StoredRow;
+import io.revmirror.engine.row.RowIdTable;
+import io.revmirror.engine.row.RowVersion;
+import io.revmirror.engine.tree.TreeCursor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Resolves a cursor's members to the row versions of one revision, skipping absent rows.
+ *
+ * <p>Each row costs two dependent cache misses: its id table entry and its version. The scanner
+ * takes each of the two steps for a whole batch in a tight loop, so that the misses overlap.
+ */
+final class RowScanner {
+  private static final int MAX_BATCH_SIZE = 32;
+
+  private final AbstractView view;
+  private final EngineState state;
+  private final TreeCursor cursor;
+  private final long revision;
+  private final long[] newestVersions;
+  private final byte[][] indexKeys;
+  private int unfetchedCount;
+  private int batchSize;
+  private int batchIndex;
+
+  /** Reads at most {@code maxMembers} members of {@code cursor}. */
+  RowScanner(
+      AbstractView view, EngineState state, TreeCursor cursor, long revision, long maxMembers) {
+    this.view = view;
+    this.state = state;
+    this.cursor = cursor;
+    this.revision = revision;
+    unfetchedCount = Math.clamp(maxMembers, 0, cursor.getRemainingCount());
+    newestVersions = new long[Math.min(unfetchedCount, MAX_BATCH_SIZE)];
+    indexKeys = new byte[newestVersions.length][];
+  }
+
+  /** Returns a copy of the next row, or null at the end. */
+  @Nullable StoredRow nextRow() {
+    if (!hasMembers()) {
+      return null;
+    }
+    view.beginAccess(state);
+    try {
+      long version = nextVersion();
+      return version == NULL ? null : RowVersion.copyRow(version, RowVersion.copyKey(version));
+    } finally {
+      view.endAccess();
+    }
+  }
+
+  /** Moves past the next row without copying it, and returns false at the end. */
+  boolean skipRow() {
+    view.beginAccess(state);
+    try {
+      return nextVersion() != NULL;
+    } finally {
+      view.endAccess();
+    }
+  }
+
+  /** Returns the next row's version, or NULL at the end. The caller must have begun an access. */
+  long nextVersion() {
+    long version = NULL;
+    while (version == NULL && hasMembers()) {
+      if (batchIndex == batchSize) {
+        fetchBatch();
+      }
+      version = RowVersion.findVisibleVersion(newestVersions[batchIndex++], revision);
+    }
+    return version;
+  }
+
+  /** Returns the index key of the last row returned. */
+  byte[] getIndexKey() {
+    return indexKeys[batchIndex - 1];
+  }
+
+  private boolean hasMembers() {
+    return batchIndex < batchSize || unfetchedCount > 0;
+  }
+
+  private void fetchBatch() {
+    int size = Math.min(unfetchedCount, newestVersions.length);
+    for (int index = 0; index < size; index++) {
+      newestVersions[index] = cursor.nextRowId();
+      indexKeys[index] = cursor.getIndexKey();
+    }
+    RowIdTable rowIds = view.getRowIds();
+    for (int index = 0; index < size; index++) {
+      newestVersions[index] = rowIds.getNewestVersion((int) newestVersions[index]);
+    }
+    for (int index = 0; index < size; index++) {
+      RowVersion.prefetchVersion(newestVersions[index]);
+    }
+    unfetchedCount -= size;
+    batchSize = size;
+    batchIndex = 0;
+  }
+}

@@ -1,0 +1,120 @@
+package io.revmirror.engine.store;
+
+import static io.revmirror.engine.memory.NativeMemory.NULL;
+
+import io.revmirror.engine.reclaim.GarbageKind;
+import io.revmirror.engine.row.RowBuffer;
+import io.revmirror.engine.row.RowHashTable;
+import io.revmirror.engine.row.RowSlice;
+import io.revmirror.engine.row.RowVersion;
+import io.revmirror.engine.tree.Position;
+import io.revmirror.engine.tree.TreeEditor;
+
+/**
+ * Applies row changes to the hash table, the row id table and the trees of rows.
+ *
+ * <p>A deleted key keeps its hash entry and row id, through a tombstone, while any reader can ask
+ * for a revision before the deletion. Then the tombstone is unlinked. It and the row id are freed
+ * one more grace period later, because readers of later epochs may have just found it.
+ */
+final class RowWriter {
+  private final EngineMemory memory;
+  private final RowBuffer rowBuffer = new RowBuffer();
+  private long root;
+  private long deletedRoot;
+  private long digest;
+  private long dataBytes;
+
+  RowWriter(EngineMemory memory, long root, long digest, long dataBytes) {
+    this.memory = memory;
+    this.root = root;
+    this.deletedRoot = memory.trees().createEmptyTree();
+    this.digest = digest;
+    this.dataBytes = dataBytes;
+  }
+
+  /** Writes {@code row}, whose key has {@code hash} and the newest version {@code previous}. */
+  void putRow(RowSlice row, long hash, long previous) {
+    int rowId = previous == NULL ? memory.rowIds().allocateRowId() : RowVersion.getRowId(previous);
+    long version = RowVersion.createVersion(memory.allocator(), row, rowId, previous);
+    linkVersion(hash, rowId, previous, version);
+    long keyHash = Digests.hashKey(row);
+    digest += Digests.computeRowTerm(keyHash, row);
+    dataBytes += row.getDataBytes();
+    if (RowVersion.isPresent(previous)) {
+      retireVersion(previous, keyHash, row.modRevision());
+      return;
+    }
+    Position key = new Position(row.buffer(), row.keyOffset(), row.keyLength());
+    root = memory.trees().insertMember(root, key, 0, rowId);
+    if (previous != NULL) {
+      removeFromDeletedRows(key, rowId);
+    }
+  }
+
+  /** Deletes the row whose newest version is {@code previous}, which must be present. */
+  void deleteRow(Position key, long hash, long previous, long revision) {
+    int rowId = RowVersion.getRowId(previous);
+    long tombstone = RowVersion.createTombstone(memory.allocator(), previous, revision);
+    linkVersion(hash, rowId, previous, tombstone);
+    root = memory.trees().removeMember(root, key, rowId);
+    if (memory.history().isEnabled()) {
+      deletedRoot = memory.trees().insertMember(deletedRoot, key, 0, rowId);
+    }
+    retireVersion(previous, Digests.hashBytes(key.buffer(), key.offset(), key.length()), revision);
+    memory.history().retireVersion(GarbageKind.LINKED_TOMBSTONE, tombstone, revision);
+  }
+
+  /** Handles a tombstone once no reader can ask for a revision before it. */
+  void unlinkTombstone(long tombstone, long appliedRevision) {
+    int rowId = RowVersion.getRowId(tombstone);
+    if (memory.rowIds().getNewestVersion(rowId) != tombstone) {
+      // The key was written again, and revisions before that write still read the tombstone.
+      memory.history().retireVersion(GarbageKind.PLAIN_BLOCK, tombstone, appliedRevision);
+      return;
+    }
+    byte[] key = RowVersion.copyKey(tombstone);
+    memory.hashTable().removeVersion(RowHashTable.hashKey(key, 0, key.length), tombstone);
+    removeFromDeletedRows(Position.of(key), rowId);
+    memory.reclaimer().retireBlock(GarbageKind.UNLINKED_TOMBSTONE, tombstone);
+  }
+
+  long getRoot() {
+    return root;
+  }
+
+  long getDeletedRoot() {
+    return deletedRoot;
+  }
+
+  long getDigest() {
+    return digest;
+  }
+
+  long getDataBytes() {
+    return dataBytes;
+  }
+
+  private void linkVersion(long hash, int rowId, long previous, long version) {
+    memory.rowIds().setNewestVersion(rowId, version);
+    if (previous == NULL) {
+      memory.hashTable().insertVersion(hash, version);
+    } else {
+      memory.hashTable().replaceVersion(hash, previous, version);
+    }
+  }
+
+  private void retireVersion(long version, long keyHash, long endRevision) {
+    RowSlice row = rowBuffer.readVersion(version);
+    digest -= Digests.computeRowTerm(keyHash, row);
+    dataBytes -= row.getDataBytes();
+    memory.history().retireVersion(GarbageKind.PLAIN_BLOCK, version, endRevision);
+  }
+
+  private void removeFromDeletedRows(Position key, int rowId) {
+    long newRoot = memory.trees().removeMember(deletedRoot, key, rowId);
+    if (newRoot != TreeEditor.UNCHANGED) {
+      deletedRoot = newRoot;
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package io.revmirror.engine.store;
+
+import io.revmirror.engine.Engine;
+import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.engine.memory.NativeMemory;
+import io.revmirror.engine.memory.NativeRegions;
+import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.store.ChunkImporter.ImportedChunk;
+import io.revmirror.engine.tree.TreeCursor;
+import io.revmirror.engine.tree.TreeLoader;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.Map;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+
+/**
+ * Builds an engine from sorted chunks that arrive in any order, on any number of threads.
+ *
+ * <p>A row's id is its rank, so a chunk of index members needs nothing from the chunks of rows.
+ * Each thread borrows a {@link ChunkImporter} with its own allocator. Threads share only the hash
+ * table, which is presized and filled by compare-and-set, and disjoint parts of the other tables.
+ */
+public final class StateImporter {
+  private final EngineMemory memory;
+  private final int rowCount;
+
+  /** An off-heap long array: by row id, the digest's hash of the row's key. */
+  private final long keyHashTable;
+
+  private final Deque<ChunkImporter> idleImporters = new ConcurrentLinkedDeque<>();
+  private final Map<Integer, ImportedChunk> chunksByIndex = new ConcurrentSkipListMap<>();
+  private boolean isEngineBuilt;
+
+  public StateImporter(int rowCount) {
+    this.rowCount = rowCount;
+    memory = EngineMemory.create(rowCount);
+    keyHashTable = NativeRegions.allocateRegion((long) rowCount * Long.BYTES);
+  }
+
+  /** Imports the entries that {@code decoder} adds. Thread-safe; a failure is final. */
+  public void importChunk(int chunkIndex, int space, Consumer<ChunkImporter> decoder) {
+    ChunkImporter idleImporter = idleImporters.pollFirst();
+    ChunkImporter importer = idleImporter != null ? idleImporter : new ChunkImporter(this, memory);
+    try {
+      decoder.accept(importer);
+      chunksByIndex.put(chunkIndex, importer.finishChunk(space));
+    } finally {
+      idleImporters.addFirst(importer);
+    }
+  }
+
+  /**
+   * Returns the engine, once every chunk has been imported.
+   *
+   * @throws MalformedDataException if the entries do not have {@code expectedDigest}
+   */
+  public Engine buildEngine(
+      long revision, long historyHash, IndexCatalog catalog, long expectedDigest) {
+    mergeAllocators();
+    memory.hashTable().finishLoad();
+    RowWriter rows =
+        new RowWriter(
+            memory,
+            buildTree(Keys.ROW_SPACE),
+            chunksByIndex.values().stream().mapToLong(ImportedChunk::rowDigest).sum(),
+            chunksByIndex.values().stream().mapToLong(ImportedChunk::dataBytes).sum());
+    IndexWriter indexes = new IndexWriter(memory, catalog);
+    for (int indexId : indexes.getIndexIds()) {
+      long root = buildTree(indexId);
+      indexes.setInitialTree(indexId, root, computeIndexDigest(indexId, root));
+    }
+    long digest = rows.getDigest() + indexes.getDigest();
+    if (digest != expectedDigest) {
+      throw new MalformedDataException(
+          "snapshot of revision %d has digest %016x, expected %016x"
+              .formatted(revision, digest, expectedDigest));
+    }
+    isEngineBuilt = true;
+    return new OffHeapEngine(memory, new StateWriter(memory, rows, indexes, revision, historyHash));
+  }
+
+  /** Frees all that the engine has not taken over. Must be called exactly once, last. */
+  public void freeMemory() {
+    NativeRegions.freeRegion(keyHashTable);
+    if (!isEngineBuilt) {
+      mergeAllocators();
+      memory.freeAll();
+    }
+    chunksByIndex.clear();
+  }
+
+  int getRowCount() {
+    return rowCount;
+  }
+
+  long getKeyHashAddress(int rowId) {
+    return keyHashTable + (long) rowId * Long.BYTES;
+  }
+
+  private void mergeAllocators() {
+    idleImporters.forEach(importer -> memory.allocator().mergeFrom(importer.getAllocator()));
+    idleImporters.clear();
+  }
+
+  private long buildTree(int space) {
+    long[] leaves =
+        chunksByIndex.values().stream()
+            .filter(chunk -> chunk.space() == space)
+            .flatMapToLong(chunk -> Arrays.stream(chunk.leaves()))
+            .toArray();
+    return new TreeLoader(memory.allocator()).buildTree(leaves, memory.rowIds());
+  }
+
+  private long computeIndexDigest(int indexId, long root) {
+    long digest = 0;
+    for (TreeCursor cursor = TreeCursor.openAtRank(root, 0); cursor.getRemainingCount() > 0; ) {
+      long keyHash = NativeMemory.getLong(getKeyHashAddress(cursor.nextRowId()));
+      digest +=
+          Digests.computeMemberTerm(indexId, Digests.hashBytes(cursor.getIndexKey()), keyHash);
+    }
+    return digest;
+  }
+}

@@ -1,0 +1,133 @@
+package io.revmirror.engine.store;
+
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.batch.ChangeCursor;
+import io.revmirror.engine.batch.ChangeType;
+import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.reclaim.GarbageKind;
+import io.revmirror.engine.row.RowHashTable;
+import io.revmirror.engine.row.RowSlice;
+import io.revmirror.engine.row.RowVersion;
+import io.revmirror.engine.tree.TreeNode;
+
+/**
+ * The writer's mutable state: applies batches, and captures the result as an {@link EngineState}.
+ */
+final class StateWriter {
+  private final EngineMemory memory;
+  private final RowWriter rows;
+  private final IndexWriter indexes;
+  private long revision;
+  private long historyHash;
+
+  StateWriter(
+      EngineMemory memory, RowWriter rows, IndexWriter indexes, long revision, long historyHash) {
+    this.memory = memory;
+    this.rows = rows;
+    this.indexes = indexes;
+    this.revision = revision;
+    this.historyHash = historyHash;
+  }
+
+  void requireSuccessor(ChangeBatch batch) {
+    if (batch.getBaseRevision() != revision || batch.getBaseHistoryHash() != historyHash) {
+      throw new IllegalArgumentException(
+          "%s with base history hash %016x does not follow revision %d with history hash %016x"
+              .formatted(batch, batch.getBaseHistoryHash(), revision, historyHash));
+    }
+  }
+
+  void applyBatch(ChangeBatch batch) {
+    ChangeCursor cursor = batch.openCursor();
+    while (cursor.nextCommit()) {
+      while (cursor.nextChange()) {
+        applyChange(cursor);
+      }
+    }
+    if (cursor.getRevision() != batch.getRevision()) {
+      throw new MalformedDataException(batch + " ends at revision " + cursor.getRevision());
+    }
+    revision = batch.getRevision();
+    historyHash = batch.getHistoryHash();
+  }
+
+  /** Returns the applied state. Unless it is published, the next change invalidates it. */
+  EngineState captureState() {
+    return new EngineState(
+        memory.reclaimer().getUnpublishedEpoch(),
+        revision,
+        historyHash,
+        memory.history().getOldestRevision(revision),
+        rows.getDigest() + indexes.getDigest(),
+        TreeNode.getMemberCount(rows.getRoot()),
+        memory.rowIds().getRowIdLimit(),
+        rows.getDataBytes(),
+        rows.getRoot(),
+        rows.getDeletedRoot(),
+        indexes.getCatalog(),
+        indexes.getIndexIds(),
+        indexes.copyRoots());
+  }
+
+  /** Disposes of a block whose grace period has ended. */
+  void disposeGarbage(GarbageKind kind, long block) {
+    switch (kind) {
+      case LINKED_TOMBSTONE -> {
+        rows.unlinkTombstone(block, revision);
+        return;
+      }
+      case UNLINKED_TOMBSTONE -> memory.rowIds().freeRowId(RowVersion.getRowId(block));
+      case SUBTREE ->
+          TreeNode.forEachChild(block, child -> memory.reclaimer().retireBlock(kind, child));
+      case PLAIN_BLOCK, TREE_NODE -> {}
+    }
+    memory.allocator().freeBlock(block);
+  }
+
+  private void applyChange(ChangeCursor change) {
+    switch (change.getType()) {
+      case PUT_INDEX ->
+          indexes.replaceCatalog(indexes.getCatalog().withIndex(change.getIndexDefinition()));
+      case DROP_INDEX ->
+          indexes.replaceCatalog(indexes.getCatalog().withoutIndex(change.getIndexId()));
+      case PUT_ROW, DELETE_ROW, ADD_INDEX_MEMBER, REMOVE_INDEX_MEMBER -> applyKeyedChange(change);
+    }
+  }
+
+  private void applyKeyedChange(ChangeCursor change) {
+    byte[] buffer = change.getBuffer();
+    int keyOffset = change.getKeyOffset();
+    int keyLength = change.getKeyLength();
+    long hash = RowHashTable.hashKey(buffer, keyOffset, keyLength);
+    long newest = memory.hashTable().findNewestVersion(hash, buffer, keyOffset, keyLength);
+    ChangeType type = change.getType();
+    if (type == ChangeType.PUT_ROW) {
+      rows.putRow(getRow(change), hash, newest);
+    } else if (!RowVersion.isPresent(newest)) {
+      if (type == ChangeType.ADD_INDEX_MEMBER) {
+        throw new MalformedDataException(
+            "revision %d adds an index member for the absent key %s"
+                .formatted(change.getRevision(), Keys.toDisplayString(change.copyKey())));
+      }
+    } else if (type == ChangeType.DELETE_ROW) {
+      rows.deleteRow(IndexWriter.getPosition(change), hash, newest, change.getRevision());
+    } else if (type == ChangeType.ADD_INDEX_MEMBER) {
+      indexes.addMember(change, RowVersion.getRowId(newest));
+    } else {
+      indexes.removeMember(change, RowVersion.getRowId(newest));
+    }
+  }
+
+  private static RowSlice getRow(ChangeCursor change) {
+    return new RowSlice(
+        change.getBuffer(),
+        change.getKeyOffset(),
+        change.getKeyLength(),
+        change.getValueOffset(),
+        change.getValueLength(),
+        change.getCreateRevision(),
+        change.getRevision(),
+        change.getVersion());
+  }
+}

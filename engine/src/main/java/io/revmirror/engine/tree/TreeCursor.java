@@ -1,0 +1,111 @@
+package io.revmirror.engine.tree;
+
+import io.revmirror.engine.memory.NativeMemory;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.row.RowIdTable;
+
+/** Iterates over a range of a tree's members in either direction, without reading their rows. */
+public final class TreeCursor {
+  private static final byte[] EMPTY_KEY = new byte[0];
+
+  /** The lowest node that contains the range. All ranks are relative to it. */
+  private final long subtree;
+
+  private final int step;
+  private int remainingCount;
+  private int rank;
+
+  private long leaf;
+  private long leafPayload;
+  private int leafStartRank;
+  private int leafEndRank;
+
+  private byte[] indexKey = EMPTY_KEY;
+  private int runStartRank;
+  private int runEndRank;
+
+  private TreeCursor(long subtree, int fromRank, int toRank, boolean reverse) {
+    this.subtree = subtree;
+    this.step = reverse ? -1 : 1;
+    this.remainingCount = Math.max(0, toRank - fromRank);
+    this.rank = reverse ? toRank : fromRank - 1;
+  }
+
+  /** Returns a forward cursor over the members from {@code fromRank} on. */
+  public static TreeCursor openAtRank(long root, int fromRank) {
+    return new TreeCursor(root, fromRank, TreeNode.getMemberCount(root), false);
+  }
+
+  /** Descends once for both bounds of {@code range}, until they are in different children. */
+  public static TreeCursor openRange(
+      long root, KeyRange range, boolean reverse, RowIdTable rowIds) {
+    Position from = Position.of(range.from());
+    byte[] toExclusive = range.toExclusive();
+    long node = root;
+    int toRank;
+    if (toExclusive == null) {
+      toRank = TreeNode.getMemberCount(root);
+    } else {
+      Position to = Position.of(toExclusive);
+      node = findCommonSubtree(root, from, to);
+      toRank = TreeSearch.countMembersBelow(node, to, rowIds);
+    }
+    return new TreeCursor(node, TreeSearch.countMembersBelow(node, from, rowIds), toRank, reverse);
+  }
+
+  public int getRemainingCount() {
+    return remainingCount;
+  }
+
+  /** Moves to the next member, which must exist, and returns its row id. */
+  public int nextRowId() {
+    remainingCount--;
+    rank += step;
+    if (rank < leafStartRank || rank >= leafEndRank) {
+      seekLeaf();
+    }
+    return NativeMemory.getInt(leafPayload + (long) (rank - leafStartRank) * Integer.BYTES);
+  }
+
+  /** Returns the current member's index key. Members of one run share the array. */
+  public byte[] getIndexKey() {
+    if (rank < runStartRank || rank >= runEndRank) {
+      seekRun();
+    }
+    return indexKey;
+  }
+
+  private void seekRun() {
+    int run = TreeNode.findEntryByRank(leaf, rank - leafStartRank);
+    runStartRank = leafStartRank + TreeNode.getFirstRank(leaf, run);
+    runEndRank = leafStartRank + TreeNode.getFirstRank(leaf, run + 1);
+    indexKey = TreeNode.copyKey(leaf, run);
+  }
+
+  private void seekLeaf() {
+    long node = subtree;
+    int startRank = 0;
+    while (!TreeNode.isLeaf(node)) {
+      int entry = TreeNode.findEntryByRank(node, rank - startRank);
+      startRank += TreeNode.getFirstRank(node, entry);
+      node = TreeSearch.loadChild(node, entry);
+    }
+    leaf = node;
+    leafPayload = TreeNode.getPayloadAddress(node);
+    leafStartRank = startRank;
+    leafEndRank = startRank + TreeNode.getMemberCount(node);
+  }
+
+  private static long findCommonSubtree(long root, Position from, Position to) {
+    long node = root;
+    while (!TreeNode.isLeaf(node)) {
+      int entry = TreeSearch.findChildEntry(node, from);
+      if (entry + 1 < TreeNode.getEntryCount(node)
+          && TreeSearch.compareLowerBound(node, entry + 1, to) < 0) {
+        break;
+      }
+      node = TreeSearch.loadChild(node, entry);
+    }
+    return node;
+  }
+}

@@ -1,0 +1,127 @@
+package io.revmirror.engine.tree;
+
+import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.engine.memory.NativeMemory;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.row.RowIdTable;
+import io.revmirror.engine.row.RowVersion;
+import java.util.Arrays;
+
+/**
+ * Searches by position. No index key of a tree is a prefix of another, so at most one run of a leaf
+ * can contain a position, and row keys are read only within that run.
+ */
+final class TreeSearch {
+  static final int NOT_FOUND = -1;
+
+  private TreeSearch() {}
+
+  /** Returns the number of members below {@code position} in the subtree of {@code root}. */
+  static int countMembersBelow(long root, Position position, RowIdTable rowIds) {
+    long node = root;
+    int rank = 0;
+    while (!TreeNode.isLeaf(node)) {
+      int entry = findChildEntry(node, position);
+      rank += TreeNode.getFirstRank(node, entry);
+      node = loadChild(node, entry);
+    }
+    return rank + countLeafMembersBelow(node, position, rowIds);
+  }
+
+  static long loadChild(long branch, int entry) {
+    long child = TreeNode.getChild(branch, entry);
+    TreeNode.prefetchNode(child);
+    return child;
+  }
+
+  /** Returns the last entry whose lower bound is at most {@code position}. */
+  static int findChildEntry(long branch, Position position) {
+    int entry = 0;
+    for (int count = TreeNode.getEntryCount(branch); count > 1; count -= count >>> 1) {
+      int middle = entry + (count >>> 1);
+      entry = compareLowerBound(branch, middle, position) <= 0 ? middle : entry;
+    }
+    return entry;
+  }
+
+  static int compareLowerBound(long branch, int entry, Position position) {
+    return TreeNode.compareKey(
+        branch, entry, position.buffer(), position.offset(), position.length());
+  }
+
+  static int countLeafMembersBelow(long leaf, Position position, RowIdTable rowIds) {
+    int run = findRun(leaf, position);
+    if (run < 0) {
+      return TreeNode.getFirstRank(leaf, -run - 1);
+    }
+    int indexKeyLength = TreeNode.getKeyLength(leaf, run);
+    int keyOffset = position.offset() + indexKeyLength;
+    int keyLength = position.length() - indexKeyLength;
+    int low = TreeNode.getFirstRank(leaf, run);
+    int high = keyLength == 0 ? low : TreeNode.getFirstRank(leaf, run + 1);
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      long version = rowIds.getNewestVersion(TreeNode.getRowId(leaf, middle));
+      if (RowVersion.compareKey(version, position.buffer(), keyOffset, keyLength) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Returns the rank of a member without reading any row, or {@link #NOT_FOUND}. */
+  static int findMember(long leaf, Position position, int rowId) {
+    int run = findRun(leaf, position);
+    if (run >= 0) {
+      long payload = TreeNode.getPayloadAddress(leaf);
+      int endRank = TreeNode.getFirstRank(leaf, run + 1);
+      for (int rank = TreeNode.getFirstRank(leaf, run); rank < endRank; rank++) {
+        if (NativeMemory.getInt(payload + (long) rank * Integer.BYTES) == rowId) {
+          return rank;
+        }
+      }
+    }
+    return NOT_FOUND;
+  }
+
+  /**
+   * Returns the shortest lower bound of {@code rightLeaf} that is above all of {@code leftLeaf}.
+   */
+  static byte[] computeSeparator(long leftLeaf, long rightLeaf, RowIdTable rowIds) {
+    byte[] last = copyPosition(leftLeaf, TreeNode.getMemberCount(leftLeaf) - 1, rowIds);
+    byte[] first = copyPosition(rightLeaf, 0, rowIds);
+    if (Keys.ORDER.compare(last, first) >= 0) {
+      throw new MalformedDataException(
+          "position " + Keys.toDisplayString(first) + " is not above its predecessor");
+    }
+    return Arrays.copyOf(first, Arrays.mismatch(last, first) + 1);
+  }
+
+  private static byte[] copyPosition(long leaf, int rank, RowIdTable rowIds) {
+    return Keys.concat(
+        TreeNode.copyKey(leaf, TreeNode.findEntryByRank(leaf, rank)),
+        RowVersion.copyKey(rowIds.getNewestVersion(TreeNode.getRowId(leaf, rank))));
+  }
+
+  /** Returns the run whose key is a prefix of {@code position}, or {@code -insertionIndex - 1}. */
+  private static int findRun(long leaf, Position position) {
+    int low = 0;
+    int high = TreeNode.getEntryCount(leaf);
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      int length = Math.min(TreeNode.getKeyLength(leaf, middle), position.length());
+      int order = TreeNode.compareKey(leaf, middle, position.buffer(), position.offset(), length);
+      if (order == 0) {
+        return middle;
+      }
+      if (order < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return -low - 1;
+  }
+}

@@ -1,0 +1,105 @@
+package io.revmirror.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.StoredRow;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Compares the engine with plain maps over seeded random histories. */
+class EngineModelTest {
+  private record OpenView(EngineView view, ModelState expected) {}
+
+  @ParameterizedTest(name = "seed {0}, {1}")
+  @CsvSource({"1,DECIMAL", "2,LONG_COMMON_PREFIX", "3,RANDOM_BINARY", "4,NESTED_PREFIXES"})
+  void viewsMatchTheModelWhileTheStoreGrowsAndShrinks(long seed, KeyShape keyShape) {
+    RandomHistory history = new RandomHistory(seed, keyShape, 10_000);
+    SplittableRandom random = new SplittableRandom(seed);
+    List<OpenView> openViews = new ArrayList<>();
+    try (Engine engine = Engine.createEmpty(1, 0)) {
+      for (int step = 0; step < 600; step++) {
+        if (step % 60 == 0) {
+          history.commitCreateIndex(4 + step / 60);
+          history.commitDropIndex(1 + step / 60);
+        }
+        double deleteProbability = step < 250 || step >= 550 ? 0.1 : 1;
+        history.commitRandomChanges(10, deleteProbability);
+        history.commitRandomChanges(deleteProbability < 1 ? 150 : 600, deleteProbability);
+        engine.apply(history.takeBatch());
+        assertRandomReads(history, engine.getWriterView(), random);
+        if (random.nextInt(4) > 0) {
+          engine.publish();
+          if (random.nextInt(30) == 0) {
+            openViews.add(new OpenView(engine.openView(), history.getModel().copyState()));
+          }
+        }
+        if (openViews.size() > 3) {
+          checkAndClose(openViews.remove(random.nextInt(openViews.size())));
+        }
+      }
+      openViews.forEach(EngineModelTest::checkAndClose);
+      history.getModel().assertMatches(engine.getWriterView());
+    }
+  }
+
+  @ParameterizedTest(name = "seed {0}, {1}, {2} keys")
+  @CsvSource({"5,DECIMAL,20", "6,RANDOM_BINARY,300", "7,NESTED_PREFIXES,1000"})
+  void everyRetainedRevisionMatchesTheModel(long seed, KeyShape keyShape, int keyCount) {
+    RandomHistory history = new RandomHistory(seed, keyShape, keyCount);
+    SplittableRandom random = new SplittableRandom(seed);
+    TreeMap<Long, ModelState> models = new TreeMap<>();
+    models.put(1L, new ModelState());
+    try (Engine engine = Engine.createEmpty(1, 0)) {
+      engine.retainRowHistoryFrom(1);
+      EngineView view = engine.openView();
+      for (int step = 0; step < 600; step++) {
+        for (int commit = 0; commit < 3; commit++) {
+          history.commitRandomChanges(30, 0.45);
+          models.put(history.getModel().revision, history.getModel().copyState());
+        }
+        long floorRevision = Math.max(1, history.getModel().revision - 60);
+        engine.retainRowHistoryFrom(floorRevision);
+        history.publishTo(engine);
+        if (random.nextInt(10) == 0) {
+          view.close();
+          view = engine.openView();
+          assertThat(view.getOldestRowRevision()).isEqualTo(floorRevision);
+          models.headMap(floorRevision).clear();
+        }
+        long revision = random.nextLong(view.getOldestRowRevision(), view.getRevision() + 1);
+        RowReader rows = view.getRowsAt(revision);
+        ModelState expected = models.get(revision);
+        expected.assertRowRange(rows, KeyRange.ALL, random.nextBoolean(), Long.MAX_VALUE);
+        expected.assertRowRange(rows, history.nextKeyRange(), random.nextBoolean(), 5);
+        byte[] key = history.nextKey();
+        assertThat(rows.getRow(key)).isEqualTo(expected.rows.get(key));
+      }
+      EngineView lastView = view;
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> lastView.getRowsAt(lastView.getOldestRowRevision() - 1));
+    }
+  }
+
+  private static void checkAndClose(OpenView openView) {
+    openView.expected.assertMatches(openView.view);
+    openView.view.close();
+  }
+
+  private static void assertRandomReads(
+      RandomHistory history, EngineView view, SplittableRandom random) {
+    ModelState model = history.getModel();
+    byte[] key = history.nextKey();
+    StoredRow expected = model.rows.get(key);
+    assertThat(view.getRow(key)).isEqualTo(expected);
+    assertThat(view.getModRevision(key)).isEqualTo(expected == null ? 0 : expected.modRevision());
+    model.assertRowRange(view, history.nextKeyRange(), random.nextBoolean(), random.nextInt(80));
+    model.assertIndexRange(
+        view, history.nextPositionRange(), random.nextBoolean(), random.nextInt(80));
+  }
+}

@@ -1,0 +1,37 @@
+package io.revmirror.engine.snapshot;
+
+import io.revmirror.engine.Engine;
+import io.revmirror.engine.EngineView;
+import io.revmirror.engine.snapshot.SnapshotWriter.PendingChunk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/** A snapshot held in memory. */
+record EncodedSnapshot(SnapshotManifest manifest, List<byte[]> chunks) {
+  /** Encodes the chunks in parallel, and passes the manifest through its encoding. */
+  static EncodedSnapshot writeSnapshot(Engine engine, int targetChunkBytes) {
+    try (EngineView view = engine.openView()) {
+      SnapshotWriter writer = new SnapshotWriter(view, targetChunkBytes);
+      List<PendingChunk> pendingChunks = new ArrayList<>();
+      for (PendingChunk chunk = writer.nextChunk(); chunk != null; chunk = writer.nextChunk()) {
+        pendingChunks.add(chunk);
+      }
+      List<byte[]> chunks = pendingChunks.parallelStream().map(PendingChunk::encode).toList();
+      byte[] manifest = writer.finish(new UUID(1, 2), new byte[] {3}).encode();
+      return new EncodedSnapshot(SnapshotManifest.decode(manifest), chunks);
+    }
+  }
+
+  /** Loads the chunks in parallel, starting with the index members. */
+  Engine loadEngine() {
+    try (SnapshotLoader loader = new SnapshotLoader(manifest)) {
+      IntStream.range(0, chunks.size())
+          .map(index -> chunks.size() - 1 - index)
+          .parallel()
+          .forEach(index -> loader.loadChunk(index, chunks.get(index)));
+      return loader.finish();
+    }
+  }
+}
