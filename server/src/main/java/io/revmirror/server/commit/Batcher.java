@@ -1,0 +1,123 @@
+package io.revmirror.server.commit;
+
+import io.revmirror.engine.EngineView;
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.Failure;
+import io.revmirror.server.state.BatchMark;
+import io.revmirror.server.state.ReplicatedState;
+import io.revmirror.server.state.SessionChange;
+import io.revmirror.server.validation.ChangeSet;
+import io.revmirror.server.validation.PendingState;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+
+/**
+ * Collects accepted changes into batches and proposes them, without timers. A batch is proposed at
+ * the end of the loop iteration unless too many are in flight, so batches grow with the load.
+ */
+final class Batcher {
+  /** Every batch costs each node a sync and each mirror a frame, so their rate is limited. */
+  private static final int MAX_IN_FLIGHT_BATCHES = 3;
+
+  /** A batch takes no further commit once it has this size. */
+  private static final int TARGET_BATCH_BYTES = 256 << 10;
+
+  private final ReplicatedState state;
+  private final PendingState pending;
+  private final CommitConfig config;
+  private final Consumer<ChangeBatch> proposer;
+  private final ArrayDeque<PendingBatch> inFlight = new ArrayDeque<>();
+  private PendingBatch open;
+  private long appliedRevision;
+  private long bytesSinceCheckpoint;
+
+  Batcher(
+      ReplicatedState state,
+      PendingState pending,
+      CommitConfig config,
+      Consumer<ChangeBatch> proposer) {
+    EngineView applied = state.getEngine().getWriterView();
+    this.state = state;
+    this.pending = pending;
+    this.config = config;
+    this.proposer = proposer;
+    this.open = new PendingBatch(applied.getRevision(), applied.getHistoryHash());
+    this.appliedRevision = applied.getRevision();
+    this.bytesSinceCheckpoint = state.getBytesSinceCheckpoint();
+  }
+
+  boolean hasCapacity() {
+    return open.estimateBytes() < TARGET_BATCH_BYTES;
+  }
+
+  void addCommit(TransactionId transactionId, ChangeSet changes) {
+    open.addCommit(transactionId, changes);
+    pending.addCommit(changes);
+  }
+
+  void addSessionChange(SessionChange change) {
+    open.addSessionChange(change);
+  }
+
+  void raiseMark(BatchMark mark) {
+    open.raiseMark(mark);
+  }
+
+  /**
+   * Waits for the open batch, which is then proposed even if it changes nothing. Its commit proves
+   * that everything accepted so far has committed, and that this node was still the leader.
+   */
+  void awaitOpenBatch(BatchWaiter waiter) {
+    open.addWaiter(waiter);
+  }
+
+  /** Waits until {@code revision}, which must be pending or applied, has been applied. */
+  void awaitRevision(long revision, BatchWaiter waiter) {
+    if (revision <= appliedRevision) {
+      waiter.onApplied();
+      return;
+    }
+    for (PendingBatch batch : inFlight) {
+      if (batch.getRevision() >= revision) {
+        batch.addWaiter(waiter);
+        return;
+      }
+    }
+    open.addWaiter(waiter);
+  }
+
+  boolean canPropose() {
+    return !open.isEmpty() && inFlight.size() < MAX_IN_FLIGHT_BATCHES;
+  }
+
+  void proposeOpenBatch(long clockMillis) {
+    long dataBytes = state.getEngine().getWriterView().getDataBytes();
+    if (bytesSinceCheckpoint >= Math.max(config.minCheckpointIntervalBytes(), dataBytes / 2)) {
+      open.raiseMark(BatchMark.CHECKPOINT);
+    }
+    ChangeBatch batch = open.build(clockMillis);
+    bytesSinceCheckpoint =
+        open.getMark() == BatchMark.NONE ? bytesSinceCheckpoint + batch.getBytes().length : 0;
+    inFlight.add(open);
+    open = new PendingBatch(batch.getRevision(), batch.getHistoryHash());
+    proposer.accept(batch);
+  }
+
+  void completeBatch(ChangeBatch applied) {
+    PendingBatch batch = inFlight.poll();
+    if (batch == null || batch.getRevision() != applied.getRevision()) {
+      throw new IllegalStateException(applied + " is not the oldest batch in flight");
+    }
+    appliedRevision = applied.getRevision();
+    pending.discardApplied(appliedRevision);
+    batch.getWaiters().forEach(BatchWaiter::onApplied);
+  }
+
+  void abandonBatches(Failure refusal) {
+    for (PendingBatch batch : inFlight) {
+      batch.getWaiters().forEach(waiter -> waiter.onAbandoned(true, refusal));
+    }
+    open.getWaiters().forEach(waiter -> waiter.onAbandoned(false, refusal));
+  }
+}

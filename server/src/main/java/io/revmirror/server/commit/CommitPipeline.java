@@ -1,0 +1,220 @@
+package io.revmirror.server.commit;
+
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.commit.OpenSession;
+import io.revmirror.protocol.commit.ResolveRequest;
+import io.revmirror.protocol.commit.SessionOpened;
+import io.revmirror.protocol.runtime.Environment;
+import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.server.state.BatchMark;
+import io.revmirror.server.state.ReplicatedState;
+import io.revmirror.server.stream.History;
+import io.revmirror.server.validation.BackfillStep;
+import io.revmirror.server.validation.CommitException;
+import io.revmirror.server.validation.PendingState;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The write path of one leader in one term. Confined to the core loop.
+ *
+ * <pre>
+ * submit -> AdmissionQueue -> CommitHandler (validate, derive) -> Batcher -> proposer
+ *                                                     reply <- onApplied <- Raft commit
+ * </pre>
+ *
+ * <p>Safety: the pipeline is created once the leader has applied its whole log, and closed before
+ * any other leader's entry is applied. The replicated state plus its own batches is therefore
+ * exactly the state that its next batch follows, if that batch commits at all.
+ */
+public final class CommitPipeline {
+  private static final long BACKFILL_CLIENT_ID = Long.MIN_VALUE;
+  private static final long ADMIN_CLIENT_ID = Long.MIN_VALUE + 1;
+
+  /** The request bytes validated in one loop task, after which Raft messages get their turn. */
+  private static final int BYTES_PER_TASK = 128 << 10;
+
+  private static final Failure QUEUE_FULL =
+      new Failure(ErrorCode.OVERLOADED, "the leader's commit queue is full");
+
+  private final CommitConfig config;
+  private final EventLoop coreLoop;
+  private final AdmissionQueue queue = new AdmissionQueue();
+  private final PendingState pending;
+  private final Batcher batcher;
+  private final PendingSessions sessions;
+  private final CommitHandler commitHandler;
+  private final OutcomeResolver resolver;
+  private final IndexBackfill backfill;
+  private boolean isTaskScheduled;
+  private boolean isPaused;
+
+  /** The answer to all requests once the pipeline is closed. */
+  private @Nullable Failure closeRefusal;
+
+  /**
+   * Starts a term's pipeline.
+   *
+   * @param proposer appends a batch to the log. Each batch must come back through {@link
+   *     #onApplied}, in order, unless the pipeline is closed first.
+   */
+  public CommitPipeline(
+      ReplicatedState state,
+      CommitConfig config,
+      Environment environment,
+      EventLoop coreLoop,
+      History history,
+      Consumer<ChangeBatch> proposer) {
+    this.config = config;
+    this.coreLoop = coreLoop;
+    this.pending = new PendingState(state.getEngine());
+    this.batcher = new Batcher(state, pending, config, proposer);
+    this.sessions = new PendingSessions(state.copySessions(), pending, batcher, environment);
+    this.commitHandler = new CommitHandler(state, pending, sessions, batcher, config);
+    this.resolver = new OutcomeResolver(pending, sessions, batcher, history, coreLoop);
+    this.backfill = new IndexBackfill(pending, batcher, config.maxCommitBytes());
+  }
+
+  /**
+   * Handles an {@link OpenSession}, {@link CommitRequest} or {@link ResolveRequest}.
+   *
+   * @param clientId the unit of fair admission, such as a connection
+   * @param receiver gets exactly one reply, on the core loop
+   */
+  public void submit(long clientId, Message request, Consumer<Message> receiver) {
+    enqueue(
+        clientId,
+        request instanceof CommitRequest commit ? RequestSizes.estimateBytes(commit) : 0,
+        new Operation() {
+          @Override
+          public void execute() {
+            handleRequest(request, receiver);
+          }
+
+          @Override
+          public void refuse(Failure refusal) {
+            receiver.accept(refusal);
+          }
+        });
+  }
+
+  /** Runs {@code procedure}. The future fails with a {@link CommitException} or what it threw. */
+  public <T> CompletableFuture<ProcedureResult<T>> submitProcedure(
+      long clientId, int requestBytes, Procedure<T> procedure) {
+    ProcedureCall<T> call =
+        new ProcedureCall<>(procedure, pending, batcher, config.maxCommitBytes());
+    enqueue(clientId, requestBytes, call);
+    return call.getFuture();
+  }
+
+  /** Puts {@code mark} on the next batch. The future gives a revision that the mark covers. */
+  public CompletableFuture<Long> proposeMark(BatchMark mark) {
+    Procedure<BatchMark> procedure =
+        _ -> {
+          batcher.raiseMark(mark);
+          return mark;
+        };
+    return submitProcedure(ADMIN_CLIENT_ID, 0, procedure).thenApply(ProcedureResult::revision);
+  }
+
+  /** Sends the replies that waited for {@code batch}. Call it right after the state applied it. */
+  public void onApplied(ChangeBatch batch) {
+    if (closeRefusal == null) {
+      batcher.completeBatch(batch);
+      scheduleWork();
+    }
+  }
+
+  /** Expires sessions and resumes index builds. Call it periodically. */
+  public void tick() {
+    if (closeRefusal == null) {
+      sessions.advanceClock();
+      sessions.expireSessions();
+      scheduleWork();
+    }
+  }
+
+  /** Stops or resumes proposing, as a leadership transfer requires. Requests wait in the queue. */
+  public void setPaused(boolean paused) {
+    isPaused = paused;
+    scheduleTask();
+  }
+
+  /** Answers every request: as unknown if it was proposed, and otherwise with {@code refusal}. */
+  public void close(ErrorCode refusal) {
+    if (closeRefusal != null) {
+      return;
+    }
+    Failure failure = new Failure(refusal, "this node is no longer the leader");
+    closeRefusal = failure;
+    batcher.abandonBatches(failure);
+    while (!queue.isEmpty()) {
+      queue.removeNext().operation().refuse(failure);
+    }
+  }
+
+  private void handleRequest(Message request, Consumer<Message> receiver) {
+    switch (request) {
+      case CommitRequest commit -> commitHandler.handleCommit(commit, receiver);
+      case ResolveRequest resolve -> resolver.resolveOutcome(resolve.transactionId(), receiver);
+      case OpenSession _ -> {
+        SessionOpened reply = new SessionOpened(sessions.openSession());
+        batcher.awaitOpenBatch(new DeferredReply(receiver, reply, false));
+      }
+      default ->
+          throw new IllegalArgumentException(request.getClass() + " is not a commit message");
+    }
+  }
+
+  private void enqueue(long clientId, long requestBytes, Operation operation) {
+    if (closeRefusal != null) {
+      operation.refuse(closeRefusal);
+    } else if (queue.offer(clientId, requestBytes, operation)) {
+      scheduleTask();
+    } else {
+      operation.refuse(QUEUE_FULL);
+    }
+  }
+
+  private void scheduleWork() {
+    if (backfill.tryBeginStep()) {
+      enqueue(BACKFILL_CLIENT_ID, BackfillStep.STEP_BYTES, backfill);
+    }
+    scheduleTask();
+  }
+
+  private void scheduleTask() {
+    if (!isTaskScheduled && isActive() && (canExecute() || batcher.canPropose())) {
+      isTaskScheduled = true;
+      coreLoop.execute(this::runTask);
+    }
+  }
+
+  private void runTask() {
+    isTaskScheduled = false;
+    long clockMillis = sessions.advanceClock();
+    long executedBytes = 0;
+    while (isActive() && canExecute() && executedBytes < BYTES_PER_TASK) {
+      AdmissionQueue.Entry entry = queue.removeNext();
+      executedBytes += entry.costBytes();
+      entry.operation().execute();
+    }
+    if (isActive() && batcher.canPropose()) {
+      batcher.proposeOpenBatch(clockMillis);
+    }
+    scheduleTask();
+  }
+
+  private boolean isActive() {
+    return closeRefusal == null && !isPaused;
+  }
+
+  private boolean canExecute() {
+    return !queue.isEmpty() && batcher.hasCapacity();
+  }
+}

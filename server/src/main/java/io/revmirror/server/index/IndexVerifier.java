@@ -1,0 +1,69 @@
+package io.revmirror.server.index;
+
+import io.revmirror.engine.EngineView;
+import io.revmirror.engine.extract.InvalidValueException;
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.IndexKeyBuilder;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.StoredRow;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Derives every index of a view again from its rows and compares it with the stored members. */
+public final class IndexVerifier {
+  private static final int MAX_REPORTED_ROWS = 10;
+
+  private final EngineView view;
+  private final IndexDefinition index;
+  private final IndexDeriver deriver;
+  private final List<String> mismatches = new ArrayList<>();
+  private long expectedMemberCount;
+
+  private IndexVerifier(EngineView view, IndexDefinition index) {
+    this.view = view;
+    this.index = index;
+    this.deriver = new IndexDeriver(index);
+  }
+
+  /** Describes the first mismatches of each index. Reads all rows, so run it on a worker thread. */
+  public static List<String> findMismatches(EngineView view) {
+    return view.getCatalog().definitions().stream()
+        .flatMap(index -> new IndexVerifier(view, index).verifyIndex().stream())
+        .toList();
+  }
+
+  private List<String> verifyIndex() {
+    view.scanRows(KeyRange.ofPrefix(index.spec().keyPrefix()), false, this::verifyRow);
+    long memberCount = view.countIndex(index.id(), KeyRange.ALL);
+    if (mismatches.isEmpty() && memberCount != expectedMemberCount) {
+      mismatches.add(
+          "index %s has %d members, expected %d"
+              .formatted(index.spec().name(), memberCount, expectedMemberCount));
+    }
+    return mismatches;
+  }
+
+  private boolean verifyRow(StoredRow row) {
+    if (!deriver.isIndexed(row.key())) {
+      return false;
+    }
+    try {
+      for (byte[] indexKey : deriver.extractIndexKeys(row)) {
+        expectedMemberCount++;
+        if (view.countIndex(index.id(), KeyRange.ofKey(Keys.concat(indexKey, row.key()))) != 1) {
+          mismatches.add(
+              "index %s lacks key %s in entry %s"
+                  .formatted(
+                      index.spec().name(),
+                      Keys.toDisplayString(row.key()),
+                      IndexKeyBuilder.decodeValues(index.spec(), indexKey)));
+          break;
+        }
+      }
+    } catch (InvalidValueException e) {
+      mismatches.add(String.valueOf(e.getMessage()));
+    }
+    return mismatches.size() < MAX_REPORTED_ROWS;
+  }
+}

@@ -1,0 +1,15 @@
+package io.revmirror.server.index;
+
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.Keys;
+
+/**
+ * A row joining or leaving an index entry.
+ *
+ * @param delta 1 if the row joins, -1 if it leaves
+ */
+public record MemberChange(IndexDefinition index, byte[] indexKey, byte[] key, int delta) {
+  public byte[] buildPosition() {
+    return Keys.concat(indexKey, key);
+  }
+}

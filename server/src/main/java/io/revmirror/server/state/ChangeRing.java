@@ -1,0 +1,147 @@
+package io.revmirror.server.state;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A ring buffer of changed positions in revision order. Each record is on two chains that run from
+ * the newest record to the oldest, so a search stops at the read revision and eviction unlinks
+ * nothing. The storage is a few large arrays that the garbage collector never has to trace.
+ *
+ * <p>An address is the number of bytes before a record since the ring was created. Links are
+ * distances, and one that leads below {@code tailAddress} ends its chain.
+ */
+final class ChangeRing {
+  /** Tests the position at [start, end) of {@code buffer}. */
+  @FunctionalInterface
+  interface PositionFilter {
+    boolean matches(byte[] buffer, int start, int end);
+  }
+
+  private static final int SEGMENT_BYTES = 1 << 16;
+
+  private static final int HASH_LINK_OFFSET = 8;
+  private static final int SPACE_LINK_OFFSET = 12;
+  private static final int SPACE_OFFSET = 16;
+  private static final int LENGTH_OFFSET = 20;
+  private static final int HEADER_BYTES = 22;
+
+  private static final int SPACE_CHAIN_COUNT = 64;
+  private static final int HASH_CHAINS_PER_SEGMENT = 32;
+
+  private final ByteBuffer[] segments;
+  private final long[] lastRevisionBySegment;
+
+  // Two elements for each chain: the address and the revision of its newest record.
+  private final long[] hashChainHeads;
+  private final long[] spaceChainHeads = new long[2 * SPACE_CHAIN_COUNT];
+
+  // Address 0, the head of an empty chain, is always below the tail.
+  private long tailAddress = SEGMENT_BYTES;
+  private long headAddress = SEGMENT_BYTES;
+  private long floorRevision;
+
+  /** Creates a ring for the changes after {@code floorRevision}. Segments are allocated on use. */
+  ChangeRing(long capacityBytes, long floorRevision) {
+    int segmentCount = Integer.highestOneBit(Math.toIntExact(capacityBytes) / SEGMENT_BYTES);
+    this.segments = new ByteBuffer[Math.max(2, segmentCount)];
+    this.lastRevisionBySegment = new long[segments.length];
+    this.hashChainHeads = new long[2 * HASH_CHAINS_PER_SEGMENT * segments.length];
+    this.floorRevision = floorRevision;
+  }
+
+  /** Returns the lowest revision after which the ring holds every change. */
+  long getFloorRevision() {
+    return floorRevision;
+  }
+
+  void append(long revision, int space, int hash, byte[] source, int start, int length) {
+    long address = allocateRecord(HEADER_BYTES + length);
+    int offset = getOffset(address);
+    segments[getSegmentIndex(address)]
+        .putLong(offset, revision)
+        .putInt(offset + HASH_LINK_OFFSET, pushHead(hashChainHeads, hash, address, revision))
+        .putInt(offset + SPACE_LINK_OFFSET, pushHead(spaceChainHeads, space, address, revision))
+        .putInt(offset + SPACE_OFFSET, space)
+        .putChar(offset + LENGTH_OFFSET, (char) length)
+        .put(offset + HEADER_BYTES, source, start, length);
+    lastRevisionBySegment[getSegmentIndex(address)] = revision;
+  }
+
+  /** Returns the newest matching change after {@code readRevision} that has {@code hash}. */
+  @Nullable RecentChange findByHash(int space, int hash, long readRevision, PositionFilter filter) {
+    long head = findHead(hashChainHeads, hash, readRevision);
+    return searchChain(head, HASH_LINK_OFFSET, space, readRevision, filter);
+  }
+
+  /** Returns the newest matching change after {@code readRevision} in {@code space}. */
+  @Nullable RecentChange findInSpace(int space, long readRevision, PositionFilter filter) {
+    long head = findHead(spaceChainHeads, space, readRevision);
+    return searchChain(head, SPACE_LINK_OFFSET, space, readRevision, filter);
+  }
+
+  private @Nullable RecentChange searchChain(
+      long head, int linkOffset, int space, long readRevision, PositionFilter filter) {
+    long address = head;
+    while (address >= tailAddress) {
+      ByteBuffer segment = segments[getSegmentIndex(address)];
+      int offset = getOffset(address);
+      long revision = segment.getLong(offset);
+      if (revision <= readRevision) {
+        break;
+      }
+      int start = offset + HEADER_BYTES;
+      int end = start + segment.getChar(offset + LENGTH_OFFSET);
+      if (segment.getInt(offset + SPACE_OFFSET) == space
+          && filter.matches(segment.array(), start, end)) {
+        return new RecentChange(space, Arrays.copyOfRange(segment.array(), start, end), revision);
+      }
+      address -= segment.getInt(offset + linkOffset);
+    }
+    return null;
+  }
+
+  /** Reserves contiguous bytes within one segment, evicting the oldest segment if necessary. */
+  private long allocateRecord(int recordBytes) {
+    int remainingBytes = SEGMENT_BYTES - getOffset(headAddress);
+    long address = recordBytes <= remainingBytes ? headAddress : headAddress + remainingBytes;
+    if (getOffset(address) == 0) {
+      int segmentIndex = getSegmentIndex(address);
+      if (segments[segmentIndex] == null) {
+        segments[segmentIndex] = ByteBuffer.allocate(SEGMENT_BYTES);
+      } else {
+        floorRevision = lastRevisionBySegment[segmentIndex];
+        tailAddress += SEGMENT_BYTES;
+      }
+    }
+    headAddress = address + recordBytes;
+    return address;
+  }
+
+  /** Makes the record at {@code address} the head of a chain and returns its link. */
+  private static int pushHead(long[] heads, int hash, long address, long revision) {
+    int slot = getSlot(heads, hash);
+    long distance = address - heads[slot];
+    heads[slot] = address;
+    heads[slot + 1] = revision;
+    return (int) Math.min(distance, Integer.MAX_VALUE);
+  }
+
+  private static long findHead(long[] heads, int hash, long readRevision) {
+    int slot = getSlot(heads, hash);
+    return heads[slot + 1] > readRevision ? heads[slot] : 0;
+  }
+
+  private static int getSlot(long[] heads, int hash) {
+    return (hash << 1) & (heads.length - 1);
+  }
+
+  private int getSegmentIndex(long address) {
+    return (int) (address / SEGMENT_BYTES) & (segments.length - 1);
+  }
+
+  private static int getOffset(long address) {
+    return (int) address & (SEGMENT_BYTES - 1);
+  }
+}

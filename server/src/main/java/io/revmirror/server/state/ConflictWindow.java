@@ -1,0 +1,124 @@
+package io.revmirror.server.state;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.batch.ChangeCursor;
+import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The row keys and index members that changed in recent revisions, deletes included.
+ *
+ * <p>Answers are exact, because hashes only select a chain and whole positions are compared. A row
+ * is hashed by its key and an index member by its first field. A key, or an index range within one
+ * value of the first field, therefore costs one table lookup unless something with its hash
+ * changed. All other ranges of a space share one pass over its changes since the read revision.
+ *
+ * <p>Each search returns the newest matching change after the read revision, which must be at least
+ * {@link #getFloorRevision()}. Not thread-safe.
+ */
+public final class ConflictWindow {
+  private static final Hasher64 HASHER = Hashing.komihash5_0();
+
+  private final ChangeRing ring;
+
+  ConflictWindow(long capacityBytes, long floorRevision) {
+    ring = new ChangeRing(capacityBytes, floorRevision);
+  }
+
+  /** Returns the lowest read revision that this window can validate. */
+  long getFloorRevision() {
+    return ring.getFloorRevision();
+  }
+
+  /**
+   * Records the changes of {@code batch}.
+   *
+   * @param catalog the indexes at the batch's revision or later. Members of an index that is not
+   *     ready there are skipped, because no read of that index passes validation.
+   */
+  void recordBatch(ChangeBatch batch, IndexCatalog catalog) {
+    ChangeCursor cursor = batch.openCursor();
+    while (cursor.nextCommit()) {
+      while (cursor.nextChange()) {
+        switch (cursor.getType()) {
+          case PUT_ROW, DELETE_ROW -> recordChange(cursor, cursor.getKeyLength());
+          case ADD_INDEX_MEMBER, REMOVE_INDEX_MEMBER -> recordMemberChange(cursor, catalog);
+          case PUT_INDEX, DROP_INDEX -> {}
+        }
+      }
+    }
+  }
+
+  public @Nullable RecentChange findKeyChange(byte[] key, long readRevision) {
+    return ring.findByHash(
+        Keys.ROW_SPACE,
+        hashPrefix(Keys.ROW_SPACE, key, 0, key.length),
+        readRevision,
+        (buffer, start, end) -> Arrays.equals(buffer, start, end, key, 0, key.length));
+  }
+
+  public @Nullable RecentChange findRowChange(RangeSet keys, long readRevision) {
+    return ring.findInSpace(Keys.ROW_SPACE, readRevision, keys::contains);
+  }
+
+  public @Nullable RecentChange findMemberChange(
+      IndexDefinition index, RangeSet positions, long readRevision) {
+    RecentChange newest = null;
+    KeyRange searched = null;
+    for (KeyRange range : positions.getRanges()) {
+      if (searched != null && searched.encloses(range)) {
+        continue;
+      }
+      int fieldLength = getFirstFieldLength(index, range.from(), 0);
+      searched = KeyRange.ofPrefix(Arrays.copyOf(range.from(), fieldLength));
+      if (fieldLength > range.from().length || !searched.encloses(range)) {
+        return ring.findInSpace(index.id(), readRevision, positions::contains);
+      }
+      int hash = hashPrefix(index.id(), range.from(), 0, fieldLength);
+      RecentChange change = ring.findByHash(index.id(), hash, readRevision, positions::contains);
+      newest = RecentChange.selectLater(newest, change);
+    }
+    return newest;
+  }
+
+  private void recordMemberChange(ChangeCursor cursor, IndexCatalog catalog) {
+    IndexDefinition index = catalog.findById(cursor.getIndexId());
+    if (index != null && index.isReady()) {
+      int fieldLength = getFirstFieldLength(index, cursor.getBuffer(), cursor.getPositionOffset());
+      recordChange(cursor, fieldLength);
+    }
+  }
+
+  private void recordChange(ChangeCursor cursor, int hashedLength) {
+    int space = cursor.getIndexId();
+    int start = cursor.getPositionOffset();
+    int hash = hashPrefix(space, cursor.getBuffer(), start, hashedLength);
+    ring.append(
+        cursor.getRevision(), space, hash, cursor.getBuffer(), start, cursor.getPositionLength());
+  }
+
+  private static int hashPrefix(int space, byte[] buffer, int start, int length) {
+    return (int) HASHER.hashBytesToLong(buffer, start, length) + space;
+  }
+
+  /** Returns the encoded length of the first field, which exceeds the buffer if it is truncated. */
+  private static int getFirstFieldLength(IndexDefinition index, byte[] buffer, int start) {
+    return switch (index.spec().fields().getFirst().type()) {
+      case BOOLEAN -> 1;
+      case INTEGER -> Long.BYTES;
+      case STRING -> {
+        int end = start + 2;
+        while (end <= buffer.length && !(buffer[end - 2] == 0 && buffer[end - 1] == 1)) {
+          end++;
+        }
+        yield end - start;
+      }
+    };
+  }
+}

@@ -1,0 +1,56 @@
+package io.revmirror.server.state;
+
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+
+/** A union of key ranges with logarithmic lookup. */
+public final class RangeSet {
+  private static final Comparator<KeyRange> BY_START =
+      Comparator.comparing(KeyRange::from, Keys.ORDER);
+
+  private final List<KeyRange> ranges;
+
+  public RangeSet(List<KeyRange> unsortedRanges) {
+    List<KeyRange> sorted = new ArrayList<>(unsortedRanges);
+    sorted.sort(BY_START);
+    ranges = new ArrayList<>(sorted.size());
+    for (KeyRange range : sorted) {
+      if (range.isEmpty()) {
+        continue;
+      }
+      if (ranges.isEmpty() || !ranges.getLast().contains(range.from())) {
+        ranges.add(range);
+      } else if (!ranges.getLast().encloses(range)) {
+        ranges.add(new KeyRange(ranges.removeLast().from(), range.toExclusive()));
+      }
+    }
+  }
+
+  /** Returns disjoint, non-empty ranges in ascending order. */
+  public List<KeyRange> getRanges() {
+    return ranges;
+  }
+
+  /** Returns whether the set holds the key at [start, end) of {@code buffer}. */
+  boolean contains(byte[] buffer, int start, int end) {
+    int low = 0;
+    int high = ranges.size() - 1;
+    while (low <= high) {
+      int middle = (low + high) >>> 1;
+      byte[] from = ranges.get(middle).from();
+      byte[] to = ranges.get(middle).toExclusive();
+      if (Arrays.compareUnsigned(buffer, start, end, from, 0, from.length) < 0) {
+        high = middle - 1;
+      } else if (to != null && Arrays.compareUnsigned(buffer, start, end, to, 0, to.length) >= 0) {
+        low = middle + 1;
+      } else {
+        return true;
+      }
+    }
+    return false;
+  }
+}

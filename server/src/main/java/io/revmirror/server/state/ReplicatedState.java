@@ -1,0 +1,104 @@
+package io.revmirror.server.state;
+
+import io.revmirror.engine.Engine;
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.batch.ChangeCursor;
+import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.server.stream.History;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** The state machine that every node applies committed batches to. Confined to the core loop. */
+public final class ReplicatedState {
+  private final Engine engine;
+  private final SessionTable sessions;
+  private final long conflictWindowBytes;
+  private final long initialRevision;
+  private final ConflictWindow window;
+
+  /** The changes up to {@code initialRevision}, while {@code window} still continues them. */
+  private @Nullable ConflictWindow rebuiltWindow;
+
+  private long bytesSinceCheckpoint;
+
+  /**
+   * Continues from a checkpoint.
+   *
+   * @param attachment the checkpoint's {@link #encodeAttachment()}, or an empty array for a new or
+   *     restored cluster
+   */
+  public ReplicatedState(Engine engine, byte[] attachment, long conflictWindowBytes) {
+    this.engine = engine;
+    this.sessions = new SessionTable(attachment);
+    this.conflictWindowBytes = conflictWindowBytes;
+    this.initialRevision = engine.getWriterView().getRevision();
+    this.window = new ConflictWindow(conflictWindowBytes, initialRevision);
+  }
+
+  /** Applies {@code batch} without publishing it, and returns the work that it asks for. */
+  public BatchMark apply(ChangeBatch batch) {
+    BatchMetadata metadata = BatchMetadata.decode(batch.getMetadata());
+    engine.apply(batch);
+    window.recordBatch(batch, engine.getWriterView().getCatalog());
+    if (window.getFloorRevision() > initialRevision) {
+      rebuiltWindow = null;
+    }
+    // Commits come first because a session change of the same batch may retain their outcomes.
+    sessions.setClockMillis(metadata.clockMillis());
+    ChangeCursor cursor = batch.openCursor();
+    while (cursor.nextCommit()) {
+      sessions.recordCommit(cursor.getTransactionId(), cursor.getRevision());
+    }
+    metadata.sessionChanges().forEach(sessions::applyChange);
+    bytesSinceCheckpoint =
+        metadata.mark() == BatchMark.NONE ? bytesSinceCheckpoint + batch.getBytes().length : 0;
+    return metadata.mark();
+  }
+
+  /** Returns the state that a checkpoint must hold besides the engine's. */
+  public byte[] encodeAttachment() {
+    return sessions.encode();
+  }
+
+  public Engine getEngine() {
+    return engine;
+  }
+
+  public SessionTable copySessions() {
+    return new SessionTable(sessions.encode());
+  }
+
+  public long getBytesSinceCheckpoint() {
+    return bytesSinceCheckpoint;
+  }
+
+  /**
+   * Returns windows that together hold every applied change after {@code readRevision}, or an empty
+   * list if that revision is too old.
+   */
+  public List<ConflictWindow> findConflictWindows(long readRevision) {
+    if (readRevision >= window.getFloorRevision()) {
+      return List.of(window);
+    }
+    return rebuiltWindow != null && readRevision >= rebuiltWindow.getFloorRevision()
+        ? List.of(window, rebuiltWindow)
+        : List.of();
+  }
+
+  /**
+   * Starts extending the conflict window to revisions before the checkpoint. Until that has
+   * finished, those read revisions are reported as too old.
+   */
+  public void rebuildConflictWindow(History history, Executor coreLoop) {
+    IndexCatalog catalog = engine.getWriterView().getCatalog();
+    new ConflictWindowRebuild(conflictWindowBytes, catalog, initialRevision)
+        .start(history, rebuilt -> coreLoop.execute(() -> attachRebuiltWindow(rebuilt)));
+  }
+
+  private void attachRebuiltWindow(ConflictWindow rebuilt) {
+    if (window.getFloorRevision() == initialRevision) {
+      rebuiltWindow = rebuilt;
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package io.revmirror.server.validation;
+
+import io.revmirror.engine.batch.ChangeBatchBuilder;
+import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.IndexState;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.Limits;
+import io.revmirror.protocol.ErrorCode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one commit does to the index catalog.
+ *
+ * @param dropped an index to remove with its members
+ * @param stored an index to create, or the new state of an existing one
+ */
+public record CatalogChange(@Nullable IndexDefinition dropped, @Nullable IndexDefinition stored) {
+  static final CatalogChange NONE = new CatalogChange(null, null);
+
+  /** Starts a build. It replaces a failed index of that name; an identical index is a no-op. */
+  static CatalogChange ofCreate(IndexCatalog catalog, IndexSpec spec) {
+    IndexDefinition existing = catalog.findByName(spec.name());
+    if (existing != null && existing.state() != IndexState.FAILED) {
+      if (existing.spec().equals(spec)) {
+        return NONE;
+      }
+      throw new CommitException(
+          ErrorCode.INDEX_EXISTS, "index " + spec.name() + " exists with a different definition");
+    }
+    if (existing == null && catalog.definitions().size() >= Limits.MAX_INDEX_COUNT) {
+      throw new CommitException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "cannot create index %s: the limit is %d indexes"
+              .formatted(spec.name(), Limits.MAX_INDEX_COUNT));
+    }
+    return new CatalogChange(
+        existing, IndexDefinition.ofBuilding(catalog.nextIndexId(), spec, spec.keyPrefix()));
+  }
+
+  static CatalogChange ofDrop(IndexCatalog catalog, String name) {
+    IndexDefinition existing = catalog.findByName(name);
+    if (existing == null) {
+      throw new CommitException(
+          ErrorCode.INDEX_NOT_FOUND,
+          "no index is named " + Keys.toDisplayString(Keys.fromString(name)));
+    }
+    return new CatalogChange(existing, null);
+  }
+
+  boolean isEmpty() {
+    return dropped == null && stored == null;
+  }
+
+  IndexCatalog applyTo(IndexCatalog catalog) {
+    IndexCatalog remaining = dropped != null ? catalog.withoutIndex(dropped.id()) : catalog;
+    return stored != null ? remaining.withIndex(stored) : remaining;
+  }
+
+  void writeTo(ChangeBatchBuilder builder) {
+    if (dropped != null) {
+      builder.dropIndex(dropped.id());
+    }
+    if (stored != null) {
+      builder.putIndex(stored);
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package io.revmirror.server.validation;
+
+import io.revmirror.engine.model.Limits;
+import io.revmirror.engine.model.StoredRow;
+import io.revmirror.protocol.ErrorCode;
+
+/** Bounds the size of one commit, and the core-loop time that preparing it can take. */
+final class CommitBudget {
+  /** Charged for each change on top of its key and value: its type, lengths and row counters. */
+  static final int CHANGE_OVERHEAD_BYTES = 8;
+
+  /** Existing rows are copied and parsed, so a small request could otherwise cost gigabytes. */
+  private static final int READ_BYTES_PER_COMMIT_BYTE = 8;
+
+  private final int maxCommitBytes;
+  private long writtenBytes;
+  private long readBytes;
+
+  CommitBudget(int maxCommitBytes) {
+    this.maxCommitBytes = maxCommitBytes;
+  }
+
+  void chargeChange(int payloadBytes) {
+    writtenBytes += CHANGE_OVERHEAD_BYTES + payloadBytes;
+    if (writtenBytes > maxCommitBytes) {
+      throw new CommitException(
+          ErrorCode.COMMIT_TOO_LARGE,
+          "the commit with its index changes exceeds the limit of " + maxCommitBytes + " bytes");
+    }
+  }
+
+  void chargeRead(StoredRow row) {
+    readBytes += row.key().length + row.value().length;
+    long maxReadBytes =
+        (long) READ_BYTES_PER_COMMIT_BYTE * Math.max(maxCommitBytes, Limits.MAX_VALUE_BYTES);
+    if (readBytes > maxReadBytes) {
+      throw new CommitException(
+          ErrorCode.COMMIT_TOO_LARGE,
+          "the rows that the commit replaces or reads exceed the limit of "
+              + maxReadBytes
+              + " bytes");
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package io.revmirror.server.validation;
+
+import io.revmirror.engine.RowReader;
+import io.revmirror.engine.RowVisitor;
+import io.revmirror.engine.extract.InvalidValueException;
+import io.revmirror.engine.extract.JsonIncrement;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.Limits;
+import io.revmirror.engine.model.StoredRow;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.server.index.IndexDeriver;
+import io.revmirror.server.index.MemberChange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The row writes of one commit while it is prepared. Reads see the pending state plus the draft's
+ * own writes. A draft changes nothing outside itself, so a rejection needs no rollback.
+ *
+ * <p>Any method may throw {@link CommitException} for a limit. A scan's visitor must not write.
+ */
+public final class CommitDraft implements RowReader {
+  private final PendingState pending;
+  private final CommitBudget budget;
+  private final RowOverlay rows;
+  private final long commitRevision;
+
+  /** Each written key with its row before this commit, in the order of first write. */
+  private final List<RowChange> replacedRows = new ArrayList<>();
+
+  public CommitDraft(PendingState pending, int maxCommitBytes) {
+    this.pending = pending;
+    this.budget = new CommitBudget(maxCommitBytes);
+    this.rows = new RowOverlay(pending::getRows);
+    this.commitRevision = pending.getRevision() + 1;
+  }
+
+  /** Returns the pending revision before the first write, and this commit's revision after it. */
+  @Override
+  public long getRevision() {
+    return rows.getRevision();
+  }
+
+  @Override
+  public @Nullable StoredRow getRow(byte[] key) {
+    StoredRow row = rows.getRow(key);
+    if (row != null) {
+      budget.chargeRead(row);
+    }
+    return row;
+  }
+
+  @Override
+  public void scanRows(KeyRange range, boolean reverse, long limit, RowVisitor visitor) {
+    rows.scanRows(
+        range,
+        reverse,
+        limit,
+        row -> {
+          budget.chargeRead(row);
+          return visitor.visitRow(row);
+        });
+  }
+
+  @Override
+  public long countRows(KeyRange range) {
+    return rows.countRows(range);
+  }
+
+  public void putRow(byte[] key, byte[] value) {
+    checkKey(key);
+    if (value.length > Limits.MAX_VALUE_BYTES) {
+      throw new CommitException(
+          ErrorCode.VALUE_TOO_LARGE,
+          "the value of key %s has %d bytes, limit %d"
+              .formatted(Keys.toDisplayString(key), value.length, Limits.MAX_VALUE_BYTES));
+    }
+    budget.chargeChange(key.length + value.length);
+    StoredRow current = getRow(key);
+    long createRevision = current == null ? commitRevision : current.createRevision();
+    long version =
+        current == null ? 1 : current.version() + (current.modRevision() < commitRevision ? 1 : 0);
+    replaceRow(key, current, new StoredRow(key, value, createRevision, commitRevision, version));
+  }
+
+  /** Deletes the row with {@code key}. Deleting an absent key is not a change. */
+  public void deleteRow(byte[] key) {
+    checkKey(key);
+    budget.chargeChange(key.length);
+    StoredRow current = getRow(key);
+    if (current != null) {
+      replaceRow(key, current, null);
+    }
+  }
+
+  void incrementField(byte[] key, String pointer, long delta) {
+    StoredRow current = getRow(key);
+    try {
+      byte[] value = current == null ? null : current.value();
+      putRow(key, JsonIncrement.addToField(key, value, pointer, delta));
+    } catch (InvalidValueException e) {
+      throw new CommitException(e);
+    }
+  }
+
+  /** Derives the index changes and checks unique indexes against the state after all writes. */
+  public ChangeSet buildChangeSet() {
+    List<RowChange> rowChanges = new ArrayList<>(replacedRows.size());
+    List<MemberChange> memberChanges = new ArrayList<>();
+    Consumer<MemberChange> sink =
+        change -> {
+          budget.chargeChange(change.indexKey().length + change.key().length);
+          memberChanges.add(change);
+        };
+    for (RowChange replaced : replacedRows) {
+      StoredRow newRow = rows.getRow(replaced.key());
+      if (newRow != null || replaced.row() != null) {
+        rowChanges.add(new RowChange(replaced.key(), newRow));
+        deriveMemberChanges(replaced, newRow, sink);
+      }
+    }
+    new IndexCounts(pending, memberChanges).checkUniqueIndexes();
+    return new ChangeSet(commitRevision, rowChanges, memberChanges, CatalogChange.NONE);
+  }
+
+  private void deriveMemberChanges(
+      RowChange replaced, @Nullable StoredRow newRow, Consumer<MemberChange> sink) {
+    try {
+      for (IndexDeriver deriver : pending.getDerivers()) {
+        deriver.deriveChanges(replaced.key(), replaced.row(), newRow, sink);
+      }
+    } catch (InvalidValueException e) {
+      throw new CommitException(e);
+    }
+  }
+
+  private void replaceRow(byte[] key, @Nullable StoredRow current, @Nullable StoredRow newRow) {
+    if (rows.findChange(key, pending.getRevision()) == null) {
+      replacedRows.add(new RowChange(key, current));
+    }
+    rows.writeRow(key, newRow, commitRevision);
+  }
+
+  private static void checkKey(byte[] key) {
+    if (key.length == 0) {
+      throw new CommitException(ErrorCode.INVALID_KEY, "a key must not be empty");
+    }
+    if (key.length > Limits.MAX_KEY_BYTES) {
+      throw new CommitException(
+          ErrorCode.KEY_TOO_LARGE,
+          "key %s has %d bytes, limit %d"
+              .formatted(Keys.toDisplayString(key), key.length, Limits.MAX_KEY_BYTES));
+    }
+  }
+}

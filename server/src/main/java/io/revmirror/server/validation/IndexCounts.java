@@ -1,0 +1,52 @@
+package io.revmirror.server.validation;
+
+import io.revmirror.engine.model.IndexKeyBuilder;
+import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.server.index.MemberChange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Member counts as they would be after one more commit. */
+final class IndexCounts {
+  private final PendingState pending;
+  private final List<MemberChange> changes;
+
+  /** Built on first use, because most commits have no unique index and no count guard. */
+  private @Nullable MemberOverlay overlay;
+
+  IndexCounts(PendingState pending, List<MemberChange> changes) {
+    this.pending = pending;
+    this.changes = changes;
+  }
+
+  long countMembers(int indexId, KeyRange positions) {
+    if (overlay == null) {
+      overlay = new MemberOverlay();
+      for (MemberChange change : changes) {
+        overlay.addChange(change, pending.getRevision() + 1);
+      }
+    }
+    return pending.countMembers(indexId, positions) + overlay.sumDeltas(indexId, positions);
+  }
+
+  /** Checks only the final state, so rows may swap their values within one commit. */
+  void checkUniqueIndexes() {
+    for (MemberChange change : changes) {
+      IndexSpec spec = change.index().spec();
+      if (spec.unique()
+          && change.delta() > 0
+          && countMembers(change.index().id(), KeyRange.ofPrefix(change.indexKey())) > 1) {
+        throw new CommitException(
+            ErrorCode.UNIQUE_VIOLATION,
+            "key %s shares entry %s of unique index %s with another row"
+                .formatted(
+                    Keys.toDisplayString(change.key()),
+                    IndexKeyBuilder.decodeValues(spec, change.indexKey()),
+                    spec.name()));
+      }
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.revmirror.server.validation;
+
+import io.revmirror.engine.Engine;
+import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.server.index.IndexDeriver;
+import io.revmirror.server.index.MemberChange;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/**
+ * The state after every commit that this leader has accepted: the engine's committed state, plus
+ * overlays for the commits that the log has yet to commit. It is valid for one term only, because a
+ * later leader may discard those commits.
+ */
+public final class PendingState {
+  private final Engine engine;
+  private final RowOverlay rows;
+  private final MemberOverlay members = new MemberOverlay();
+  private final ArrayDeque<ChangeSet> unappliedCommits = new ArrayDeque<>();
+  private IndexCatalog catalog;
+  private List<IndexDeriver> derivers;
+
+  public PendingState(Engine engine) {
+    this.engine = engine;
+    this.rows = new RowOverlay(engine::getWriterView);
+    this.catalog = engine.getWriterView().getCatalog();
+    this.derivers = createDerivers(catalog);
+  }
+
+  public long getRevision() {
+    return rows.getRevision();
+  }
+
+  public IndexCatalog getCatalog() {
+    return catalog;
+  }
+
+  /** Makes {@code commit}, which must have the next revision, visible to later validation. */
+  public void addCommit(ChangeSet commit) {
+    unappliedCommits.add(commit);
+    rows.setRevision(commit.revision());
+    for (RowChange change : commit.rowChanges()) {
+      rows.writeRow(change.key(), change.row(), commit.revision());
+    }
+    for (MemberChange change : commit.memberChanges()) {
+      members.addChange(change, commit.revision());
+    }
+    if (!commit.catalogChange().isEmpty()) {
+      catalog = commit.catalogChange().applyTo(catalog);
+      derivers = createDerivers(catalog);
+    }
+  }
+
+  /**
+   * Drops the commits up to {@code appliedRevision}. Call it right after the engine applies them.
+   */
+  public void discardApplied(long appliedRevision) {
+    while (!unappliedCommits.isEmpty()
+        && unappliedCommits.getFirst().revision() <= appliedRevision) {
+      ChangeSet commit = unappliedCommits.removeFirst();
+      for (RowChange change : commit.rowChanges()) {
+        rows.discardWrite(change.key(), commit.revision());
+      }
+      for (MemberChange change : commit.memberChanges()) {
+        members.discardChange(change, commit.revision());
+      }
+    }
+  }
+
+  RowOverlay getRows() {
+    return rows;
+  }
+
+  MemberOverlay getMembers() {
+    return members;
+  }
+
+  List<IndexDeriver> getDerivers() {
+    return derivers;
+  }
+
+  long countMembers(int indexId, KeyRange positions) {
+    return engine.getWriterView().countIndex(indexId, positions)
+        + members.sumDeltas(indexId, positions);
+  }
+
+  /** Returns the index with {@code indexId}, or throws if it does not exist or is not ready. */
+  IndexDefinition requireReadyIndex(int indexId) {
+    IndexDefinition index = catalog.findById(indexId);
+    if (index == null) {
+      throw new CommitException(ErrorCode.INDEX_NOT_FOUND, "no index has id " + indexId);
+    }
+    return switch (index.state()) {
+      case READY -> index;
+      case BUILDING ->
+          throw new CommitException(
+              ErrorCode.INDEX_NOT_READY, "index " + index.spec().name() + " is still building");
+      case FAILED -> throw new CommitException(ErrorCode.INDEX_FAILED, index.failure());
+    };
+  }
+
+  private static List<IndexDeriver> createDerivers(IndexCatalog catalog) {
+    return catalog.definitions().stream().map(IndexDeriver::new).toList();
+  }
+}

@@ -1,0 +1,129 @@
+package io.revmirror.server.validation;
+
+import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.commit.ReadRange;
+import io.revmirror.server.state.ConflictWindow;
+import io.revmirror.server.state.RangeSet;
+import io.revmirror.server.state.RecentChange;
+import io.revmirror.server.state.ReplicatedState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out whether anything that a transaction read has changed since its read revision (P3). An
+ * applied change is in the conflict window and an accepted one is in the pending state, so together
+ * they hold every revision up to the one that the commit would follow.
+ */
+public final class ReadValidator {
+  /** Bounds the core-loop time that validating one request can take. */
+  private static final int MAX_READ_COUNT = 100_000;
+
+  private final ReplicatedState state;
+  private final PendingState pending;
+
+  public ReadValidator(ReplicatedState state, PendingState pending) {
+    this.state = state;
+    this.pending = pending;
+  }
+
+  /**
+   * Returns the newest change that invalidates the request's reads, or null if there is none.
+   *
+   * @throws CommitException if the reads cannot be validated
+   */
+  public @Nullable RecentChange findConflict(CommitRequest request) {
+    int readCount = request.readKeys().size() + request.readRanges().size();
+    if (readCount == 0) {
+      return null;
+    }
+    if (readCount > MAX_READ_COUNT) {
+      throw new CommitException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the transaction read " + readCount + " keys and ranges, limit " + MAX_READ_COUNT);
+    }
+    long readRevision = request.readRevision();
+    List<ConflictWindow> windows = requireWindows(readRevision);
+    RecentChange newest = null;
+    for (byte[] key : request.readKeys()) {
+      newest = RecentChange.selectLater(newest, pending.getRows().findChange(key, readRevision));
+      for (ConflictWindow window : windows) {
+        newest = RecentChange.selectLater(newest, window.findKeyChange(key, readRevision));
+      }
+    }
+    for (var entry : groupBySpace(request.readRanges()).entrySet()) {
+      RangeSet ranges = new RangeSet(entry.getValue());
+      RecentChange change =
+          entry.getKey() == Keys.ROW_SPACE
+              ? findRowChange(ranges, readRevision, windows)
+              : findMemberChange(entry.getKey(), ranges, readRevision, windows);
+      newest = RecentChange.selectLater(newest, change);
+    }
+    return newest;
+  }
+
+  private List<ConflictWindow> requireWindows(long readRevision) {
+    if (readRevision > pending.getRevision()) {
+      throw new CommitException(
+          ErrorCode.FUTURE_REVISION,
+          "readRevision "
+              + readRevision
+              + " is above the store's revision "
+              + pending.getRevision());
+    }
+    List<ConflictWindow> windows = state.findConflictWindows(readRevision);
+    if (windows.isEmpty()) {
+      throw new CommitException(
+          ErrorCode.REVISION_TOO_OLD,
+          "readRevision " + readRevision + " precedes the conflict window");
+    }
+    return windows;
+  }
+
+  private @Nullable RecentChange findRowChange(
+      RangeSet keys, long readRevision, List<ConflictWindow> windows) {
+    RecentChange newest = null;
+    for (KeyRange range : keys.getRanges()) {
+      newest = RecentChange.selectLater(newest, pending.getRows().findChange(range, readRevision));
+    }
+    for (ConflictWindow window : windows) {
+      newest = RecentChange.selectLater(newest, window.findRowChange(keys, readRevision));
+    }
+    return newest;
+  }
+
+  private @Nullable RecentChange findMemberChange(
+      int indexId, RangeSet positions, long readRevision, List<ConflictWindow> windows) {
+    IndexCatalog catalog = pending.getCatalog();
+    boolean isDropped = indexId < catalog.nextIndexId() && catalog.findById(indexId) == null;
+    if (isDropped) {
+      return new RecentChange(indexId, new byte[0], pending.getRevision());
+    }
+    IndexDefinition index = pending.requireReadyIndex(indexId);
+    RecentChange newest = null;
+    for (KeyRange range : positions.getRanges()) {
+      RecentChange change = pending.getMembers().findChange(indexId, range, readRevision);
+      newest = RecentChange.selectLater(newest, change);
+    }
+    for (ConflictWindow window : windows) {
+      RecentChange change = window.findMemberChange(index, positions, readRevision);
+      newest = RecentChange.selectLater(newest, change);
+    }
+    return newest;
+  }
+
+  private static Map<Integer, List<KeyRange>> groupBySpace(List<ReadRange> readRanges) {
+    Map<Integer, List<KeyRange>> rangesBySpace = new TreeMap<>();
+    for (ReadRange read : readRanges) {
+      rangesBySpace.computeIfAbsent(read.space(), _ -> new ArrayList<>()).add(read.range());
+    }
+    return rangesBySpace;
+  }
+}

@@ -1,0 +1,139 @@
+package io.revmirror.server.validation;
+
+import io.revmirror.engine.RowReader;
+import io.revmirror.engine.RowVisitor;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.StoredRow;
+import io.revmirror.server.state.RecentChange;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Row writes layered over base rows that do not include them yet. */
+final class RowOverlay implements RowReader {
+  /** The newest write of a key. A null row is a delete. */
+  private record RowWrite(byte[] key, @Nullable StoredRow row, long revision) {}
+
+  private final TreeMap<byte[], RowWrite> writes = new TreeMap<>(Keys.ORDER);
+  private final Supplier<RowReader> base;
+  private long revision;
+
+  RowOverlay(Supplier<RowReader> base) {
+    this.base = base;
+    this.revision = base.get().getRevision();
+  }
+
+  @Override
+  public long getRevision() {
+    return revision;
+  }
+
+  void setRevision(long revision) {
+    this.revision = revision;
+  }
+
+  void writeRow(byte[] key, @Nullable StoredRow row, long writeRevision) {
+    writes.put(key, new RowWrite(key, row, writeRevision));
+    revision = writeRevision;
+  }
+
+  /** Drops the write of {@code key} unless it is newer than the base's {@code appliedRevision}. */
+  void discardWrite(byte[] key, long appliedRevision) {
+    writes.computeIfPresent(key, (_, write) -> write.revision() > appliedRevision ? write : null);
+  }
+
+  @Nullable RecentChange findChange(byte[] key, long readRevision) {
+    return toChange(writes.get(key), readRevision);
+  }
+
+  @Nullable RecentChange findChange(KeyRange range, long readRevision) {
+    RecentChange newest = null;
+    for (RowWrite write : SortedMaps.selectRange(writes, range).values()) {
+      newest = RecentChange.selectLater(newest, toChange(write, readRevision));
+    }
+    return newest;
+  }
+
+  @Override
+  public @Nullable StoredRow getRow(byte[] key) {
+    RowWrite write = writes.get(key);
+    return write != null ? write.row() : base.get().getRow(key);
+  }
+
+  @Override
+  public long countRows(KeyRange range) {
+    long rowCount = base.get().countRows(range);
+    for (RowWrite write : SortedMaps.selectRange(writes, range).values()) {
+      rowCount += (write.row() != null ? 1 : 0) - (base.get().getRow(write.key()) != null ? 1 : 0);
+    }
+    return rowCount;
+  }
+
+  @Override
+  public void scanRows(KeyRange range, boolean reverse, long limit, RowVisitor visitor) {
+    NavigableMap<byte[], RowWrite> selected = SortedMaps.selectRange(writes, range);
+    MergingScan scan =
+        new MergingScan(reverse ? selected.descendingMap() : selected, limit, visitor);
+    // Each write hides at most one base row.
+    long baseLimit = Math.min(limit, Long.MAX_VALUE - writes.size()) + writes.size();
+    base.get().scanRows(range, reverse, baseLimit, scan::visitBaseRow);
+    scan.visitRemainingWrites();
+  }
+
+  private static @Nullable RecentChange toChange(@Nullable RowWrite write, long readRevision) {
+    return write != null && write.revision() > readRevision
+        ? new RecentChange(Keys.ROW_SPACE, write.key(), write.revision())
+        : null;
+  }
+
+  /** Interleaves writes with the base rows, which arrive in the same order. */
+  private static final class MergingScan {
+    private final Iterator<RowWrite> writes;
+    private final Comparator<? super byte[]> order;
+    private final RowVisitor visitor;
+    private @Nullable RowWrite nextWrite;
+    private long remainingRowCount;
+
+    MergingScan(NavigableMap<byte[], RowWrite> writes, long limit, RowVisitor visitor) {
+      this.writes = writes.values().iterator();
+      this.order = writes.comparator();
+      this.visitor = visitor;
+      this.remainingRowCount = limit;
+      this.nextWrite = this.writes.hasNext() ? this.writes.next() : null;
+    }
+
+    boolean visitBaseRow(StoredRow row) {
+      boolean isReplaced = false;
+      while (remainingRowCount > 0
+          && nextWrite != null
+          && order.compare(nextWrite.key(), row.key()) <= 0) {
+        isReplaced = Arrays.equals(nextWrite.key(), row.key());
+        visitWrite(nextWrite);
+      }
+      emitRow(isReplaced ? null : row);
+      return remainingRowCount > 0;
+    }
+
+    void visitRemainingWrites() {
+      while (remainingRowCount > 0 && nextWrite != null) {
+        visitWrite(nextWrite);
+      }
+    }
+
+    private void visitWrite(RowWrite write) {
+      emitRow(write.row());
+      nextWrite = writes.hasNext() ? writes.next() : null;
+    }
+
+    private void emitRow(@Nullable StoredRow row) {
+      if (row != null && remainingRowCount > 0) {
+        remainingRowCount = visitor.visitRow(row) ? remainingRowCount - 1 : 0;
+      }
+    }
+  }
+}
