@@ -75,15 +75,15 @@ byte committed_entries;
 byte led_terms;
 byte faulty_nodes;
 
-/* Temporary variables. */
-hidden byte mask;
-hidden byte prefix;
+/* Temporary variables, reset after use so that they add no states. */
+byte prefix_mask;
+byte prefix;
 
-/* Sets all bits of mask below its highest one. */
+/* Sets all bits of prefix_mask below its highest one. */
 inline fill_mask() {
-  mask = mask | (mask >> 1);
-  mask = mask | (mask >> 2);
-  mask = mask | (mask >> 4)
+  prefix_mask = prefix_mask | (prefix_mask >> 1);
+  prefix_mask = prefix_mask | (prefix_mask >> 2);
+  prefix_mask = prefix_mask | (prefix_mask >> 4)
 }
 
 inline become_follower(n) {
@@ -123,10 +123,12 @@ inline become_leader(n) {
 
 /* Of two committed logs, one must be a prefix of the other. */
 inline commit_prefix() {
-  mask = (prefix < committed_entries -> prefix : committed_entries);
+  prefix_mask = (prefix < committed_entries -> prefix : committed_entries);
   fill_mask();
-  assert((prefix & mask) == (committed_entries & mask));
-  committed_entries = committed_entries | prefix
+  assert((prefix & prefix_mask) == (committed_entries & prefix_mask));
+  committed_entries = committed_entries | prefix;
+  prefix = 0;
+  prefix_mask = 0
 }
 
 inline forget_incarnation(n, observer) {
@@ -178,9 +180,10 @@ inline step_node(n) {
   /* Repeating these two steps gives any older or empty disk. */
   :: d_step { MAY_LOSE_DATA(n) ->
        lose_data(n);
-       mask = entries[n];
+       prefix_mask = entries[n];
        fill_mask();
-       entries[n] = entries[n] & (mask >> 1) }
+       entries[n] = entries[n] & (prefix_mask >> 1);
+       prefix_mask = 0 }
   :: d_step { MAY_LOSE_DATA(n) && term[n] > 0 && entries[n] < FIRST_ENTRY(n) ->
        lose_data(n);
        term[n]-- }
