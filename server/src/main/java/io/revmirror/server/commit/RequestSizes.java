@@ -7,13 +7,13 @@ import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.protocol.commit.Write;
 
 /** Estimates the size of a decoded request, for admission. */
-final class RequestSizes {
+public final class RequestSizes {
   /** Counted for each key, range, guard and write, so that many tiny ones are not free. */
   private static final int ITEM_BYTES = 32;
 
   private RequestSizes() {}
 
-  static long estimateBytes(CommitRequest request) {
+  public static long estimateBytes(CommitRequest request) {
     long bytes = (long) ITEM_BYTES * request.unresolvedSequences().size();
     for (byte[] key : request.readKeys()) {
       bytes += ITEM_BYTES + key.length;

@@ -81,6 +81,7 @@ final class ChangeRing {
     return searchChain(head, SPACE_LINK_OFFSET, space, readRevision, filter);
   }
 
+  @SuppressWarnings("ByteBufferBackingArray") // Segments come from ByteBuffer.allocate.
   private @Nullable RecentChange searchChain(
       long head, int linkOffset, int space, long readRevision, PositionFilter filter) {
     long address = head;
