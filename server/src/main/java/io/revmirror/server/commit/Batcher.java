@@ -93,7 +93,7 @@ final class Batcher {
 
   void proposeOpenBatch(long clockMillis) {
     long dataBytes = state.getEngine().getWriterView().getDataBytes();
-    if (bytesSinceCheckpoint >= Math.max(config.minCheckpointIntervalBytes(), dataBytes / 2)) {
+    if (bytesSinceCheckpoint >= Math.max(config.minCheckpointIntervalBytes(), dataBytes / 8)) {
       open.raiseMark(BatchMark.CHECKPOINT);
     }
     ChangeBatch batch = open.build(clockMillis);

@@ -14,7 +14,7 @@ import io.revmirror.engine.model.Limits;
 public record CommitConfig(
     int maxCommitBytes, long conflictWindowBytes, long minCheckpointIntervalBytes) {
   public static final CommitConfig DEFAULT =
-      new CommitConfig(Limits.DEFAULT_MAX_COMMIT_BYTES, 128L << 20, 256L << 20);
+      new CommitConfig(Limits.DEFAULT_MAX_COMMIT_BYTES, 128L << 20, 64L << 20);
 
   public CommitConfig {
     checkRange("maxCommitBytes", maxCommitBytes, 1 << 10, Limits.MAX_COMMIT_BYTES);

@@ -1,0 +1,138 @@
+package io.revmirror.server.commit;
+
+import static io.revmirror.server.commit.TestTransaction.assertFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.commit.Guard;
+import io.revmirror.protocol.commit.ResolveRequest;
+import io.revmirror.protocol.commit.Resolved;
+import io.revmirror.protocol.commit.Write;
+import io.revmirror.server.validation.CommitException;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class CommitOutcomeTest {
+  private static final Resolved NOT_COMMITTED = new Resolved(false, 0);
+
+  private final TestLeader leader = new TestLeader(TestLeader.CONFIG);
+  private final TestSession session = new TestSession(leader);
+
+  @AfterEach
+  void closeLeader() {
+    leader.close();
+  }
+
+  @Test
+  void resendIsAppliedOnce() {
+    var increment =
+        session.beginTransaction().addWrite(new Write.Increment(Keys.fromString("c"), "/n", 1));
+    var first = increment.submit();
+    var whilePending = increment.submit();
+    assertThat(whilePending).isNotDone();
+    leader.commitAll();
+    leader.compactHistory();
+    leader.restartFromCheckpoint();
+
+    assertThat(increment.call()).isEqualTo(first.resultNow()).isEqualTo(whilePending.resultNow());
+    assertThat(leader.getValue("c")).isEqualTo("{\"n\":1}");
+  }
+
+  @Test
+  void resolvedIdCannotCommitLater() {
+    var delayed = session.beginTransaction().putRow("a", "1");
+    assertThat(leader.resolveOutcome(delayed.getId())).isEqualTo(NOT_COMMITTED);
+    leader.restartFromCheckpoint();
+    delayed.expectFailure(ErrorCode.TRANSACTION_FENCED);
+    raiseWatermark();
+    delayed.expectFailure(ErrorCode.OUTCOME_EXPIRED);
+    assertThat(leader.getValue("a")).isNull();
+  }
+
+  @Test
+  void guardFailureIsFinalForItsId() {
+    session.beginTransaction().putRow("a", "1").expectCommit();
+    var guarded =
+        session
+            .beginTransaction()
+            .addGuard(new Guard.KeyAbsent(Keys.fromString("a")))
+            .putRow("b", "");
+    guarded.expectFailure(ErrorCode.GUARD_FAILED);
+    session.beginTransaction().deleteRow("a").expectCommit();
+    guarded.expectFailure(ErrorCode.TRANSACTION_FENCED);
+  }
+
+  @Test
+  void noReplyRevealsPendingStateThatIsLost() {
+    var put = session.beginTransaction().putRow("a", "1");
+    var putReply = put.submit();
+    var resolveReply = leader.submit(0, new ResolveRequest(put.getId()));
+    var guardReply =
+        session.beginTransaction().addGuard(new Guard.KeyAbsent(Keys.fromString("a"))).submit();
+    var read = leader.getPipeline().submitProcedure(0, 0, draft -> draft.countRows(KeyRange.ALL));
+    leader.advanceTime(Duration.ofSeconds(1));
+    leader.changeLeader(0);
+
+    assertFailure(putReply.resultNow(), ErrorCode.OUTCOME_UNKNOWN);
+    assertFailure(resolveReply.resultNow(), ErrorCode.NOT_LEADER);
+    assertThat(((Failure) guardReply.resultNow()).code())
+        .isIn(ErrorCode.OUTCOME_UNKNOWN, ErrorCode.NOT_LEADER);
+    assertThat(((CommitException) read.exceptionNow()).getCode()).isEqualTo(ErrorCode.NOT_LEADER);
+    assertThat(leader.resolveOutcome(put.getId())).isEqualTo(NOT_COMMITTED);
+  }
+
+  @Test
+  void acknowledgedIdsResolveFromHistoryAndUnresolvedOnesOutliveIt() {
+    var noOp = session.beginTransaction().deleteRow("absent");
+    long noOpRevision = noOp.expectCommit();
+    assertThat(leader.resolveOutcome(noOp.getId())).isEqualTo(new Resolved(true, noOpRevision));
+    var known = session.beginTransaction().putRow("a", "");
+    var unknown = session.beginTransaction().putRow("b", "");
+    TransactionId unsentId = session.beginTransaction().getId();
+    TransactionId lostId = session.beginTransaction().getId();
+    long knownRevision = known.expectCommit();
+    long unknownRevision = unknown.expectCommit();
+    raiseWatermark(unknown.getId(), lostId);
+
+    assertThat(leader.resolveOutcome(known.getId())).isEqualTo(new Resolved(true, knownRevision));
+    assertThat(leader.resolveOutcome(unsentId)).isEqualTo(NOT_COMMITTED);
+    assertFailure(leader.resolveOutcome(noOp.getId()), ErrorCode.OUTCOME_EXPIRED);
+
+    leader.compactHistory();
+    raiseWatermark(known.getId());
+    leader.restartFromCheckpoint();
+    assertFailure(leader.resolveOutcome(known.getId()), ErrorCode.OUTCOME_EXPIRED);
+    assertFailure(leader.resolveOutcome(unsentId), ErrorCode.OUTCOME_EXPIRED);
+    assertThat(leader.resolveOutcome(unknown.getId()))
+        .isEqualTo(new Resolved(true, unknownRevision));
+    assertThat(leader.resolveOutcome(lostId)).isEqualTo(NOT_COMMITTED);
+  }
+
+  @Test
+  void sessionExpiresAfterADayOfMonotonicTimeAcrossLeaders() {
+    var early = session.beginTransaction().putRow("a", "");
+    long revision = early.expectCommit();
+    leader.compactHistory();
+    leader.advanceTime(Duration.ofHours(23));
+    TestSession other = new TestSession(leader);
+    leader.restartFromCheckpoint();
+    assertThat(leader.resolveOutcome(early.getId())).isEqualTo(new Resolved(true, revision));
+
+    leader.advanceTime(Duration.ofHours(2));
+    session.beginTransaction().putRow("b", "").expectFailure(ErrorCode.SESSION_EXPIRED);
+    assertFailure(leader.resolveOutcome(early.getId()), ErrorCode.OUTCOME_EXPIRED);
+    other.beginTransaction().putRow("c", "").expectCommit();
+  }
+
+  private void raiseWatermark(TransactionId... unresolved) {
+    for (int index = 0; index < PendingSessions.WATERMARK_STEP; index++) {
+      session.beginTransaction();
+    }
+    session.beginTransaction().acknowledgeEarlier(unresolved).putRow("other", "").expectCommit();
+  }
+}

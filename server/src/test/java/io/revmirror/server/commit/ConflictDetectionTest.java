@@ -1,0 +1,125 @@
+package io.revmirror.server.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.commit.Committed;
+import io.revmirror.protocol.commit.Conflict;
+import io.revmirror.protocol.commit.Write;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ConflictDetectionTest {
+  private final TestLeader leader = new TestLeader(TestLeader.CONFIG);
+  private final TestSession session = new TestSession(leader);
+  private final IndexDefinition byOwner =
+      session.createIndex(IndexSpec.of("by_owner", "d/", IndexField.ofJson("/owner")));
+
+  @AfterEach
+  void closeLeader() {
+    leader.close();
+  }
+
+  @Test
+  void rejectsWriteSkewOnceTheOtherCommitIsDurable() {
+    var first = session.beginTransaction().readKey("a").readKey("b").putRow("a", "off").submit();
+    var second = session.beginTransaction().readKey("a").readKey("b").putRow("b", "off").submit();
+    assertThat(second).isNotDone();
+    int entryCount = leader.getMarks().size();
+    leader.commitAll();
+
+    Conflict conflict = (Conflict) second.resultNow();
+    assertThat(conflict.key()).isEqualTo(Keys.fromString("a"));
+    assertThat(first.resultNow()).isEqualTo(new Committed(conflict.revision()));
+    assertThat(leader.getMarks()).as("log entries").hasSize(entryCount + 1);
+  }
+
+  @Test
+  void rejectsPhantomsInKeyRangesAndEmptyIndexEntries() {
+    KeyRange devices = KeyRange.ofPrefix(Keys.fromString("d/"));
+    var rangeReader = session.beginTransaction().readRange(Keys.ROW_SPACE, devices).putRow("x", "");
+    var entryReader = session.beginTransaction().readEntry(byOwner, "acme").putRow("x", "");
+    var prefixReader = session.beginTransaction().readEntry(byOwner, "ac").putRow("x", "");
+    session.beginTransaction().putRow("d/1", "{'owner':'acme'}").expectCommit();
+
+    rangeReader.expectConflict();
+    entryReader.expectConflict();
+    prefixReader.expectCommit();
+  }
+
+  @Test
+  void countsChangesThatWereUndone() {
+    session.beginTransaction().putRow("d/1", "{'owner':'acme'}").expectCommit();
+    var rowReader = session.beginTransaction().readKey("d/1").putRow("x", "");
+    var absenceReader = session.beginTransaction().readKey("temporary").putRow("x", "");
+    var entryReader = session.beginTransaction().readEntry(byOwner, "acme").putRow("x", "");
+    session.beginTransaction().deleteRow("d/1").putRow("temporary", "").expectCommit();
+    session
+        .beginTransaction()
+        .putRow("d/1", "{'owner':'acme'}")
+        .deleteRow("temporary")
+        .expectCommit();
+
+    rowReader.expectConflict();
+    absenceReader.expectConflict();
+    entryReader.expectConflict();
+  }
+
+  @Test
+  void updateThatKeepsTheIndexKeyDoesNotChangeTheEntry() {
+    session.beginTransaction().putRow("d/1", "{'owner':'acme'}").expectCommit();
+    var entryReader = session.beginTransaction().readEntry(byOwner, "acme").putRow("x", "");
+    session.beginTransaction().putRow("d/1", "{'owner':'acme','speed':3}").expectCommit();
+    entryReader.expectCommit();
+  }
+
+  @Test
+  void droppedIndexConflictsWithItsReadersEvenIfRecreated() {
+    var entryReader = session.beginTransaction().readEntry(byOwner, "acme").putRow("x", "");
+    session.beginTransaction().addWrite(new Write.DropIndex("by_owner")).expectCommit();
+    session.createIndex(byOwner.spec());
+    entryReader.expectConflict();
+  }
+
+  @Test
+  void evictedChangeIsReportedAsTooOldAndNeverMissed() {
+    List<TestTransaction> readers = new ArrayList<>();
+    for (int index = 0; index < 1500; index++) {
+      String key = "k".repeat(1000 + index) + index;
+      readers.add(session.beginTransaction().readKey(key).putRow("x", ""));
+      session.beginTransaction().putRow(key, "").expectCommit();
+    }
+    List<Message> replies = readers.stream().map(TestTransaction::call).toList();
+
+    int tooOldCount = (int) replies.stream().takeWhile(Failure.class::isInstance).count();
+    assertThat(tooOldCount).isBetween(1000, 1100);
+    replies
+        .subList(0, tooOldCount)
+        .forEach(reply -> TestTransaction.assertFailure(reply, ErrorCode.REVISION_TOO_OLD));
+    assertThat(replies.subList(tooOldCount, replies.size())).hasOnlyElementsOfType(Conflict.class);
+  }
+
+  @Test
+  void windowAfterRestartReachesAsFarAsTheRetainedHistory() {
+    var beforeCompaction = session.beginTransaction().readKey("a").putRow("x", "");
+    session.beginTransaction().putRow("a", "").expectCommit();
+    leader.compactHistory();
+    var changedReader = session.beginTransaction().readKey("b").putRow("x", "");
+    var unchangedReader = session.beginTransaction().readKey("a").putRow("x", "");
+    session.beginTransaction().putRow("b", "").expectCommit();
+    leader.restartFromCheckpoint();
+
+    beforeCompaction.expectFailure(ErrorCode.REVISION_TOO_OLD);
+    changedReader.expectConflict();
+    unchangedReader.expectCommit();
+  }
+}

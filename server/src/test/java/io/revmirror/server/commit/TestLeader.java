@@ -1,0 +1,156 @@
+package io.revmirror.server.commit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.engine.Engine;
+import io.revmirror.engine.EngineView;
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.StoredRow;
+import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.commit.ResolveRequest;
+import io.revmirror.server.state.BatchMark;
+import io.revmirror.server.state.ReplicatedState;
+import io.revmirror.server.stream.History;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** A commit pipeline over an in-memory log whose entries commit when the test says so. */
+final class TestLeader implements History, AutoCloseable {
+  static final CommitConfig CONFIG = CommitConfig.DEFAULT.withConflictWindowBytes(1 << 20);
+
+  private final ManualRuntime runtime = new ManualRuntime();
+  private final Engine engine = Engine.createEmpty(1, 0);
+  private final ArrayDeque<ChangeBatch> proposed = new ArrayDeque<>();
+  private final List<ChangeBatch> history = new ArrayList<>();
+  private final List<BatchMark> marks = new ArrayList<>();
+  private final CommitConfig config;
+  private ReplicatedState state;
+  private CommitPipeline pipeline;
+
+  TestLeader(CommitConfig config) {
+    this.config = config;
+    state = new ReplicatedState(engine, new byte[0], config.conflictWindowBytes());
+    startTerm();
+  }
+
+  CommitPipeline getPipeline() {
+    return pipeline;
+  }
+
+  EngineView getView() {
+    return engine.getWriterView();
+  }
+
+  /** Returns the mark of every committed batch, in order. */
+  List<BatchMark> getMarks() {
+    return marks;
+  }
+
+  String getValue(String key) {
+    StoredRow row = getView().getRow(Keys.fromString(key));
+    return row == null ? null : new String(row.value(), UTF_8);
+  }
+
+  /** Submits {@code request} and lets the pipeline run, but commits nothing. */
+  CompletableFuture<Message> submit(long clientId, Message request) {
+    CompletableFuture<Message> reply = new CompletableFuture<>();
+    pipeline.submit(
+        clientId,
+        request,
+        message -> assertThat(reply.complete(message)).as("first reply").isTrue());
+    advanceTime(Duration.ZERO);
+    return reply;
+  }
+
+  /** Submits {@code request}, commits everything and returns the reply. */
+  Message call(long clientId, Message request) {
+    CompletableFuture<Message> reply = submit(clientId, request);
+    commitAll();
+    return reply.resultNow();
+  }
+
+  Message resolveOutcome(TransactionId id) {
+    return call(0, new ResolveRequest(id));
+  }
+
+  void advanceTime(Duration duration) {
+    runtime.advanceTime(duration);
+    pipeline.tick();
+    runtime.advanceTime(Duration.ZERO);
+  }
+
+  /** Commits the oldest proposed batch, and returns false if there is none. */
+  boolean commitNext() {
+    advanceTime(Duration.ZERO);
+    if (proposed.isEmpty()) {
+      return false;
+    }
+    pipeline.onApplied(applyNext());
+    advanceTime(Duration.ZERO);
+    return true;
+  }
+
+  void commitAll() {
+    while (commitNext()) {}
+  }
+
+  /** Ends the term. Up to {@code survivorCount} proposed batches commit under the next leader. */
+  void changeLeader(int survivorCount) {
+    pipeline.close(ErrorCode.NOT_LEADER);
+    for (int index = 0; index < survivorCount && !proposed.isEmpty(); index++) {
+      applyNext();
+    }
+    proposed.clear();
+    startTerm();
+  }
+
+  /** Continues as a node that has restarted from a checkpoint of the committed state. */
+  void restartFromCheckpoint() {
+    state = new ReplicatedState(engine, state.encodeAttachment(), config.conflictWindowBytes());
+    state.rebuildConflictWindow(this, runtime);
+    changeLeader(0);
+  }
+
+  void compactHistory() {
+    history.clear();
+  }
+
+  @Override
+  public CompletableFuture<Void> scan(
+      long afterRevision, long throughRevision, Predicate<ChangeBatch> visitor) {
+    for (ChangeBatch batch : history) {
+      boolean isInRange =
+          batch.getRevision() > afterRevision && batch.getBaseRevision() < throughRevision;
+      if (batch.hasCommits() && isInRange && !visitor.test(batch)) {
+        break;
+      }
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public void close() {
+    engine.close();
+  }
+
+  private ChangeBatch applyNext() {
+    ChangeBatch batch = ChangeBatch.decode(proposed.remove().getBytes());
+    marks.add(state.apply(batch));
+    engine.publish();
+    history.add(batch);
+    return batch;
+  }
+
+  private void startTerm() {
+    pipeline = new CommitPipeline(state, config, runtime, runtime, this, proposed::add);
+    advanceTime(Duration.ZERO);
+  }
+}
