@@ -38,6 +38,11 @@ public final class ModelState {
   /** Checks everything that {@code view} holds. */
   public void assertMatches(EngineView view) {
     assertThat(view.getRevision()).isEqualTo(revision);
+    assertContentMatches(view);
+  }
+
+  /** Checks all rows and index members of {@code view}. */
+  public void assertContentMatches(EngineView view) {
     assertThat(view.getRowCount()).isEqualTo(rows.size());
     assertThat(view.getDataBytes())
         .isEqualTo(

@@ -1,0 +1,155 @@
+package io.revmirror.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.engine.model.KeyRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Readers race with reclamation, table growth, expiry and closing. A view is checked against its
+ * own digest, which a row from another revision or from freed memory does not match.
+ */
+class ConcurrentReadTest {
+  private static final int READER_COUNT = 3;
+
+  private final AtomicInteger checkedViewCount = new AtomicInteger();
+  private final AtomicInteger expiredViewCount = new AtomicInteger();
+
+  @Test
+  void viewsAreExactWhileTablesGrow() throws Exception {
+    try (Engine engine = Engine.createEmpty(1, 0)) {
+      runRace(
+          createWriter(engine, 60_000, 0.1),
+          () -> checkNewView(engine),
+          () -> engine.getWriterView().getRowCount() > 30_000 && checkedViewCount.get() > 20);
+    }
+    assertThat(expiredViewCount).hasValue(0);
+  }
+
+  @Test
+  void viewsAreExactWhileKeysAreDeletedAndRecreated() throws Exception {
+    try (Engine engine = Engine.createEmpty(1, 0)) {
+      runRace(
+          createWriter(engine, 300, 0.5),
+          () -> checkNewView(engine),
+          () -> engine.getRevision() > 5000 && checkedViewCount.get() > 1000);
+    }
+    assertThat(expiredViewCount).hasValue(0);
+  }
+
+  @Test
+  void expiringViewsAreExactOrThrow() throws Exception {
+    try (Engine engine = Engine.createEmpty(1, 0)) {
+      engine.setMaxRetainedBytes(0);
+      runRace(
+          createWriter(engine, 2000, 0.3),
+          () -> checkNewView(engine),
+          () -> expiredViewCount.get() > 300);
+    }
+  }
+
+  @Test
+  void viewsOfAClosingEngineAreExactOrThrow() throws Exception {
+    AtomicReference<Engine> current = new AtomicReference<>(Engine.createEmpty(1, 0));
+    Runnable replaceEngine =
+        () -> {
+          Engine engine = Engine.createEmpty(1, 0);
+          Runnable writer = createWriter(engine, 200, 0);
+          for (int count = 0; count < 10; count++) {
+            writer.run();
+          }
+          current.getAndSet(engine).close();
+        };
+    runRace(replaceEngine, () -> checkNewView(current.get()), () -> expiredViewCount.get() > 300);
+    current.get().close();
+  }
+
+  @Test
+  void sharedViewClosedByAnotherThreadIsExactOrThrows() throws Exception {
+    AtomicInteger closedViewCount = new AtomicInteger();
+    try (Engine engine = Engine.createEmpty(1, 0)) {
+      AtomicReference<EngineView> sharedView = new AtomicReference<>(engine.openView());
+      Runnable writer = createWriter(engine, 300, 0.3);
+      runRace(
+          () -> {
+            writer.run();
+            sharedView.getAndSet(engine.openView()).close();
+          },
+          () -> {
+            try {
+              checkView(sharedView.get());
+            } catch (IllegalStateException e) {
+              assertThat(e).hasMessageEndingWith("is closed");
+              closedViewCount.incrementAndGet();
+            }
+          },
+          () -> closedViewCount.get() > 500);
+    }
+  }
+
+  private static Runnable createWriter(Engine engine, int keyCount, double deleteProbability) {
+    RandomHistory history = new RandomHistory(keyCount, KeyShape.DECIMAL, keyCount);
+    history.commitCreateIndex(1);
+    return () -> {
+      history.commitRandomChanges(40, deleteProbability);
+      history.publishTo(engine);
+    };
+  }
+
+  private void checkNewView(Engine engine) {
+    try (EngineView view = engine.openView()) {
+      checkView(view);
+    } catch (ViewExpiredException e) {
+      expiredViewCount.incrementAndGet();
+    }
+  }
+
+  private void checkView(EngineView view) {
+    view.scanRows(
+        KeyRange.ALL,
+        false,
+        row -> {
+          assertThat(view.getRow(row.key())).isEqualTo(row);
+          return true;
+        });
+    assertThat(view.recomputeDigest()).isEqualTo(view.getDigest());
+    checkedViewCount.incrementAndGet();
+  }
+
+  /** Repeats both steps, the writer's on this thread, until {@code isDone} or a failure. */
+  private static void runRace(Runnable writerStep, Runnable readerStep, BooleanSupplier isDone)
+      throws Exception {
+    AtomicBoolean isStopped = new AtomicBoolean();
+    Runnable readerLoop =
+        () -> {
+          while (!isStopped.get()) {
+            readerStep.run();
+          }
+        };
+    List<Future<?>> readers = new ArrayList<>();
+    try (ExecutorService executor = Executors.newFixedThreadPool(READER_COUNT)) {
+      try {
+        for (int count = 0; count < READER_COUNT; count++) {
+          readers.add(executor.submit(readerLoop));
+        }
+        while (!isDone.getAsBoolean() && readers.stream().noneMatch(Future::isDone)) {
+          writerStep.run();
+        }
+      } finally {
+        isStopped.set(true);
+      }
+    }
+    for (Future<?> reader : readers) {
+      reader.get();
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package io.revmirror.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MemoryChurnTest {
+  private static final int ROW_COUNT = 20_000;
+
+  @AutoClose private final Engine engine = Engine.createEmpty(1, 0);
+  private final RandomHistory history = new RandomHistory(1, KeyShape.DECIMAL, ROW_COUNT);
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @ParameterizedTest(name = "row history {0}")
+  @ValueSource(booleans = {false, true})
+  void shortLivedKeysLeaveNothingBehind(boolean retainsHistory) {
+    history.commitCreateIndex(1);
+    IntConsumer replaceOldestKey =
+        keyNumber -> {
+          history.commitPut(keyNumber + 2500, 100);
+          history.commitDelete(keyNumber);
+          if (retainsHistory) {
+            engine.retainRowHistoryFrom(engine.getRevision() - 1000);
+          }
+        };
+    publishEach(0, 20_000, replaceOldestKey);
+    MemoryUsage early = reclaimAll();
+    publishEach(20_000, 150_000, replaceOldestKey);
+    assertThat(engine.getMemoryUsage().reservedBytes())
+        .isLessThanOrEqualTo(2 * early.reservedBytes());
+    assertThat(reclaimAll().allocatedBytes()).isLessThan(early.allocatedBytes() * 11 / 10);
+  }
+
+  @Test
+  void memoryOfOneValueSizeServesOthers() {
+    int rowCount = 4000;
+    int maxValueBytes = 3000;
+    for (int round = 0; round < 30; round++) {
+      int valueBytes = random.nextInt(maxValueBytes);
+      publishEach(0, rowCount, _ -> history.commitPut(random.nextInt(rowCount), valueBytes));
+      assertThat(engine.getMemoryUsage().reservedBytes())
+          .isLessThan((long) rowCount * maxValueBytes * 3 / 2);
+    }
+    history.getModel().assertMatches(engine.getWriterView());
+  }
+
+  @Test
+  void rowOf150BytesWithOneIndexMemberTakesUnder220() {
+    history.commitCreateIndex(1);
+    publishEach(0, ROW_COUNT, keyNumber -> history.commitPut(keyNumber, 135));
+    assertThat(engine.getWriterView().getDataBytes()).isEqualTo(150L * ROW_COUNT);
+    assertThat(reclaimAll().allocatedBytes() / ROW_COUNT).isLessThan(220);
+  }
+
+  @Test
+  void longLivedViewDoesNotRetainLaterTreeNodes() {
+    history.commitCreateIndex(1);
+    publishEach(0, 1000, keyNumber -> history.commitPut(keyNumber, 10));
+    ModelState expected = history.getModel().copyState();
+    try (EngineView view = engine.openView()) {
+      publishEach(1000, ROW_COUNT, keyNumber -> history.commitPut(keyNumber, 10));
+      assertThat(reclaimAll().retainedBytes()).isLessThan(20L * ROW_COUNT);
+      expected.assertMatches(view);
+    }
+  }
+
+  @Test
+  void droppedIndexIsFreedInLaterSteps() {
+    publishEach(0, ROW_COUNT, keyNumber -> history.commitPut(keyNumber, 10));
+    long bytesWithoutIndex = reclaimAll().allocatedBytes();
+    publishEach(2, 3, history::commitCreateIndex);
+    long bytesWithIndex = reclaimAll().allocatedBytes();
+    publishEach(2, 3, history::commitDropIndex);
+    assertThat(engine.getMemoryUsage().allocatedBytes())
+        .isGreaterThan((bytesWithIndex + bytesWithoutIndex) / 2);
+    assertThat(reclaimAll().allocatedBytes()).isEqualTo(bytesWithoutIndex);
+  }
+
+  private void publishEach(int from, int toExclusive, IntConsumer commit) {
+    for (int number = from; number < toExclusive; number++) {
+      commit.accept(number);
+      history.publishTo(engine);
+    }
+  }
+
+  private MemoryUsage reclaimAll() {
+    boolean hasWork = true;
+    while (hasWork) {
+      hasWork = engine.reclaimMemory();
+    }
+    return engine.getMemoryUsage();
+  }
+}

@@ -1,0 +1,97 @@
+package io.revmirror.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class ViewLifecycleTest {
+  private static final byte[] KEY = KeyShape.DECIMAL.createKey(0);
+
+  @AutoClose private final Engine engine = Engine.createEmpty(1, 0);
+  private final RandomHistory history = new RandomHistory(1, KeyShape.DECIMAL, 1);
+
+  @Test
+  void closingAViewTwiceDoesNotReleaseItsSuccessor() {
+    overwriteRow(1);
+    EngineView first = engine.openView();
+    first.close();
+    EngineView second = engine.openView();
+    first.close();
+    overwriteRow(500);
+    assertThatIllegalStateException().isThrownBy(() -> first.getRow(KEY));
+    assertThat(second.getModRevision(KEY)).isEqualTo(2);
+  }
+
+  @Test
+  void oneThreadHoldsThousandsOfViews() {
+    List<EngineView> views = new ArrayList<>();
+    for (int count = 0; count < 3000; count++) {
+      overwriteRow(1);
+      views.add(engine.openView());
+    }
+    for (EngineView view : views) {
+      assertThat(view.getModRevision(KEY)).isEqualTo(view.getRevision());
+      view.close();
+      overwriteRow(3);
+    }
+  }
+
+  @Test
+  void onlyTheOldestViewsExpireAtTheMemoryBound() {
+    engine.setMaxRetainedBytes(1_000_000);
+    EngineView oldView = engine.openView();
+    overwriteRow(700);
+    EngineView recentView = engine.openView();
+    assertThat(oldView.getRow(KEY)).isNull();
+    overwriteRow(700);
+    assertThatThrownBy(() -> oldView.getRow(KEY)).isInstanceOf(ViewExpiredException.class);
+    assertThat(recentView.getModRevision(KEY)).isEqualTo(recentView.getRevision());
+  }
+
+  @Test
+  void rowHistoryShortensAtTheMemoryBound() {
+    engine.setMaxRetainedBytes(100_000);
+    engine.retainRowHistoryFrom(1);
+    overwriteRow(1000);
+    EngineView view = engine.openView();
+    long oldestRevision = view.getOldestRowRevision();
+    assertThat(view.getRevision() - oldestRevision).isBetween(80L, 100L);
+    assertThat(view.getRowsAt(oldestRevision).getRow(KEY).modRevision()).isEqualTo(oldestRevision);
+  }
+
+  @Test
+  void closeAfterViewsKeepsOpenViewsReadable() {
+    overwriteRow(1);
+    EngineView view = engine.openView();
+    CompletableFuture<Void> memoryFreed = engine.closeAfterViews();
+    assertThatThrownBy(engine::openView).isInstanceOf(ViewExpiredException.class);
+    history.getModel().assertMatches(view);
+    assertThat(memoryFreed).isNotDone();
+    view.close();
+    assertThat(memoryFreed).isCompleted();
+    assertThat(engine.getMemoryUsage().reservedBytes()).isZero();
+  }
+
+  @Test
+  void closeExpiresOpenViewsAndStopsTheWriter() {
+    EngineView view = engine.openView();
+    engine.close();
+    assertThatThrownBy(() -> view.getRow(KEY)).isInstanceOf(ViewExpiredException.class);
+    assertThatThrownBy(() -> engine.getWriterView().getRow(KEY))
+        .isInstanceOf(ViewExpiredException.class);
+    assertThatIllegalStateException().isThrownBy(() -> overwriteRow(1));
+  }
+
+  private void overwriteRow(int writeCount) {
+    for (int count = 0; count < writeCount; count++) {
+      history.commitPut(0, 1000);
+      history.publishTo(engine);
+    }
+  }
+}
