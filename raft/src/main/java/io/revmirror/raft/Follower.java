@@ -189,6 +189,10 @@ final class Follower implements Role {
             membership.members().stream()
                 .filter(member -> member.id() < context.getNodeId())
                 .count();
+    if (log.getDeliveredIndex() < log.getCommitIndex()) {
+      // As leader, this node would accept nothing until it had applied its backlog.
+      rank += membership.members().size();
+    }
     return membership.hasVoters() && overdueNanos >= context.timeouts().getCampaignDelayNanos(rank);
   }
 }

@@ -18,6 +18,7 @@ final class FollowerProgress {
   private final int id;
   private final Replicator replicator;
   private boolean responded;
+  private boolean connected;
   private long incarnation;
   private boolean verified;
   private long matchIndex;
@@ -38,6 +39,7 @@ final class FollowerProgress {
     if (!responded || response.incarnation() != incarnation) {
       startIncarnation(response, leader);
     }
+    connected = true;
     verified |= response.verified();
     matchIndex = Math.max(matchIndex, response.durableIndex());
     round = Math.max(round, response.round());
@@ -58,6 +60,10 @@ final class FollowerProgress {
     if (!verified) {
       admissionIndex = coldStartVoter ? leader.getTermStartIndex() : leader.appendNoOp();
     }
+  }
+
+  void onDisconnected() {
+    connected = false;
   }
 
   void sendRequests(long leaderRound) {
@@ -84,6 +90,6 @@ final class FollowerProgress {
 
   RaftStatus.FollowerStatus getStatus() {
     return new RaftStatus.FollowerStatus(
-        id, matchIndex, verified, responded && context.timeouts().isRecent(contactNanos));
+        id, matchIndex, verified, connected && context.timeouts().isRecent(contactNanos));
   }
 }

@@ -35,6 +35,13 @@ final class FollowerSet {
     return progressById.get(id);
   }
 
+  void onDisconnected(int id) {
+    FollowerProgress progress = progressById.get(id);
+    if (progress != null) {
+      progress.onDisconnected();
+    }
+  }
+
   void sendRequests(long round) {
     for (FollowerProgress progress : progressById.values()) {
       progress.sendRequests(round);

@@ -68,10 +68,15 @@ public final class RaftNode {
     }
   }
 
-  /** Reports a closed connection. If the peer is the leader, an election starts without delay. */
+  /**
+   * Reports a closed connection. If the peer is the leader, an election starts without delay. A
+   * follower counts as inactive until it responds again.
+   */
   public void onPeerDisconnected(int peerId) {
     if (role instanceof Follower follower && peerId == follower.getLeaderId()) {
       follower.expireTimeout();
+    } else if (role instanceof Leader leader) {
+      leader.getFollowers().onDisconnected(peerId);
     }
   }
 

@@ -83,6 +83,16 @@ class ElectionTest {
   }
 
   @Test
+  void followerThatIsReplayingItsLogLetsAnotherWin() {
+    IntStream.range(0, 2000).forEach(count -> cluster.commitCommand());
+    cluster.getNode(2).crash();
+    cluster.getNode(2).start();
+    cluster.runFor(200);
+    cluster.getNode(1).crash();
+    assertThat(cluster.waitForLeader().getId()).isEqualTo(3);
+  }
+
+  @Test
   void transferCommitsPendingProposalsFirst() {
     long index = cluster.getDriver(1).proposeCommand();
     cluster.getRaft(1).transferLeadership(4);

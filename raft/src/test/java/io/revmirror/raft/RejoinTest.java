@@ -133,6 +133,13 @@ class RejoinTest {
   }
 
   @Test
+  void stoppingIsUnsafeAsSoonAsAnotherNodeDisconnects() {
+    node.crash();
+    cluster.getRaft(1).onPeerDisconnected(3);
+    assertThat(cluster.getRaft(1).isSafeToStop(2)).isFalse();
+  }
+
+  @Test
   void stoppingIsUnsafeUntilTheRebootedNodeIsVerified() {
     assertThat(cluster.getRaft(1).isSafeToStop(2)).isTrue();
     node.powerOff();

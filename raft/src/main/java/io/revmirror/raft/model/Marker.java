@@ -3,7 +3,8 @@ package io.revmirror.raft.model;
 /**
  * A lower bound on what a verified node has synced. It is kept in a memory-backed file outside the
  * data directory, so it survives a process crash but neither a reboot nor, being elsewhere, is it
- * rolled back with the disk. Storage replaces it atomically and binds it to the cluster and node.
+ * rolled back with the disk. Storage replaces it atomically and keeps exactly one per cluster id
+ * and node id: an outdated marker would verify an old disk.
  *
  * @param incarnation the random identifier of a period in which the node forgot nothing it synced
  */

@@ -48,6 +48,8 @@ public final class Cluster {
             new DurableCommits(this),
             new DurableResponses(),
             new LinearizableReads(),
+            new VerifiedNodesAreCurrent(),
+            new VerifiedQuorums(),
             faultBudget);
     LogWrite initialWrite = LogWrite.createInitial(membership);
     for (int count = 0; count < voterCount; count++) {

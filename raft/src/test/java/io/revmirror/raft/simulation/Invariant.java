@@ -11,6 +11,8 @@ interface Invariant {
 
   default void checkApplied(SimulatedNode node, LogEntry entry) {}
 
+  default void onStarted(SimulatedNode node) {}
+
   default void onReadRequested(SimulatedNode node, long readId) {}
 
   /** Fails with {@code description} and {@code values}; much cheaper than an AssertJ assertion. */

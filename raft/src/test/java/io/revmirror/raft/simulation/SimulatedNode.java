@@ -49,6 +49,7 @@ public final class SimulatedNode {
 
   public void start() {
     driver = new SimulatedDriver(cluster, this);
+    cluster.invariants.forEach(invariant -> invariant.onStarted(this));
     driver.startTicking();
   }
 
