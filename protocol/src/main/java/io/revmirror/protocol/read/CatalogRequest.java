@@ -2,10 +2,9 @@ package io.revmirror.protocol.read;
 
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
-import io.revmirror.protocol.Message;
 
 /** Reads the index definitions. The reply is {@link CatalogReply}. */
-public record CatalogRequest(long viewId) implements Message {
+public record CatalogRequest(long viewId) implements ViewRequest {
   public static CatalogRequest readFrom(ByteReader reader) {
     return new CatalogRequest(reader.readVarLong());
   }

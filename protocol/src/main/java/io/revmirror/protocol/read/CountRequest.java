@@ -3,14 +3,13 @@ package io.revmirror.protocol.read;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.KeyRange;
-import io.revmirror.protocol.Message;
 
 /**
  * Counts rows or index members. The reply is {@link CountReply}.
  *
  * @param space 0 for a range of row keys, otherwise an index id
  */
-public record CountRequest(long viewId, int space, KeyRange range) implements Message {
+public record CountRequest(long viewId, int space, KeyRange range) implements ViewRequest {
   public static CountRequest readFrom(ByteReader reader) {
     return new CountRequest(reader.readVarLong(), reader.readVarInt(), KeyRange.readFrom(reader));
   }

@@ -2,10 +2,9 @@ package io.revmirror.protocol.read;
 
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
-import io.revmirror.protocol.Message;
 
 /** Reads one row. The reply is {@link GetReply}. */
-public record GetRequest(long viewId, byte[] key) implements Message {
+public record GetRequest(long viewId, byte[] key) implements ViewRequest {
   public static GetRequest readFrom(ByteReader reader) {
     return new GetRequest(reader.readVarLong(), reader.readBytes());
   }

@@ -3,7 +3,6 @@ package io.revmirror.protocol.read;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.KeyRange;
-import io.revmirror.protocol.Message;
 
 /**
  * Reads one page of rows. The reply is {@link ScanReply}.
@@ -11,7 +10,7 @@ import io.revmirror.protocol.Message;
  * @param space 0 for a range of row keys, otherwise the id of the index whose positions are scanned
  */
 public record ScanRequest(long viewId, int space, KeyRange range, boolean reverse, int limit)
-    implements Message {
+    implements ViewRequest {
   public static ScanRequest readFrom(ByteReader reader) {
     return new ScanRequest(
         reader.readVarLong(),

@@ -1,0 +1,284 @@
+package io.revmirror.server;
+
+import static java.util.Objects.requireNonNull;
+
+import io.revmirror.engine.disk.Disk;
+import io.revmirror.engine.disk.DiskTasks;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.admin.NodeStatus;
+import io.revmirror.protocol.runtime.Environment;
+import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.runtime.Listener;
+import io.revmirror.protocol.runtime.WorkerPool;
+import io.revmirror.raft.model.Member;
+import io.revmirror.raft.model.Membership;
+import io.revmirror.server.admin.AdminService;
+import io.revmirror.server.consensus.CoreLoop;
+import io.revmirror.server.consensus.NodeContext;
+import io.revmirror.server.consensus.RaftDriver;
+import io.revmirror.server.consensus.StorageEvents;
+import io.revmirror.server.disk.NodeIdentity;
+import io.revmirror.server.service.ClientRegistry;
+import io.revmirror.server.service.ConnectionAcceptor;
+import io.revmirror.server.service.StoreService;
+import io.revmirror.server.storage.NodeStorage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node of the store. All methods are thread-safe.
+ *
+ * <p>{@link #start} binds the port and returns. The node then learns the cluster id if its data
+ * directory is empty, recovers its storage, and only then accepts handshakes. It stops for good on
+ * a storage failure or an exception on its core loop, because its state could then be wrong.
+ */
+public final class StoreNode implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StoreNode.class);
+
+  private final NodeConfig config;
+  private final Environment environment;
+  private final CoreLoop coreLoop;
+  private final List<EventLoop> clientLoops;
+  private final WorkerPool adminWorker;
+  private final ConnectionAcceptor acceptor;
+  private final CompletableFuture<StoreService> serviceFuture = new CompletableFuture<>();
+  private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
+  private volatile @Nullable Listener listener;
+  private volatile @Nullable CompletableFuture<NodeStorage.Opened> storageFuture;
+  private volatile @Nullable RaftDriver driver;
+
+  private StoreNode(NodeConfig config, Environment environment) {
+    this.config = config;
+    this.environment = environment;
+    String threadPrefix = "node-" + config.nodeId();
+    coreLoop = new CoreLoop(environment.createEventLoop(threadPrefix + "-core"), this::stop);
+    clientLoops =
+        IntStream.range(0, config.clientLoopCount())
+            .mapToObj(index -> environment.createEventLoop(threadPrefix + "-client-" + index))
+            .toList();
+    adminWorker = environment.createWorkerPool(threadPrefix + "-admin", 1);
+    acceptor = new ConnectionAcceptor(config.nodeId());
+  }
+
+  /**
+   * Makes the data directory a founding member of a new cluster. Every founding member must be
+   * formatted with the same members and {@code clusterId}.
+   */
+  public static void format(NodeConfig config, Disk disk, UUID clusterId) throws IOException {
+    NodeStorage.format(
+        config.storage(),
+        disk,
+        new NodeIdentity(clusterId, config.nodeId()),
+        createFoundingMembership(config));
+  }
+
+  /**
+   * Like {@link #format}, but the new cluster starts with the content of {@code backupFile}.
+   *
+   * @param firstRevision above every revision that the old cluster could have reached
+   */
+  public static void restore(
+      NodeConfig config, Disk disk, UUID clusterId, Path backupFile, long firstRevision)
+      throws IOException {
+    NodeStorage.restore(
+        config.storage(),
+        disk,
+        new NodeIdentity(clusterId, config.nodeId()),
+        createFoundingMembership(config),
+        backupFile,
+        firstRevision);
+  }
+
+  public static boolean isFormatted(NodeConfig config, Disk disk) throws IOException {
+    return NodeStorage.isFormatted(config.storage(), disk);
+  }
+
+  /**
+   * Starts a node. The caller closes {@code environment} after the node has terminated.
+   *
+   * @throws IOException if the port or the data directory is in use, or the directory belongs to
+   *     another node
+   */
+  public static StoreNode start(NodeConfig config, Environment environment) throws IOException {
+    StoreNode node = new StoreNode(config, environment);
+    try {
+      node.beginStart();
+      return node;
+    } catch (IOException | RuntimeException e) {
+      node.coreLoop.execute(() -> node.stop(null));
+      if (e instanceof UncheckedIOException bindFailure) {
+        throw new java.net.BindException(bindFailure.getMessage());
+      }
+      throw e;
+    }
+  }
+
+  /** Returns the bound endpoint. */
+  public Endpoint getEndpoint() {
+    return requireNonNull(listener).getEndpoint();
+  }
+
+  /** Returns whether the node is verified and has recently caught up with a majority. */
+  public boolean isReady() {
+    return driver != null && !coreLoop.isStopped() && driver.getReadBarrier().isCurrent();
+  }
+
+  /** Returns whether the node leads and accepts commits. */
+  public boolean isLeader() {
+    return driver != null
+        && !coreLoop.isStopped()
+        && driver.getTopology().leaderId() == config.nodeId();
+  }
+
+  /** Returns the interface for protocol adapters, once the node has recovered its storage. */
+  public CompletableFuture<StoreService> getService() {
+    return serviceFuture.copy();
+  }
+
+  /** Returns the status, once the node has recovered its storage. */
+  public CompletableFuture<NodeStatus> getStatus() {
+    return serviceFuture.thenCompose(StoreService::getStatus);
+  }
+
+  /** Completes once the node has released its files, exceptionally if it stopped by itself. */
+  public CompletableFuture<@Nullable Void> getTermination() {
+    return termination.copy();
+  }
+
+  /** Transfers the leadership, if this node has it, and stops. The future never fails. */
+  public CompletableFuture<@Nullable Void> closeAsync() {
+    coreLoop.execute(
+        () -> {
+          if (driver == null) {
+            stop(null);
+          } else {
+            driver.resignLeadership(() -> stop(null));
+          }
+        });
+    return termination.exceptionally(_ -> null);
+  }
+
+  @Override
+  public void close() {
+    closeAsync().join();
+  }
+
+  private static Membership createFoundingMembership(NodeConfig config) {
+    return Membership.of(
+        config.members().entrySet().stream()
+            .map(entry -> new Member(entry.getKey(), entry.getValue().toString(), true))
+            .toList());
+  }
+
+  private void beginStart() throws IOException {
+    listener =
+        environment
+            .getNetwork()
+            .listen(config.listenEndpoint(), clientLoops, _ -> acceptor.createHandler());
+    NodeIdentity identity = NodeStorage.readIdentity(config.storage(), environment.getDisk());
+    if (identity != null) {
+      openStorage(identity.clusterId());
+      return;
+    }
+    acceptor.setStartupPhase(
+        "has an empty data directory and is asking its peers for the cluster id; a new cluster must be created with `revmirror format`");
+    coreLoop.execute(
+        new ClusterIdDiscovery(config, environment, coreLoop, this::joinCluster)::queryPeers);
+  }
+
+  private void joinCluster(UUID clusterId) {
+    try {
+      openStorage(clusterId);
+    } catch (IOException e) {
+      stop(e);
+    }
+  }
+
+  private void openStorage(UUID clusterId) throws IOException {
+    acceptor.setStartupPhase("is loading its data directory");
+    NodeContext context = new NodeContext(config, clusterId, environment, coreLoop);
+    StorageEvents events = new StorageEvents(coreLoop);
+    CompletableFuture<NodeStorage.Opened> opening =
+        NodeStorage.open(
+            config.storage(),
+            environment,
+            new NodeIdentity(clusterId, config.nodeId()),
+            coreLoop.getUnguardedLoop(),
+            events);
+    storageFuture = opening;
+    DiskTasks.handleResult(
+        opening, coreLoop, opened -> startServing(context, opened, events), this::stop);
+  }
+
+  private void startServing(NodeContext context, NodeStorage.Opened opened, StorageEvents events) {
+    ClientRegistry clients = new ClientRegistry();
+    RaftDriver startedDriver = new RaftDriver(context, opened, clients::pushTopology);
+    startedDriver.start(events);
+    driver = startedDriver;
+    AdminService admin = new AdminService(startedDriver, adminWorker, clients::getMirrorStatuses);
+    StoreService service = new StoreService(startedDriver, admin, clients, clientLoops.getFirst());
+    acceptor.startServing(service);
+    LOGGER.info(
+        "Node {} of cluster {} listens on {}", config.nodeId(), context.clusterId(), getEndpoint());
+    serviceFuture.complete(service);
+  }
+
+  /** Runs on the core loop. The loop outlives the storage, whose shutdown uses it. */
+  private void stop(@Nullable Throwable failure) {
+    if (coreLoop.isStopped()) {
+      return;
+    }
+    coreLoop.markStopped();
+    if (failure != null) {
+      LOGGER.error("Node {} stops after a failure", config.nodeId(), failure);
+    }
+    try {
+      if (listener != null) {
+        listener.close();
+      }
+      if (driver != null) {
+        driver.close();
+      }
+    } finally {
+      clientLoops.forEach(EventLoop::close);
+      adminWorker.close();
+      serviceFuture.completeExceptionally(
+          new IllegalStateException("node " + config.nodeId() + " has stopped", failure));
+      DiskTasks.handleResult(
+          closeStorage(),
+          coreLoop.getUnguardedLoop(),
+          _ -> completeTermination(failure),
+          closeFailure -> completeTermination(failure != null ? failure : closeFailure));
+    }
+  }
+
+  private CompletableFuture<?> closeStorage() {
+    if (storageFuture == null) {
+      return CompletableFuture.allOf();
+    }
+    return storageFuture.thenComposeAsync(
+        opened -> {
+          CompletableFuture<?> closing = opened.storage().close();
+          (driver != null ? driver.getEngine() : opened.checkpoint().engine()).close();
+          return closing;
+        },
+        coreLoop.getUnguardedLoop());
+  }
+
+  private void completeTermination(@Nullable Throwable failure) {
+    coreLoop.close();
+    if (failure == null) {
+      termination.complete(null);
+    } else {
+      termination.completeExceptionally(failure);
+    }
+  }
+}

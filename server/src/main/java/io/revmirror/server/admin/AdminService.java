@@ -1,0 +1,97 @@
+package io.revmirror.server.admin;
+
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.Success;
+import io.revmirror.protocol.admin.AddMemberRequest;
+import io.revmirror.protocol.admin.AdminRequest;
+import io.revmirror.protocol.admin.CheckpointRequest;
+import io.revmirror.protocol.admin.MirrorStatus;
+import io.revmirror.protocol.admin.NodeStatus;
+import io.revmirror.protocol.admin.RemoveMemberRequest;
+import io.revmirror.protocol.admin.SafeToStopRequest;
+import io.revmirror.protocol.admin.StatusRequest;
+import io.revmirror.protocol.admin.TransferLeadershipRequest;
+import io.revmirror.protocol.admin.VerifyRequest;
+import io.revmirror.protocol.admin.VouchRequest;
+import io.revmirror.protocol.commit.Committed;
+import io.revmirror.raft.RefusedException;
+import io.revmirror.server.consensus.CoreLoop;
+import io.revmirror.server.consensus.FailureReplies;
+import io.revmirror.server.consensus.RaftDriver;
+import io.revmirror.server.state.BatchMark;
+import io.revmirror.server.validation.CommitException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Executes operator requests on the core loop. Its public methods are thread-safe. */
+public final class AdminService {
+  /**
+   * What a request counts toward the in-flight limit of its connection: the size of a large status.
+   */
+  public static final long REQUEST_COST_BYTES = 128 << 10;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(AdminService.class);
+
+  private final RaftDriver driver;
+  private final CoreLoop coreLoop;
+  private final StatusReporter statusReporter;
+  private final MembershipOperations membership;
+  private final ReplicaVerifier verifier;
+
+  public AdminService(
+      RaftDriver driver, Executor worker, Supplier<List<MirrorStatus>> mirrorSupplier) {
+    this.driver = driver;
+    coreLoop = driver.getContext().coreLoop();
+    statusReporter = new StatusReporter(driver, mirrorSupplier);
+    membership = new MembershipOperations(driver);
+    verifier = new ReplicaVerifier(driver, worker);
+  }
+
+  public CompletableFuture<NodeStatus> getStatus() {
+    return CompletableFuture.supplyAsync(statusReporter::createStatus, coreLoop);
+  }
+
+  /** Passes exactly one reply to {@code receiver}, unless the node stops. */
+  public void handleRequest(AdminRequest request, Consumer<Message> receiver) {
+    coreLoop.execute(
+        () -> {
+          try {
+            executeRequest(request, receiver);
+          } catch (RefusedException | CommitException e) {
+            receiver.accept(FailureReplies.fromException(e));
+          }
+          driver.scheduleDrain();
+        });
+  }
+
+  private void executeRequest(AdminRequest request, Consumer<Message> receiver) {
+    switch (request) {
+      case StatusRequest _ -> receiver.accept(statusReporter.createStatus());
+      case VerifyRequest _ -> verifier.verifyReplica(receiver);
+      case CheckpointRequest checkpoint -> {
+        BatchMark mark = checkpoint.compactHistory() ? BatchMark.COMPACTION : BatchMark.CHECKPOINT;
+        FailureReplies.sendWhenDone(
+            driver.getLeadership().requirePipeline().proposeMark(mark).thenApply(Committed::new),
+            receiver);
+      }
+      case AddMemberRequest add -> receiver.accept(membership.addMember(add.member()));
+      case RemoveMemberRequest remove -> receiver.accept(membership.removeMember(remove.nodeId()));
+      case TransferLeadershipRequest transfer ->
+          receiver.accept(membership.transferLeadership(transfer.nodeId()));
+      case SafeToStopRequest check -> receiver.accept(membership.checkSafeToStop(check.nodeId()));
+      case VouchRequest vouch -> {
+        driver.getRaft().vouch(vouch.absentIds());
+        LOGGER.warn(
+            "An operator allowed node {} a cold start without nodes {}",
+            driver.getContext().getNodeId(),
+            vouch.absentIds());
+        receiver.accept(new Success());
+      }
+    }
+  }
+}

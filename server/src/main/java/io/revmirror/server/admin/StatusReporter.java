@@ -1,0 +1,124 @@
+package io.revmirror.server.admin;
+
+import io.revmirror.engine.EngineView;
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.protocol.admin.FollowerProgress;
+import io.revmirror.protocol.admin.IndexStatus;
+import io.revmirror.protocol.admin.MirrorStatus;
+import io.revmirror.protocol.admin.NodeRole;
+import io.revmirror.protocol.admin.NodeStatus;
+import io.revmirror.protocol.admin.ReplicaStatus;
+import io.revmirror.raft.RaftStatus;
+import io.revmirror.raft.model.DiskState;
+import io.revmirror.raft.model.Membership;
+import io.revmirror.server.consensus.RaftDriver;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** Describes a node to operators, including what it waits for. Confined to the core loop. */
+final class StatusReporter {
+  private final RaftDriver driver;
+  private final Supplier<List<MirrorStatus>> mirrorSupplier;
+
+  StatusReporter(RaftDriver driver, Supplier<List<MirrorStatus>> mirrorSupplier) {
+    this.driver = driver;
+    this.mirrorSupplier = mirrorSupplier;
+  }
+
+  static String describeDivergence(List<Integer> divergentNodeIds) {
+    return "the digest differs from that of nodes " + divergentNodeIds;
+  }
+
+  NodeStatus createStatus() {
+    RaftStatus raft = driver.getRaft().getStatus();
+    EngineView view = driver.getEngine().getWriterView();
+    ReplicaStatus replica = createReplicaStatus(view);
+    boolean isReady = driver.getReadBarrier().isCurrent();
+    String warning =
+        replica.divergentNodeIds().isEmpty() ? "" : describeDivergence(replica.divergentNodeIds());
+    return new NodeStatus(
+        driver.getContext().clusterId(),
+        driver.getContext().getNodeId(),
+        NodeRole.valueOf(raft.role().name()),
+        isReady,
+        isReady ? warning : describeWait(raft),
+        driver.getTopology(),
+        replica,
+        raft.followers().stream()
+            .map(
+                follower ->
+                    new FollowerProgress(
+                        follower.id(),
+                        raft.lastIndex() - follower.matchIndex(),
+                        follower.verified(),
+                        follower.active()))
+            .toList(),
+        mirrorSupplier.get(),
+        view.getCatalog().definitions().stream()
+            .map(index -> createIndexStatus(view, index))
+            .toList(),
+        List.of());
+  }
+
+  private ReplicaStatus createReplicaStatus(EngineView view) {
+    return new ReplicaStatus(
+        view.getRevision(),
+        driver.getStorage().getFeed().getOldestRevision(),
+        driver.getReplica().getAppliedIndex(),
+        view.getRowCount(),
+        view.getDataBytes(),
+        driver.getEngine().getMemoryUsage().reservedBytes(),
+        driver.getStorage().getDiskBytes(),
+        driver.getReplica().getDigestMonitor().getDivergentNodeIds());
+  }
+
+  private static IndexStatus createIndexStatus(EngineView view, IndexDefinition index) {
+    KeyRange coveredRange = KeyRange.ofPrefix(index.spec().keyPrefix());
+    long coveredRowCount = view.countRows(coveredRange);
+    long indexedRowCount =
+        switch (index.state()) {
+          case BUILDING ->
+              view.countRows(
+                  coveredRange.intersectWith(new KeyRange(new byte[0], index.backfillCursor())));
+          case READY -> coveredRowCount;
+          case FAILED -> 0;
+        };
+    return new IndexStatus(
+        index.spec().name(), index.state(), indexedRowCount, coveredRowCount, index.failure());
+  }
+
+  private String describeWait(RaftStatus raft) {
+    int nodeId = driver.getContext().getNodeId();
+    Membership membership = raft.membership();
+    if (membership.removedIds().contains(nodeId) || membership.leavingId() == nodeId) {
+      return "removed from the cluster";
+    }
+    if (raft.leaderId() == nodeId) {
+      return "elected, and waiting for a majority to confirm its log";
+    }
+    if (raft.leaderId() != 0) {
+      return "catching up with leader " + raft.leaderId();
+    }
+    if (membership.findMember(nodeId) == null) {
+      return "has no log and waits for a leader; a new node must be added with `revmirror member add`";
+    }
+    String absentIds =
+        raft.unreachableIds().stream().map(String::valueOf).collect(Collectors.joining(","));
+    if (raft.diskState() == DiskState.VERIFIED) {
+      return "no leader: an election needs a majority of verified voters"
+          + (absentIds.isEmpty() ? "" : "; unreachable nodes: " + absentIds);
+    }
+    if (!absentIds.isEmpty()) {
+      return "cannot prove that its disk is current, so an election needs every member; unreachable nodes: "
+          + absentIds
+          + ". Start them. If they are lost for good and the other disks are current, run `revmirror vouch --absent "
+          + absentIds
+          + "`";
+    }
+    return raft.diskState() == DiskState.DAMAGED
+        ? "its disk was empty or damaged, and an election needs a majority of intact disks. If there is none, restore a backup, or accept a loss of commits with `revmirror vouch`"
+        : "cannot prove that its disk is current, and waits for an election among all members";
+  }
+}

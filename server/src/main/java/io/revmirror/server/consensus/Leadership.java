@@ -1,0 +1,117 @@
+package io.revmirror.server.consensus;
+
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.Message;
+import io.revmirror.raft.RaftNode;
+import io.revmirror.server.commit.CommitPipeline;
+import io.revmirror.server.stream.History;
+import io.revmirror.server.validation.CommitException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Owns the {@link CommitPipeline} of the term that this node leads. Confined to the core loop.
+ *
+ * <p>The pipeline validates against its own uncommitted batches, which is sound only while they are
+ * certain to be the next entries of the log. It therefore opens after every earlier entry has been
+ * applied, and closes before a proposal or an entry of any other term is handled.
+ */
+public final class Leadership {
+  private final NodeContext context;
+  private final RaftNode raft;
+  private final Replica replica;
+  private final History history;
+  private final Runnable drainScheduler;
+  private final Failure notLeader;
+  private @Nullable CommitPipeline pipeline;
+  private long pipelineTerm;
+
+  Leadership(
+      NodeContext context,
+      RaftNode raft,
+      Replica replica,
+      History history,
+      Runnable drainScheduler) {
+    this.context = context;
+    this.raft = raft;
+    this.replica = replica;
+    this.history = history;
+    this.drainScheduler = drainScheduler;
+    notLeader =
+        new Failure(ErrorCode.NOT_LEADER, "node " + context.getNodeId() + " is not the leader");
+  }
+
+  /** See {@link CommitPipeline#submit}. */
+  public void submitRequest(long clientId, Message request, Consumer<Message> receiver) {
+    if (pipeline == null) {
+      receiver.accept(notLeader);
+    } else {
+      pipeline.submit(clientId, request, receiver);
+    }
+  }
+
+  /** Returns the pipeline, or throws a {@link CommitException} if this node does not lead. */
+  public CommitPipeline requirePipeline() {
+    if (pipeline == null) {
+      throw new CommitException(notLeader.code(), notLeader.message());
+    }
+    return pipeline;
+  }
+
+  public boolean hasPipeline() {
+    return pipeline != null;
+  }
+
+  void closePipelineIfDeposed() {
+    if (!raft.isLeader() || raft.getTerm() != pipelineTerm) {
+      closePipeline();
+    }
+  }
+
+  void updatePipeline() {
+    if (pipeline == null && raft.isLeaderReady()) {
+      pipelineTerm = raft.getTerm();
+      pipeline =
+          new CommitPipeline(
+              replica.getState(),
+              context.config().commit(),
+              context.environment(),
+              context.coreLoop(),
+              history,
+              this::proposeBatch);
+    }
+    if (pipeline != null) {
+      pipeline.setPaused(!raft.isAcceptingProposals());
+    }
+  }
+
+  void onApplied(ChangeBatch batch) {
+    if (pipeline != null) {
+      pipeline.onApplied(batch);
+    }
+  }
+
+  void tick() {
+    if (pipeline != null) {
+      pipeline.tick();
+    }
+  }
+
+  void closePipeline() {
+    CommitPipeline closedPipeline = pipeline;
+    pipeline = null;
+    if (closedPipeline != null) {
+      closedPipeline.close(ErrorCode.NOT_LEADER);
+    }
+  }
+
+  private void proposeBatch(ChangeBatch batch) {
+    closePipelineIfDeposed();
+    if (pipeline != null) {
+      raft.propose(batch.getBytes());
+      drainScheduler.run();
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package io.revmirror.server.consensus;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.cluster.PeerHeartbeat;
+import io.revmirror.protocol.cluster.Welcome;
+import io.revmirror.protocol.runtime.Connection;
+import io.revmirror.protocol.runtime.ConnectionHandler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection to a peer, on the core loop.
+ *
+ * <p>Both sides send heartbeats and close a silent connection. Otherwise TCP's retransmission
+ * back-off would keep the link down long after a partition has healed. Silence is counted in ticks,
+ * so a pause of this process closes nothing.
+ */
+final class PeerConnection implements ConnectionHandler {
+  private static final long HEARTBEAT_TICKS = MILLISECONDS.toNanos(250) / RaftDriver.TICK_NANOS;
+  private static final long SILENCE_TIMEOUT_TICKS = SECONDS.toNanos(3) / RaftDriver.TICK_NANOS;
+
+  /** Receives the events of all peer connections. */
+  interface Listener {
+    void onAccepted(PeerConnection connection);
+
+    void onMessage(int peerId, Message message);
+
+    void onClosed(PeerConnection connection);
+
+    PeerHeartbeat createHeartbeat();
+  }
+
+  private final int peerId;
+  private final Listener listener;
+  private @Nullable Connection connection;
+  private boolean isEstablished;
+  private long ageTicks;
+  private long silentTicks;
+  private String closeCause = "the handshake did not complete";
+
+  private PeerConnection(int peerId, Listener listener, boolean isEstablished) {
+    this.peerId = peerId;
+    this.listener = listener;
+    this.isEstablished = isEstablished;
+  }
+
+  static PeerConnection dial(
+      NodeContext context, int peerId, Endpoint endpoint, Listener listener) {
+    PeerConnection handler = new PeerConnection(peerId, listener, false);
+    handler.connection =
+        context
+            .environment()
+            .getNetwork()
+            .connect(endpoint, context.coreLoop().getUnguardedLoop(), handler);
+    handler.connection.send(1, Hello.forPeer(context.clusterId(), context.getNodeId()));
+    return handler;
+  }
+
+  /** Takes over a connection whose {@link Hello} has been accepted. */
+  static void accept(NodeContext context, int peerId, Connection connection, Listener listener) {
+    connection.moveTo(
+        context.coreLoop().getUnguardedLoop(), new PeerConnection(peerId, listener, true));
+  }
+
+  int getPeerId() {
+    return peerId;
+  }
+
+  /** Returns whether the handshake succeeded. It stays true after the connection has closed. */
+  boolean isEstablished() {
+    return isEstablished;
+  }
+
+  String getCloseCause() {
+    return closeCause;
+  }
+
+  void sendMessage(Message message) {
+    requireNonNull(connection).send(Connection.PUSH_REQUEST_ID, message);
+  }
+
+  void tick() {
+    if (++silentTicks > SILENCE_TIMEOUT_TICKS) {
+      close();
+    } else if (isEstablished && ++ageTicks % HEARTBEAT_TICKS == 0) {
+      sendMessage(listener.createHeartbeat());
+    }
+  }
+
+  void close() {
+    requireNonNull(connection).close();
+  }
+
+  @Override
+  public void onOpen(Connection opened) {
+    if (isEstablished) {
+      connection = opened;
+      listener.onAccepted(this);
+    }
+  }
+
+  @Override
+  public void onMessage(Connection source, long requestId, Message message) {
+    silentTicks = 0;
+    if (isEstablished) {
+      listener.onMessage(peerId, message);
+    } else if (message instanceof Welcome welcome && welcome.nodeId() == peerId) {
+      isEstablished = true;
+    } else {
+      closeCause =
+          switch (message) {
+            case Welcome welcome -> "that endpoint belongs to node " + welcome.nodeId();
+            case Failure failure -> failure.code() + ": " + failure.message();
+            default -> closeCause;
+          };
+      source.close();
+    }
+  }
+
+  @Override
+  public void onClose(Connection source, @Nullable Throwable cause) {
+    if (cause != null) {
+      closeCause = String.valueOf(cause.getMessage());
+    }
+    listener.onClosed(this);
+  }
+}

@@ -1,0 +1,105 @@
+package io.revmirror.server.consensus;
+
+import io.revmirror.protocol.Endpoint;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The connections to one peer. Both sides dial, because either may not know the other's endpoint.
+ * Both prefer the connection that the lower id dialed, so that replies carry the TCP
+ * acknowledgements.
+ */
+final class PeerLink {
+  private static final int MIN_REDIAL_TICKS = 2;
+  private static final int MAX_REDIAL_TICKS = 25;
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerLink.class);
+
+  private final NodeContext context;
+  private final int peerId;
+  private final PeerConnection.Listener listener;
+  private @Nullable Endpoint endpoint;
+  private @Nullable PeerConnection dialed;
+  private @Nullable PeerConnection accepted;
+  private int backoffTicks;
+  private int ticksUntilDial;
+  private String loggedDialFailure = "";
+
+  PeerLink(NodeContext context, int peerId, PeerConnection.Listener listener) {
+    this.context = context;
+    this.peerId = peerId;
+    this.listener = listener;
+  }
+
+  @Nullable Endpoint getEndpoint() {
+    return endpoint;
+  }
+
+  /** Sets the endpoint to dial, or null to stop dialing. */
+  void setEndpoint(@Nullable Endpoint endpoint) {
+    this.endpoint = endpoint;
+  }
+
+  void setAccepted(PeerConnection connection) {
+    if (accepted != null) {
+      accepted.close();
+    }
+    accepted = connection;
+  }
+
+  /** Returns the connection to send on, or null if none is established. */
+  @Nullable PeerConnection selectConnection() {
+    boolean prefersDialed = accepted == null || context.getNodeId() < peerId;
+    return prefersDialed && dialed != null && dialed.isEstablished() ? dialed : accepted;
+  }
+
+  /** Returns whether {@code connection} was the last established one. */
+  boolean removeConnection(PeerConnection connection) {
+    if (connection.equals(accepted)) {
+      accepted = null;
+    } else if (connection.equals(dialed)) {
+      dialed = null;
+      backoffTicks =
+          Math.clamp(
+              connection.isEstablished() ? 0 : 2L * backoffTicks,
+              MIN_REDIAL_TICKS,
+              MAX_REDIAL_TICKS);
+      ticksUntilDial = backoffTicks;
+      logDialFailure(connection.isEstablished() ? "" : connection.getCloseCause());
+    }
+    return connection.isEstablished() && selectConnection() == null;
+  }
+
+  boolean isUnused() {
+    return endpoint == null && dialed == null && accepted == null;
+  }
+
+  void tick() {
+    if (accepted != null) {
+      accepted.tick();
+    }
+    if (dialed != null) {
+      dialed.tick();
+    } else if (endpoint != null && --ticksUntilDial <= 0) {
+      dialed = PeerConnection.dial(context, peerId, endpoint, listener);
+    }
+  }
+
+  void close() {
+    Stream.of(dialed, accepted).filter(Objects::nonNull).forEach(PeerConnection::close);
+  }
+
+  private void logDialFailure(String failure) {
+    if (!failure.isEmpty() && !failure.equals(loggedDialFailure)) {
+      LOGGER.info(
+          "Node {} cannot connect to node {} at {}: {}",
+          context.getNodeId(),
+          peerId,
+          endpoint,
+          failure);
+    }
+    loggedDialFailure = failure;
+  }
+}

@@ -1,0 +1,115 @@
+package io.revmirror.server.consensus;
+
+import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.cluster.Member;
+import io.revmirror.protocol.cluster.PeerHeartbeat;
+import io.revmirror.protocol.cluster.RaftPayload;
+import io.revmirror.protocol.runtime.Connection;
+import io.revmirror.raft.RaftNode;
+import io.revmirror.raft.message.OutboundMessage;
+import io.revmirror.raft.message.RaftMessage;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Carries Raft messages and digests between this node and its peers. Confined to the core loop. */
+final class PeerLinks implements PeerConnection.Listener {
+  private final NodeContext context;
+  private final RaftNode raft;
+  private final DigestMonitor digestMonitor;
+  private final Runnable drainScheduler;
+  private final SortedMap<Integer, PeerLink> links = new TreeMap<>();
+
+  PeerLinks(
+      NodeContext context, RaftNode raft, DigestMonitor digestMonitor, Runnable drainScheduler) {
+    this.context = context;
+    this.raft = raft;
+    this.digestMonitor = digestMonitor;
+    this.drainScheduler = drainScheduler;
+    updateMembers(List.of(), List.of());
+  }
+
+  /** Dials the members and the configured nodes, which an old or empty log may not list. */
+  void updateMembers(List<Member> members, List<Integer> removedIds) {
+    SortedMap<Integer, Endpoint> endpoints = new TreeMap<>(context.config().members());
+    members.forEach(member -> endpoints.put(member.id(), member.endpoint()));
+    endpoints.remove(context.getNodeId());
+    endpoints.forEach((peerId, endpoint) -> getOrCreateLink(peerId).setEndpoint(endpoint));
+    removedIds.forEach(peerId -> getOrCreateLink(peerId).setEndpoint(null));
+  }
+
+  List<Endpoint> getEndpoints() {
+    return links.values().stream().flatMap(link -> Stream.ofNullable(link.getEndpoint())).toList();
+  }
+
+  /** Runs on the client loop that accepted {@code connection}. */
+  void acceptConnection(int peerId, Connection connection) {
+    PeerConnection.accept(context, peerId, connection, this);
+  }
+
+  boolean isConnected(int peerId) {
+    PeerLink link = links.get(peerId);
+    return link != null && link.selectConnection() != null;
+  }
+
+  void sendMessages(List<OutboundMessage> messages) {
+    for (OutboundMessage outbound : messages) {
+      PeerLink link = links.get(outbound.recipientId());
+      PeerConnection connection = link == null ? null : link.selectConnection();
+      if (connection != null) {
+        connection.sendMessage(new RaftPayload(RaftMessageCodec.encode(outbound.message())));
+      }
+    }
+  }
+
+  void tick() {
+    links.values().forEach(PeerLink::tick);
+    links.values().removeIf(PeerLink::isUnused);
+  }
+
+  void close() {
+    links.values().forEach(PeerLink::close);
+  }
+
+  @Override
+  public void onAccepted(PeerConnection connection) {
+    getOrCreateLink(connection.getPeerId()).setAccepted(connection);
+  }
+
+  @Override
+  public void onMessage(int peerId, Message message) {
+    switch (message) {
+      case RaftPayload payload -> {
+        // Decoded outside the guard: malformed bytes close the connection, not the node.
+        RaftMessage decoded = RaftMessageCodec.decode(payload.bytes());
+        context.coreLoop().runGuarded(() -> raft.onMessage(peerId, decoded));
+        drainScheduler.run();
+      }
+      case PeerHeartbeat heartbeat -> digestMonitor.onHeartbeat(peerId, heartbeat);
+      default ->
+          throw new MalformedDataException(
+              message.getClass().getSimpleName() + " is not a peer message");
+    }
+  }
+
+  @Override
+  public void onClosed(PeerConnection connection) {
+    PeerLink link = links.get(connection.getPeerId());
+    if (link != null && link.removeConnection(connection)) {
+      context.coreLoop().runGuarded(() -> raft.onPeerDisconnected(connection.getPeerId()));
+      drainScheduler.run();
+    }
+  }
+
+  @Override
+  public PeerHeartbeat createHeartbeat() {
+    return digestMonitor.createHeartbeat();
+  }
+
+  private PeerLink getOrCreateLink(int peerId) {
+    return links.computeIfAbsent(peerId, _ -> new PeerLink(context, peerId, this));
+  }
+}

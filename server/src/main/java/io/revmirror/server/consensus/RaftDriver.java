@@ -1,0 +1,259 @@
+package io.revmirror.server.consensus;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.revmirror.engine.Engine;
+import io.revmirror.engine.disk.DiskTasks;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.cluster.Member;
+import io.revmirror.protocol.cluster.Topology;
+import io.revmirror.protocol.runtime.Connection;
+import io.revmirror.raft.RaftNode;
+import io.revmirror.raft.RaftOutput;
+import io.revmirror.raft.RaftStatus;
+import io.revmirror.raft.RefusedException;
+import io.revmirror.raft.model.LogRead;
+import io.revmirror.raft.model.Membership;
+import io.revmirror.server.storage.NodeStorage;
+import java.util.Comparator;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Feeds events to the consensus core and executes its output. Confined to the core loop, except for
+ * the getters of its components and the methods marked as thread-safe.
+ *
+ * <p>Each event schedules at most one drain, which runs after the loop has read all ready sockets,
+ * so batches grow with the load and need no timer. The order within a drain matters: the commit
+ * pipeline of a lost term is closed before any entry is applied, and reads complete only after the
+ * applied entries are published.
+ */
+public final class RaftDriver {
+  static final long TICK_NANOS = MILLISECONDS.toNanos(10);
+  private static final long RESIGNATION_TIMEOUT_NANOS = SECONDS.toNanos(2);
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftDriver.class);
+
+  private final NodeContext context;
+  private final NodeStorage storage;
+  private final RaftNode raft;
+  private final Replica replica;
+  private final Leadership leadership;
+  private final ReadBarrier readBarrier;
+  private final SnapshotInstaller installer;
+  private final PeerLinks peers;
+  private final Runnable topologyListener;
+
+  private boolean isDrainScheduled;
+  private Membership publishedMembership = Membership.EMPTY;
+  private volatile Topology topology = new Topology(0, 0, List.of());
+  private volatile boolean isVerified;
+
+  public RaftDriver(NodeContext context, NodeStorage.Opened opened, Runnable topologyListener) {
+    this.context = context;
+    this.topologyListener = topologyListener;
+    storage = opened.storage();
+    raft =
+        new RaftNode(
+            context.config().raft(),
+            opened.raftState(),
+            context.environment().getRandom(),
+            context.getNanoTime());
+    replica = new Replica(context, raft, storage, opened.checkpoint());
+    leadership = new Leadership(context, raft, replica, storage.getFeed(), this::scheduleDrain);
+    readBarrier = new ReadBarrier(context, raft, this::scheduleDrain);
+    installer =
+        new SnapshotInstaller(context, raft, replica, leadership, storage, this::scheduleDrain);
+    peers = new PeerLinks(context, raft, replica.getDigestMonitor(), this::scheduleDrain);
+  }
+
+  public void start(StorageEvents storageEvents) {
+    storageEvents.attachDriver(this);
+    publishState();
+    tick();
+  }
+
+  /**
+   * Arranges for the output of the core to be executed. Call it after changing {@link #getRaft}.
+   */
+  public void scheduleDrain() {
+    if (!isDrainScheduled) {
+      isDrainScheduled = true;
+      context.coreLoop().execute(this::drainOutput);
+    }
+  }
+
+  /** Runs {@code onResigned} once another node leads, or at once if no transfer is possible. */
+  public void resignLeadership(Runnable onResigned) {
+    try {
+      raft.transferLeadership(selectSuccessor());
+    } catch (RefusedException _) {
+      onResigned.run();
+      return;
+    }
+    scheduleDrain();
+    waitForSuccessor(context.getNanoTime() + RESIGNATION_TIMEOUT_NANOS, onResigned);
+  }
+
+  /** Answers the commits that are in progress. */
+  public void close() {
+    leadership.closePipeline();
+    peers.close();
+  }
+
+  /** Moves a connection from a peer to the core loop. Called from its {@code onMessage}. */
+  public void acceptPeer(int peerId, Connection connection) {
+    peers.acceptConnection(peerId, connection);
+  }
+
+  /** Returns whether {@code nodeId} is this node or has an open connection to it. */
+  public boolean isConnected(int nodeId) {
+    return nodeId == context.getNodeId() || peers.isConnected(nodeId);
+  }
+
+  public NodeContext getContext() {
+    return context;
+  }
+
+  public RaftNode getRaft() {
+    return raft;
+  }
+
+  public NodeStorage getStorage() {
+    return storage;
+  }
+
+  public Replica getReplica() {
+    return replica;
+  }
+
+  public Leadership getLeadership() {
+    return leadership;
+  }
+
+  public ReadBarrier getReadBarrier() {
+    return readBarrier;
+  }
+
+  /** Thread-safe. A snapshot installation replaces the engine and closes the old one. */
+  public Engine getEngine() {
+    return replica.getState().getEngine();
+  }
+
+  /** Thread-safe. It names this node as the leader only once commits are accepted. */
+  public Topology getTopology() {
+    return topology;
+  }
+
+  /** Thread-safe. Returns false while the node is recovering. */
+  public boolean isVerified() {
+    return isVerified;
+  }
+
+  private void tick() {
+    context.coreLoop().schedule(TICK_NANOS, this::tick);
+    raft.tick(context.getNanoTime());
+    peers.tick();
+    replica.tick();
+    leadership.tick();
+    readBarrier.tick();
+    scheduleDrain();
+  }
+
+  private void drainOutput() {
+    isDrainScheduled = false;
+    RaftOutput output = raft.drainOutput();
+    if (output.write() != null) {
+      storage.write(output.write());
+    }
+    peers.sendMessages(output.messages());
+    output.logReads().forEach(this::readLog);
+
+    leadership.closePipelineIfDeposed();
+    replica.applyEntries(output.committedEntries(), leadership::onApplied);
+    leadership.updatePipeline();
+    readBarrier.completeReads(output.readIndex(), replica.getAppliedIndex());
+    publishState();
+
+    if (output.requiredSnapshotIndex() > 0) {
+      installer.requireSnapshot(output.requiredSnapshotIndex(), peers.getEndpoints());
+    }
+    if (raft.hasCommittedEntries()) {
+      scheduleDrain();
+    }
+  }
+
+  private void readLog(LogRead read) {
+    DiskTasks.handleResult(
+        storage.readLog(read),
+        context.coreLoop(),
+        entries -> {
+          raft.onLogRead(read, entries);
+          scheduleDrain();
+        },
+        context.coreLoop()::stopNode);
+  }
+
+  private void publishState() {
+    if (raft.isVerified() != isVerified) {
+      isVerified = raft.isVerified();
+      LOGGER.info("Node {} is verified: its disk is current", context.getNodeId());
+    }
+    int leaderId = raft.isLeader() && !leadership.hasPipeline() ? 0 : raft.getLeaderId();
+    if (topology.term() == raft.getTerm()
+        && topology.leaderId() == leaderId
+        && publishedMembership.equals(raft.getMembership())) {
+      return;
+    }
+    publishedMembership = raft.getMembership();
+    List<Member> members =
+        publishedMembership.members().stream()
+            .map(
+                member ->
+                    new Member(
+                        member.id(),
+                        context
+                            .config()
+                            .members()
+                            .getOrDefault(member.id(), Endpoint.parse(member.address())),
+                        member.voter()))
+            .toList();
+    topology = new Topology(raft.getTerm(), leaderId, members);
+    LOGGER.info(
+        "Node {}: term {}, leader {}, members {}",
+        context.getNodeId(),
+        raft.getTerm(),
+        leaderId == 0 ? "none" : leaderId,
+        members.stream().map(Member::id).toList());
+    peers.updateMembers(members, publishedMembership.removedIds());
+    storage.getSnapshotService().setLeader(raft.isLeader());
+    topologyListener.run();
+  }
+
+  /**
+   * Returns the most current connected voter. The core alone might pick one that has just stopped.
+   */
+  private int selectSuccessor() {
+    return raft.getStatus().followers().stream()
+        .filter(
+            follower ->
+                follower.verified()
+                    && follower.active()
+                    && raft.getMembership().isVoter(follower.id())
+                    && peers.isConnected(follower.id()))
+        .max(Comparator.comparingLong(RaftStatus.FollowerStatus::matchIndex))
+        .map(RaftStatus.FollowerStatus::id)
+        .orElse(0);
+  }
+
+  private void waitForSuccessor(long deadlineNanos, Runnable onResigned) {
+    boolean hasSuccessor = !raft.isLeader() && raft.getLeaderId() != 0;
+    boolean hasQuorum = raft.getMembership().hasMajority(this::isConnected);
+    if (hasSuccessor || !hasQuorum || context.getNanoTime() - deadlineNanos >= 0) {
+      onResigned.run();
+    } else {
+      context.coreLoop().schedule(TICK_NANOS, () -> waitForSuccessor(deadlineNanos, onResigned));
+    }
+  }
+}

@@ -1,0 +1,192 @@
+package io.revmirror.server.consensus;
+
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.raft.message.AppendRequest;
+import io.revmirror.raft.message.AppendResponse;
+import io.revmirror.raft.message.RaftMessage;
+import io.revmirror.raft.message.ReadIndexRequest;
+import io.revmirror.raft.message.ReadIndexResponse;
+import io.revmirror.raft.message.Resignation;
+import io.revmirror.raft.message.TimeoutNow;
+import io.revmirror.raft.message.VoteKind;
+import io.revmirror.raft.message.VoteRequest;
+import io.revmirror.raft.message.VoteResponse;
+import io.revmirror.raft.model.DiskState;
+import io.revmirror.raft.model.EntryType;
+import io.revmirror.raft.model.LogEntry;
+import io.revmirror.raft.model.LogPosition;
+
+/**
+ * The wire encoding of Raft messages: a type, the term, then the other fields in declaration order.
+ */
+final class RaftMessageCodec {
+  private static final int HEADER_CAPACITY_BYTES = 96;
+
+  /** Constants may only be appended. */
+  private enum Type {
+    APPEND_REQUEST,
+    APPEND_RESPONSE,
+    VOTE_REQUEST,
+    VOTE_RESPONSE,
+    READ_INDEX_REQUEST,
+    READ_INDEX_RESPONSE,
+    TIMEOUT_NOW,
+    RESIGNATION
+  }
+
+  private RaftMessageCodec() {}
+
+  static byte[] encode(RaftMessage message) {
+    ByteWriter writer =
+        switch (message) {
+          case AppendRequest request -> writeAppendRequest(request);
+          case AppendResponse response -> writeAppendResponse(response);
+          case VoteRequest request ->
+              writePosition(
+                  beginMessage(Type.VOTE_REQUEST, message)
+                      .writeEnum(request.kind())
+                      .writeLong(request.nonce()),
+                  request.lastPosition());
+          case VoteResponse response ->
+              beginMessage(Type.VOTE_RESPONSE, message)
+                  .writeLong(response.nonce())
+                  .writeBoolean(response.granted())
+                  .writeLong(response.incarnation())
+                  .writeEnum(response.diskState())
+                  .writeList(response.configuredIds(), (id, output) -> output.writeVarInt(id));
+          case ReadIndexRequest request ->
+              beginMessage(Type.READ_INDEX_REQUEST, message)
+                  .writeLong(request.nonce())
+                  .writeVarLong(request.readId());
+          case ReadIndexResponse response ->
+              beginMessage(Type.READ_INDEX_RESPONSE, message)
+                  .writeLong(response.nonce())
+                  .writeVarLong(response.readId())
+                  .writeVarLong(response.index());
+          case TimeoutNow _ -> beginMessage(Type.TIMEOUT_NOW, message);
+          case Resignation _ -> beginMessage(Type.RESIGNATION, message);
+        };
+    return writer.toByteArray();
+  }
+
+  /** Reverses {@link #encode}, or throws a {@code MalformedDataException}. */
+  static RaftMessage decode(byte[] bytes) {
+    ByteReader reader = new ByteReader(bytes);
+    Type type = reader.readEnum(Type.values());
+    long term = reader.readVarLong();
+    RaftMessage message =
+        switch (type) {
+          case APPEND_REQUEST -> readAppendRequest(term, reader);
+          case APPEND_RESPONSE -> readAppendResponse(term, reader);
+          case VOTE_REQUEST ->
+              new VoteRequest(
+                  term,
+                  reader.readEnum(VoteKind.values()),
+                  reader.readLong(),
+                  readPosition(reader));
+          case VOTE_RESPONSE ->
+              new VoteResponse(
+                  term,
+                  reader.readLong(),
+                  reader.readBoolean(),
+                  reader.readLong(),
+                  reader.readEnum(DiskState.values()),
+                  reader.readList(ByteReader::readVarInt));
+          case READ_INDEX_REQUEST ->
+              new ReadIndexRequest(term, reader.readLong(), reader.readVarLong());
+          case READ_INDEX_RESPONSE ->
+              new ReadIndexResponse(
+                  term, reader.readLong(), reader.readVarLong(), reader.readVarLong());
+          case TIMEOUT_NOW -> new TimeoutNow(term);
+          case RESIGNATION -> new Resignation(term);
+        };
+    reader.requireEnd();
+    return message;
+  }
+
+  private static ByteWriter beginMessage(Type type, RaftMessage message) {
+    int capacityBytes = HEADER_CAPACITY_BYTES;
+    if (message instanceof AppendRequest request) {
+      for (LogEntry entry : request.entries()) {
+        capacityBytes += entry.getSizeBytes();
+      }
+    }
+    return new ByteWriter(capacityBytes).writeEnum(type).writeVarLong(message.term());
+  }
+
+  private static ByteWriter writeAppendRequest(AppendRequest request) {
+    ByteWriter writer =
+        writePosition(beginMessage(Type.APPEND_REQUEST, request), request.previous());
+    writer.writeList(request.entries(), RaftMessageCodec::writeEntry);
+    writer
+        .writeVarLong(request.commitIndex())
+        .writeVarLong(request.baseIndex())
+        .writeVarLong(request.round());
+    AppendRequest.Admission admission = request.admission();
+    writer.writeBoolean(admission != null);
+    return admission == null
+        ? writer
+        : writer.writeLong(admission.incarnation()).writeVarLong(admission.index());
+  }
+
+  private static AppendRequest readAppendRequest(long term, ByteReader reader) {
+    return new AppendRequest(
+        term,
+        readPosition(reader),
+        reader.readList(RaftMessageCodec::readEntry),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readBoolean()
+            ? new AppendRequest.Admission(reader.readLong(), reader.readVarLong())
+            : null);
+  }
+
+  private static ByteWriter writeAppendResponse(AppendResponse response) {
+    ByteWriter writer = beginMessage(Type.APPEND_RESPONSE, response);
+    writer
+        .writeLong(response.incarnation())
+        .writeBoolean(response.verified())
+        .writeVarLong(response.round());
+    writer.writeVarLong(response.receivedIndex()).writeVarLong(response.durableIndex());
+    AppendResponse.Rejection rejection = response.rejection();
+    writer.writeBoolean(rejection != null);
+    return rejection == null
+        ? writer
+        : writePosition(writer.writeVarLong(rejection.previousIndex()), rejection.hint());
+  }
+
+  private static AppendResponse readAppendResponse(long term, ByteReader reader) {
+    return new AppendResponse(
+        term,
+        reader.readLong(),
+        reader.readBoolean(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readBoolean()
+            ? new AppendResponse.Rejection(reader.readVarLong(), readPosition(reader))
+            : null);
+  }
+
+  private static void writeEntry(LogEntry entry, ByteWriter writer) {
+    writePosition(writer, entry.getPosition()).writeEnum(entry.type()).writeBytes(entry.payload());
+  }
+
+  private static LogEntry readEntry(ByteReader reader) {
+    return new LogEntry(
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readEnum(EntryType.values()),
+        reader.readBytes());
+  }
+
+  private static ByteWriter writePosition(ByteWriter writer, LogPosition position) {
+    return writer.writeVarLong(position.index()).writeVarLong(position.term());
+  }
+
+  private static LogPosition readPosition(ByteReader reader) {
+    return new LogPosition(reader.readVarLong(), reader.readVarLong());
+  }
+}

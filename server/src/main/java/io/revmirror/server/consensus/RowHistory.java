@@ -1,0 +1,43 @@
+package io.revmirror.server.consensus;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.revmirror.engine.Engine;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** Keeps the row versions of recent revisions readable, once a retention period has been set. */
+public final class RowHistory {
+  private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  private record Sample(long timeNanos, long revision) {}
+
+  private final Deque<Sample> samples = new ArrayDeque<>();
+  private long retentionNanos;
+
+  RowHistory() {}
+
+  public void setRetentionNanos(long retentionNanos) {
+    this.retentionNanos = retentionNanos;
+  }
+
+  void advanceFloor(Engine engine, long nowNanos) {
+    if (retentionNanos == 0
+        || (!samples.isEmpty()
+            && nowNanos - samples.getLast().timeNanos() < SAMPLE_INTERVAL_NANOS)) {
+      return;
+    }
+    samples.addLast(new Sample(nowNanos, engine.getRevision()));
+    while (nowNanos - samples.getFirst().timeNanos() > retentionNanos) {
+      samples.removeFirst();
+    }
+    engine.retainRowHistoryFrom(samples.getFirst().revision());
+  }
+
+  void discardHistory(Engine engine) {
+    samples.clear();
+    if (retentionNanos != 0) {
+      engine.retainRowHistoryFrom(engine.getRevision());
+    }
+  }
+}

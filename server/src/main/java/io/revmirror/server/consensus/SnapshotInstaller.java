@@ -1,0 +1,79 @@
+package io.revmirror.server.consensus;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.revmirror.engine.disk.DiskTasks;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.raft.RaftNode;
+import io.revmirror.server.snapshot.LoadedCheckpoint;
+import io.revmirror.server.storage.NodeStorage;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces the replica with another node's checkpoint, when the log entries it lacks are compacted.
+ */
+final class SnapshotInstaller {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotInstaller.class);
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(250);
+
+  private final NodeContext context;
+  private final RaftNode raft;
+  private final Replica replica;
+  private final Leadership leadership;
+  private final NodeStorage storage;
+  private final Runnable drainScheduler;
+  private boolean isDownloading;
+
+  SnapshotInstaller(
+      NodeContext context,
+      RaftNode raft,
+      Replica replica,
+      Leadership leadership,
+      NodeStorage storage,
+      Runnable drainScheduler) {
+    this.context = context;
+    this.raft = raft;
+    this.replica = replica;
+    this.leadership = leadership;
+    this.storage = storage;
+    this.drainScheduler = drainScheduler;
+  }
+
+  /** Starts a download unless one is running. The core repeats its demand after a failure. */
+  void requireSnapshot(long minLogIndex, List<Endpoint> sources) {
+    if (isDownloading || sources.isEmpty()) {
+      return;
+    }
+    isDownloading = true;
+    LOGGER.info(
+        "Node {} downloads a snapshot at or after log index {}", context.getNodeId(), minLogIndex);
+    DiskTasks.handleResult(
+        storage.downloadCheckpoint(sources, minLogIndex),
+        context.coreLoop(),
+        this::installSnapshot,
+        this::delayRetry);
+  }
+
+  private void installSnapshot(LoadedCheckpoint checkpoint) {
+    isDownloading = false;
+    if (raft.installSnapshot(checkpoint.metadata())) {
+      leadership.closePipeline();
+      replica.installCheckpoint(checkpoint);
+      LOGGER.info(
+          "Node {} installed the snapshot of revision {}",
+          context.getNodeId(),
+          checkpoint.engine().getRevision());
+    } else {
+      checkpoint.engine().close();
+    }
+    drainScheduler.run();
+  }
+
+  private void delayRetry(Throwable failure) {
+    LOGGER.warn(
+        "Node {} could not download a snapshot: {}", context.getNodeId(), failure.toString());
+    context.coreLoop().schedule(RETRY_DELAY_NANOS, () -> isDownloading = false);
+  }
+}

@@ -1,0 +1,131 @@
+package io.revmirror.server.service;
+
+import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.admin.AdminRequest;
+import io.revmirror.protocol.admin.StatusRequest;
+import io.revmirror.protocol.cluster.ForwardedPayload;
+import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.commit.Guard;
+import io.revmirror.protocol.commit.OpenSession;
+import io.revmirror.protocol.commit.ResolveRequest;
+import io.revmirror.protocol.commit.Write;
+import io.revmirror.protocol.read.CloseView;
+import io.revmirror.protocol.read.Probe;
+import io.revmirror.protocol.read.ViewRequest;
+import io.revmirror.protocol.security.Identity;
+import io.revmirror.protocol.security.Role;
+import io.revmirror.protocol.snapshot.SnapshotRequest;
+import io.revmirror.protocol.stream.Subscribe;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which requests an identity may send. A message that is not listed here is refused. Reads
+ * on a view are checked by {@link ViewReader}, against the index definitions of that view.
+ */
+final class AccessPolicy {
+  private final Identity identity;
+  private final Supplier<IndexCatalog> catalogSupplier;
+
+  AccessPolicy(Identity identity, Supplier<IndexCatalog> catalogSupplier) {
+    this.identity = identity;
+    this.catalogSupplier = catalogSupplier;
+  }
+
+  /** Returns the denial, or null if {@code identity} has {@code requiredRole}. */
+  static @Nullable Failure checkRole(Identity identity, Role requiredRole) {
+    return identity.hasRole(requiredRole)
+        ? null
+        : new Failure(
+            ErrorCode.PERMISSION_DENIED,
+            "the request needs role %s, but '%s' has role %s"
+                .formatted(requiredRole, identity.name(), identity.role()));
+  }
+
+  static Failure createPrefixDenial(Identity identity) {
+    return new Failure(
+        ErrorCode.PERMISSION_DENIED,
+        "the request reaches outside the key prefixes %s of '%s'"
+            .formatted(identity.keyPrefixes(), identity.name()));
+  }
+
+  static boolean canReadIndex(Identity identity, IndexDefinition index) {
+    return identity.canReadRange(KeyRange.ofPrefix(index.spec().keyPrefix()));
+  }
+
+  /** Returns the denial, or null if the request is allowed. */
+  @Nullable Failure checkRequest(Message request) {
+    return switch (request) {
+      case CommitRequest commit -> checkCommit(commit);
+      case OpenSession _, ResolveRequest _ -> checkRole(identity, Role.WRITER);
+      case ViewRequest _, CloseView _ -> null;
+      case Probe _, Subscribe _, SnapshotRequest _, StatusRequest _ ->
+          identity.canReadAll() ? null : createPrefixDenial(identity);
+      case AdminRequest _ -> checkRole(identity, Role.ADMIN);
+      case ForwardedPayload _ -> checkRole(identity, Role.NODE);
+      default ->
+          new Failure(
+              ErrorCode.INVALID_REQUEST,
+              request.getClass().getSimpleName() + " is not a client request");
+    };
+  }
+
+  private @Nullable Failure checkCommit(CommitRequest commit) {
+    if (identity.hasRole(Role.ADMIN)) {
+      return null;
+    }
+    for (Write write : commit.writes()) {
+      byte[] key = getRowKey(write);
+      if (key == null) {
+        return checkRole(identity, Role.ADMIN);
+      }
+      if (!identity.canReadKey(key)) {
+        return createPrefixDenial(identity);
+      }
+    }
+    return identity.canReadAll() || canReadDependencies(commit)
+        ? checkRole(identity, Role.WRITER)
+        : createPrefixDenial(identity);
+  }
+
+  /** Conflicts and failed guards reveal data, so they need read access. */
+  private boolean canReadDependencies(CommitRequest commit) {
+    return commit.readKeys().stream().allMatch(identity::canReadKey)
+        && commit.readRanges().stream().allMatch(read -> canReadSpace(read.space(), read.range()))
+        && commit.guards().stream().allMatch(this::canEvaluateGuard);
+  }
+
+  private boolean canEvaluateGuard(Guard guard) {
+    return switch (guard) {
+      case Guard.ModRevisionEquals equals -> identity.canReadKey(equals.key());
+      case Guard.KeyAbsent absent -> identity.canReadKey(absent.key());
+      case Guard.IndexCountAtMost atMost -> canReadSpace(atMost.indexId(), atMost.range());
+      case Guard.IndexCountAtLeast atLeast -> canReadSpace(atLeast.indexId(), atLeast.range());
+    };
+  }
+
+  /** A dropped index reveals nothing and is left to validation; an id not yet assigned could. */
+  private boolean canReadSpace(int space, KeyRange range) {
+    if (space == Keys.ROW_SPACE) {
+      return identity.canReadRange(range);
+    }
+    IndexCatalog catalog = catalogSupplier.get();
+    IndexDefinition index = catalog.findById(space);
+    return index == null ? space < catalog.nextIndexId() : canReadIndex(identity, index);
+  }
+
+  private static byte @Nullable [] getRowKey(Write write) {
+    return switch (write) {
+      case Write.Put put -> put.key();
+      case Write.Delete delete -> delete.key();
+      case Write.Increment increment -> increment.key();
+      case Write.CreateIndex _, Write.DropIndex _ -> null;
+    };
+  }
+}

@@ -1,0 +1,215 @@
+package io.revmirror.server.service;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.revmirror.engine.EngineView;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.admin.AdminRequest;
+import io.revmirror.protocol.admin.MirrorStatus;
+import io.revmirror.protocol.cluster.ForwardedPayload;
+import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.commit.OpenSession;
+import io.revmirror.protocol.commit.ResolveRequest;
+import io.revmirror.protocol.read.CloseView;
+import io.revmirror.protocol.read.Probe;
+import io.revmirror.protocol.read.ProbeReply;
+import io.revmirror.protocol.read.ViewRequest;
+import io.revmirror.protocol.runtime.Connection;
+import io.revmirror.protocol.security.Role;
+import io.revmirror.protocol.snapshot.SnapshotRequest;
+import io.revmirror.protocol.stream.Subscribe;
+import io.revmirror.server.admin.AdminService;
+import io.revmirror.server.commit.RequestSizes;
+import io.revmirror.server.consensus.RaftDriver;
+import io.revmirror.server.stream.Subscription;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Authorizes and dispatches the requests of one client. Confined to the loop of its connection. */
+final class ClientConnection {
+  private static final int MAX_LABEL_LENGTH = 100;
+
+  private record ReceivedProbe(Probe probe, long nodeRevision, long timeNanos) {}
+
+  private final StoreService store;
+  private final RaftDriver driver;
+  private final Connection connection;
+  private final long clientId;
+  private final String clientName;
+  private final InFlightRequests inFlight;
+  private final AccessPolicy accessPolicy;
+  private final ConnectionViews views;
+  private @Nullable Subscription subscription;
+  private volatile @Nullable ReceivedProbe lastProbe;
+
+  ClientConnection(
+      StoreService store,
+      Connection connection,
+      long clientId,
+      String clientName,
+      InFlightRequests inFlight) {
+    this.store = store;
+    this.connection = connection;
+    this.clientId = clientId;
+    this.clientName = truncateLabel(clientName);
+    this.inFlight = inFlight;
+    driver = store.getDriver();
+    accessPolicy = new AccessPolicy(connection.getIdentity(), store::getCatalog);
+    views = new ConnectionViews(store, connection);
+  }
+
+  void handleRequest(long requestId, Message request) {
+    Failure denial = accessPolicy.checkRequest(request);
+    if (denial != null) {
+      connection.send(requestId, denial);
+      return;
+    }
+    switch (request) {
+      case CommitRequest commit -> submitCommit(requestId, commit);
+      case OpenSession _, ResolveRequest _ ->
+          submitToPipeline(request, inFlight.beginRequest(requestId, 0));
+      case Probe probe -> answerProbe(probe, inFlight.beginRequest(requestId, 0));
+      case ViewRequest read ->
+          views.handleRequest(
+              read, inFlight.beginRequest(requestId, ViewReader.estimateBytes(read)));
+      case CloseView close -> views.closeView(close.viewId());
+      case Subscribe subscribe -> startStream(requestId, subscribe);
+      case SnapshotRequest snapshot -> serveSnapshot(requestId, snapshot);
+      case AdminRequest admin ->
+          store
+              .getAdmin()
+              .handleRequest(
+                  admin, inFlight.beginRequest(requestId, AdminService.REQUEST_COST_BYTES));
+      case ForwardedPayload payload ->
+          store
+              .getForwarder()
+              .handleForwarded(payload, inFlight.beginRequest(requestId, payload.bytes().length));
+      default -> throw new IllegalStateException("no handler for " + request.getClass());
+    }
+  }
+
+  void resumeWriting() {
+    views.answerReadyRequests();
+    if (subscription != null) {
+      subscription.resume();
+    }
+  }
+
+  void releaseResources() {
+    store.getClients().removeClient(clientId);
+    views.closeAllViews();
+    closeSubscription();
+  }
+
+  /**
+   * Thread-safe. The topology is read on the connection's loop, so pushes never go back in time.
+   */
+  void pushTopology() {
+    connection
+        .getEventLoop()
+        .execute(() -> connection.send(Connection.PUSH_REQUEST_ID, driver.getTopology()));
+  }
+
+  /** Thread-safe. Returns null unless the client is a mirror. */
+  @Nullable MirrorStatus getMirrorStatus() {
+    ReceivedProbe received = lastProbe;
+    if (received == null) {
+      return null;
+    }
+    Probe probe = received.probe();
+    return new MirrorStatus(
+        clientName,
+        connection.getRemoteEndpoint().toString(),
+        probe.state(),
+        probe.appliedRevision(),
+        Math.max(0, received.nodeRevision() - probe.appliedRevision()),
+        NANOSECONDS.toMillis(getNanoTime() - received.timeNanos()),
+        probe.loadedBytes(),
+        probe.totalBytes());
+  }
+
+  private void submitCommit(long requestId, CommitRequest commit) {
+    long requestBytes = RequestSizes.estimateBytes(commit);
+    boolean isAdmitted = inFlight.canAdmit(requestBytes);
+    long startNanos = getNanoTime();
+    Consumer<Message> receiver =
+        inFlight
+            .beginRequest(requestId, requestBytes)
+            .andThen(reply -> store.recordCommit(reply, startNanos));
+    if (isAdmitted) {
+      submitToPipeline(commit, receiver);
+    } else {
+      receiver.accept(
+          new Failure(
+              ErrorCode.OVERLOADED,
+              "node " + store.getNodeId() + " has too many request bytes in flight"));
+    }
+  }
+
+  private void submitToPipeline(Message request, Consumer<Message> receiver) {
+    driver
+        .getContext()
+        .coreLoop()
+        .execute(() -> driver.getLeadership().submitRequest(clientId, request, receiver));
+  }
+
+  private void answerProbe(Probe probe, Consumer<Message> receiver) {
+    Probe boundedProbe =
+        new Probe(
+            probe.appliedRevision(),
+            truncateLabel(probe.state()),
+            probe.loadedBytes(),
+            probe.totalBytes());
+    lastProbe = new ReceivedProbe(boundedProbe, driver.getEngine().getRevision(), getNanoTime());
+    driver
+        .getReadBarrier()
+        .waitUntilCurrent(
+            () -> {
+              EngineView view = driver.getEngine().getWriterView();
+              receiver.accept(
+                  new ProbeReply(view.getRevision(), view.getHistoryHash(), view.getDigest()));
+            },
+            receiver::accept);
+  }
+
+  private void startStream(long requestId, Subscribe subscribe) {
+    closeSubscription();
+    if (driver.isVerified()) {
+      subscription = store.getFeed().subscribe(connection, requestId, subscribe);
+    } else {
+      refuseWhileRecovering(requestId);
+    }
+  }
+
+  /**
+   * A recovering node still serves other nodes, because a cold start may depend on its checkpoint.
+   */
+  private void serveSnapshot(long requestId, SnapshotRequest request) {
+    if (driver.isVerified() || connection.getIdentity().hasRole(Role.NODE)) {
+      driver.getStorage().getSnapshotService().handleRequest(connection, requestId, request);
+    } else {
+      refuseWhileRecovering(requestId);
+    }
+  }
+
+  private void refuseWhileRecovering(long requestId) {
+    connection.send(requestId, store.createRecoveringException().toFailure());
+  }
+
+  private void closeSubscription() {
+    if (subscription != null) {
+      subscription.close();
+      subscription = null;
+    }
+  }
+
+  private long getNanoTime() {
+    return driver.getContext().getNanoTime();
+  }
+
+  private static String truncateLabel(String label) {
+    return label.substring(0, Math.min(label.length(), MAX_LABEL_LENGTH));
+  }
+}

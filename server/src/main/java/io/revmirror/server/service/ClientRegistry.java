@@ -1,0 +1,57 @@
+package io.revmirror.server.service;
+
+import io.revmirror.protocol.admin.MirrorStatus;
+import io.revmirror.protocol.runtime.Connection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+
+/** The open client connections of a node. Thread-safe. */
+public final class ClientRegistry {
+  private static final int MAX_CONNECTION_COUNT = 16_384;
+
+  private final Map<Long, ClientConnection> clientsById = new ConcurrentSkipListMap<>();
+  private final AtomicLong lastClientId = new AtomicLong();
+  private final AtomicLong totalInFlightBytes = new AtomicLong();
+
+  /** Sends the current topology to every client. */
+  public void pushTopology() {
+    clientsById.values().forEach(ClientConnection::pushTopology);
+  }
+
+  /** Returns the clients that have sent a probe, by name. */
+  public List<MirrorStatus> getMirrorStatuses() {
+    return clientsById.values().stream()
+        .flatMap(client -> Stream.ofNullable(client.getMirrorStatus()))
+        .sorted(Comparator.comparing(MirrorStatus::name))
+        .toList();
+  }
+
+  int getConnectionCount() {
+    return clientsById.size();
+  }
+
+  boolean isFull() {
+    return getConnectionCount() >= MAX_CONNECTION_COUNT;
+  }
+
+  ClientConnection registerClient(StoreService store, Connection connection, String clientName) {
+    long clientId = lastClientId.incrementAndGet();
+    ClientConnection client =
+        new ClientConnection(
+            store,
+            connection,
+            clientId,
+            clientName,
+            new InFlightRequests(connection, totalInFlightBytes));
+    clientsById.put(clientId, client);
+    return client;
+  }
+
+  void removeClient(long clientId) {
+    clientsById.remove(clientId);
+  }
+}

@@ -1,0 +1,148 @@
+package io.revmirror.server.service;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.cluster.Welcome;
+import io.revmirror.protocol.runtime.Cancellable;
+import io.revmirror.protocol.runtime.Connection;
+import io.revmirror.protocol.runtime.ConnectionHandler;
+import io.revmirror.protocol.security.Identity;
+import io.revmirror.protocol.security.Role;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Checks the {@link Hello} of each accepted connection, then treats it as a client or a peer. */
+public final class ConnectionAcceptor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionAcceptor.class);
+  private static final long HELLO_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+  private final int nodeId;
+  private volatile String startupPhase = "is starting";
+  private volatile @Nullable StoreService service;
+
+  public ConnectionAcceptor(int nodeId) {
+    this.nodeId = nodeId;
+  }
+
+  public ConnectionHandler createHandler() {
+    return new Handshake();
+  }
+
+  /**
+   * Sets the cause, following "node N", with which connections are refused until {@link
+   * #startServing}.
+   */
+  public void setStartupPhase(String phase) {
+    startupPhase = phase;
+    LOGGER.info("Node {} {}", nodeId, phase);
+  }
+
+  public void startServing(StoreService startedService) {
+    service = startedService;
+  }
+
+  private @Nullable Failure findRefusal(StoreService store, Hello hello, Identity identity) {
+    if (hello.version() != Hello.PROTOCOL_VERSION) {
+      return new Failure(
+          ErrorCode.UNSUPPORTED_VERSION,
+          "protocol version %d is not supported; node %d uses version %d"
+              .formatted(hello.version(), nodeId, Hello.PROTOCOL_VERSION));
+    }
+    if ((hello.clusterId() != null || hello.kind() == Hello.Kind.PEER)
+        && !store.getClusterId().equals(hello.clusterId())) {
+      return new Failure(
+          ErrorCode.CLUSTER_MISMATCH,
+          "node %d belongs to cluster %s, not %s"
+              .formatted(nodeId, store.getClusterId(), hello.clusterId()));
+    }
+    return switch (hello.kind()) {
+      case CLIENT ->
+          store.getClients().isFull()
+              ? new Failure(ErrorCode.OVERLOADED, "node " + nodeId + " has too many connections")
+              : null;
+      case PEER ->
+          hello.nodeId() == 0 || hello.nodeId() == nodeId
+              ? new Failure(
+                  ErrorCode.INVALID_REQUEST,
+                  "node " + nodeId + " cannot have a peer with id " + hello.nodeId())
+              : AccessPolicy.checkRole(identity, Role.NODE);
+      case MIRROR ->
+          new Failure(ErrorCode.INVALID_REQUEST, "this endpoint is a store node, not a mirror");
+    };
+  }
+
+  private final class Handshake implements ConnectionHandler {
+    private @Nullable Cancellable timeout;
+    private @Nullable ClientConnection client;
+    private boolean hasFirstMessage;
+
+    @Override
+    public void onOpen(Connection connection) {
+      timeout = connection.getEventLoop().schedule(HELLO_TIMEOUT_NANOS, connection::close);
+    }
+
+    @Override
+    public void onMessage(Connection connection, long requestId, Message message) {
+      if (client != null) {
+        client.handleRequest(requestId, message);
+      } else if (!hasFirstMessage) {
+        hasFirstMessage = true;
+        requireNonNull(timeout).cancel();
+        Failure refusal = tryAccept(connection, requestId, message);
+        if (refusal != null) {
+          connection.send(requestId, refusal);
+          connection.close();
+        }
+      }
+    }
+
+    @Override
+    public void onWritable(Connection connection) {
+      if (client != null) {
+        client.resumeWriting();
+      }
+    }
+
+    @Override
+    public void onClose(Connection connection, @Nullable Throwable cause) {
+      if (timeout != null) {
+        timeout.cancel();
+      }
+      if (client != null) {
+        client.releaseResources();
+      }
+    }
+
+    /** Returns the refusal, or null once the connection has been accepted. */
+    private @Nullable Failure tryAccept(Connection connection, long requestId, Message message) {
+      if (!(message instanceof Hello hello)) {
+        return new Failure(
+            ErrorCode.INVALID_REQUEST,
+            "the first message must be Hello, not " + message.getClass().getSimpleName());
+      }
+      StoreService store = service;
+      if (store == null) {
+        return new Failure(ErrorCode.NOT_READY, "node " + nodeId + " " + startupPhase);
+      }
+      Failure refusal = findRefusal(store, hello, connection.getIdentity());
+      if (refusal != null) {
+        return refusal;
+      }
+      // A client is registered before the topology is read, so that it misses no change.
+      if (hello.kind() == Hello.Kind.CLIENT) {
+        client = store.getClients().registerClient(store, connection, hello.clientName());
+      }
+      connection.send(requestId, new Welcome(store.getClusterId(), nodeId, store.getTopology()));
+      if (hello.kind() == Hello.Kind.PEER) {
+        store.getDriver().acceptPeer(hello.nodeId(), connection);
+      }
+      return null;
+    }
+  }
+}

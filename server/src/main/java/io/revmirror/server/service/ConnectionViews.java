@@ -1,0 +1,100 @@
+package io.revmirror.server.service;
+
+import io.revmirror.engine.EngineView;
+import io.revmirror.engine.disk.DiskTasks;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.read.ViewRequest;
+import io.revmirror.protocol.runtime.Connection;
+import io.revmirror.server.consensus.FailureReplies;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * The server-side views of one connection. Confined to its loop.
+ *
+ * <p>A view id keeps its revision, or its failure, until the client closes it, so an expired view
+ * is never reopened at another revision. Reads wait while the connection is unwritable, which
+ * bounds the replies in memory. The engine bounds the old row versions that views retain.
+ */
+final class ConnectionViews {
+  private static final int MAX_VIEW_COUNT = 8192;
+
+  private record PendingRead(
+      CompletableFuture<EngineView> view, ViewRequest request, Consumer<Message> receiver) {}
+
+  private final StoreService store;
+  private final Connection connection;
+  private final ViewReader reader;
+  private final Map<Long, CompletableFuture<EngineView>> viewsById = new LinkedHashMap<>();
+  private final Deque<PendingRead> readyReads = new ArrayDeque<>();
+  private boolean isClosed;
+
+  ConnectionViews(StoreService store, Connection connection) {
+    this.store = store;
+    this.connection = connection;
+    reader = new ViewReader(connection.getIdentity());
+  }
+
+  void handleRequest(ViewRequest request, Consumer<Message> receiver) {
+    if (viewsById.size() >= MAX_VIEW_COUNT && !viewsById.containsKey(request.viewId())) {
+      receiver.accept(
+          new Failure(
+              ErrorCode.LIMIT_EXCEEDED,
+              "a connection may hold at most " + MAX_VIEW_COUNT + " views"));
+      return;
+    }
+    CompletableFuture<EngineView> view =
+        viewsById.computeIfAbsent(request.viewId(), _ -> store.openLinearizableView());
+    PendingRead read = new PendingRead(view, request, receiver);
+    if (view.isDone()) {
+      enqueueRead(read);
+    } else {
+      DiskTasks.handleResult(
+          view, connection.getEventLoop(), _ -> enqueueRead(read), _ -> enqueueRead(read));
+    }
+  }
+
+  void answerReadyRequests() {
+    while (!readyReads.isEmpty() && (isClosed || connection.isWritable())) {
+      PendingRead read = readyReads.removeFirst();
+      read.receiver().accept(executeRead(read));
+    }
+  }
+
+  void closeView(long viewId) {
+    CompletableFuture<EngineView> view = viewsById.remove(viewId);
+    if (view != null) {
+      var _ = view.thenAccept(EngineView::close);
+    }
+  }
+
+  void closeAllViews() {
+    isClosed = true;
+    List.copyOf(viewsById.keySet()).forEach(this::closeView);
+    answerReadyRequests();
+  }
+
+  private void enqueueRead(PendingRead read) {
+    readyReads.addLast(read);
+    answerReadyRequests();
+  }
+
+  private Message executeRead(PendingRead read) {
+    long viewId = read.request().viewId();
+    if (!read.view().equals(viewsById.get(viewId))) {
+      return new Failure(ErrorCode.CLOSED, "view " + viewId + " is closed");
+    }
+    try {
+      return reader.executeRead(read.view().join(), read.request());
+    } catch (RuntimeException e) {
+      return FailureReplies.fromException(e);
+    }
+  }
+}

@@ -1,0 +1,205 @@
+package io.revmirror.server.service;
+
+import io.revmirror.engine.EngineView;
+import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.admin.NodeStatus;
+import io.revmirror.protocol.cluster.Topology;
+import io.revmirror.protocol.commit.Committed;
+import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.server.admin.AdminService;
+import io.revmirror.server.commit.CommitPipeline;
+import io.revmirror.server.commit.Procedure;
+import io.revmirror.server.commit.ProcedureResult;
+import io.revmirror.server.consensus.RaftDriver;
+import io.revmirror.server.state.BatchMark;
+import io.revmirror.server.stream.ChangeFeed;
+import io.revmirror.server.validation.CommitException;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * The operations of a running node, for adapters that serve another protocol in the same process.
+ * An adapter does its own access control.
+ *
+ * <p>All methods are thread-safe and none blocks. Futures fail with a {@link CommitException}. They
+ * may complete on the core loop, so an adapter continues on its own executor, and they may never
+ * complete once the node has stopped.
+ */
+public final class StoreService {
+  private final RaftDriver driver;
+  private final AdminService admin;
+  private final ClientRegistry clients;
+  private final LeaderForwarder forwarder;
+  private volatile CommitObserver commitObserver = (_, _) -> {};
+
+  public StoreService(
+      RaftDriver driver, AdminService admin, ClientRegistry clients, EventLoop forwardingLoop) {
+    this.driver = driver;
+    this.admin = admin;
+    this.clients = clients;
+    forwarder = new LeaderForwarder(driver, forwardingLoop);
+  }
+
+  public UUID getClusterId() {
+    return driver.getContext().clusterId();
+  }
+
+  public int getNodeId() {
+    return driver.getContext().getNodeId();
+  }
+
+  public Topology getTopology() {
+    return driver.getTopology();
+  }
+
+  public CompletableFuture<NodeStatus> getStatus() {
+    return admin.getStatus();
+  }
+
+  public int getConnectionCount() {
+    return clients.getConnectionCount();
+  }
+
+  public long getServedSnapshotBytes() {
+    return driver.getStorage().getSnapshotService().getServedBytes();
+  }
+
+  /** Returns false while the node is recovering, when it must not answer clients. */
+  public boolean isVerified() {
+    return driver.isVerified();
+  }
+
+  /** Returns the stream of committed batches. */
+  public ChangeFeed getFeed() {
+    return driver.getStorage().getFeed();
+  }
+
+  /** Opens a view with every commit acknowledged before this call. The caller closes it. */
+  public CompletableFuture<EngineView> openLinearizableView() {
+    CompletableFuture<EngineView> result = new CompletableFuture<>();
+    driver
+        .getReadBarrier()
+        .waitUntilCurrent(
+            () -> {
+              EngineView view = driver.getEngine().openView();
+              if (!result.complete(view)) {
+                view.close();
+              }
+            },
+            failure ->
+                result.completeExceptionally(
+                    new CommitException(failure.code(), failure.message())));
+    return result;
+  }
+
+  /**
+   * Opens a view of what this node has applied, which may be arbitrarily stale. The caller closes
+   * it.
+   *
+   * @throws CommitException while the node is recovering
+   */
+  public EngineView openLocalView() {
+    if (!isVerified()) {
+      throw createRecoveringException();
+    }
+    return driver.getEngine().openView();
+  }
+
+  /** Lets {@link EngineView#getRowsAt} reach back by {@code retention}, within the memory bound. */
+  public void retainRowHistory(Duration retention) {
+    driver
+        .getContext()
+        .coreLoop()
+        .execute(() -> driver.getReplica().getRowHistory().setRetentionNanos(retention.toNanos()));
+  }
+
+  /**
+   * Commits what {@code procedure} writes, or fails with {@code NOT_LEADER}.
+   *
+   * @param clientId the unit of fair admission. Native connections use the positive ids.
+   */
+  public <T> CompletableFuture<ProcedureResult<T>> submitProcedure(
+      long clientId, int requestBytes, Procedure<T> procedure) {
+    long startNanos = driver.getContext().getNanoTime();
+    return callPipeline(pipeline -> pipeline.submitProcedure(clientId, requestBytes, procedure))
+        .whenComplete(
+            (result, exception) -> {
+              if (exception == null) {
+                recordCommit(new Committed(result.revision()), startNanos);
+              } else if (exception.getCause() instanceof CommitException failure) {
+                recordCommit(failure.toFailure(), startNanos);
+              }
+            });
+  }
+
+  /**
+   * Makes every node drop its history up to the returned revision, or fails with {@code
+   * NOT_LEADER}.
+   */
+  public CompletableFuture<Long> compactHistory() {
+    return callPipeline(pipeline -> pipeline.proposeMark(BatchMark.COMPACTION));
+  }
+
+  /**
+   * Sets the function that executes the requests of {@link #callLeader} on this node. It must not
+   * block. It is called again, on the next leader, after it fails with {@code NOT_LEADER}.
+   */
+  public void setLeaderHandler(Function<byte[], CompletableFuture<byte[]>> handler) {
+    forwarder.setHandler(handler);
+  }
+
+  /**
+   * Passes {@code request} to the handler of the leader, which may be this node. It fails with
+   * {@code NO_QUORUM} if no leader took the request, and with {@code OUTCOME_UNKNOWN} if the reply
+   * was lost.
+   */
+  public CompletableFuture<byte[]> callLeader(byte[] request) {
+    return forwarder.callLeader(request);
+  }
+
+  public void setCommitObserver(CommitObserver observer) {
+    commitObserver = observer;
+  }
+
+  void recordCommit(Message reply, long startNanos) {
+    commitObserver.onCommitAnswered(reply, driver.getContext().getNanoTime() - startNanos);
+  }
+
+  IndexCatalog getCatalog() {
+    try (EngineView view = driver.getEngine().openView()) {
+      return view.getCatalog();
+    }
+  }
+
+  CommitException createRecoveringException() {
+    return new CommitException(ErrorCode.NOT_READY, "node " + getNodeId() + " is recovering");
+  }
+
+  RaftDriver getDriver() {
+    return driver;
+  }
+
+  AdminService getAdmin() {
+    return admin;
+  }
+
+  ClientRegistry getClients() {
+    return clients;
+  }
+
+  LeaderForwarder getForwarder() {
+    return forwarder;
+  }
+
+  private <T> CompletableFuture<T> callPipeline(
+      Function<CommitPipeline, CompletableFuture<T>> operation) {
+    return CompletableFuture.supplyAsync(
+            () -> operation.apply(driver.getLeadership().requirePipeline()),
+            driver.getContext().coreLoop())
+        .thenCompose(Function.identity());
+  }
+}

@@ -1,0 +1,141 @@
+package io.revmirror.server.service;
+
+import io.revmirror.engine.EngineView;
+import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.StoredRow;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.read.CatalogReply;
+import io.revmirror.protocol.read.CatalogRequest;
+import io.revmirror.protocol.read.CountReply;
+import io.revmirror.protocol.read.CountRequest;
+import io.revmirror.protocol.read.GetReply;
+import io.revmirror.protocol.read.GetRequest;
+import io.revmirror.protocol.read.ScanReply;
+import io.revmirror.protocol.read.ScanRequest;
+import io.revmirror.protocol.read.ScannedRow;
+import io.revmirror.protocol.read.ViewRequest;
+import io.revmirror.protocol.security.Identity;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Executes reads on a view, within the key prefixes of one identity. */
+final class ViewReader {
+  private static final int MAX_PAGE_BYTES = 1 << 20;
+  private static final int MAX_PAGE_ROW_COUNT = 4096;
+  private static final byte[] NO_INDEX_KEY = {};
+
+  private final Identity identity;
+
+  ViewReader(Identity identity) {
+    this.identity = identity;
+  }
+
+  static long estimateBytes(ViewRequest request) {
+    return switch (request) {
+      case GetRequest get -> get.key().length;
+      case ScanRequest scan -> getRangeBytes(scan.range());
+      case CountRequest count -> getRangeBytes(count.range());
+      case CatalogRequest _ -> 0;
+    };
+  }
+
+  Message executeRead(EngineView view, ViewRequest request) {
+    return switch (request) {
+      case GetRequest get ->
+          identity.canReadKey(get.key())
+              ? new GetReply(view.getRevision(), view.getRow(get.key()))
+              : AccessPolicy.createPrefixDenial(identity);
+      case ScanRequest scan ->
+          readRange(view, scan.space(), scan.range(), () -> scanPage(view, scan));
+      case CountRequest count ->
+          readRange(view, count.space(), count.range(), () -> countRange(view, count));
+      case CatalogRequest _ ->
+          new CatalogReply(view.getRevision(), getReadableCatalog(view.getCatalog()));
+    };
+  }
+
+  private Message readRange(EngineView view, int space, KeyRange range, Supplier<Message> read) {
+    if (space == Keys.ROW_SPACE) {
+      return identity.canReadRange(range) ? read.get() : AccessPolicy.createPrefixDenial(identity);
+    }
+    IndexDefinition index = view.getCatalog().findById(space);
+    if (index == null) {
+      return new Failure(ErrorCode.INDEX_NOT_FOUND, "no index has id " + space);
+    }
+    if (!AccessPolicy.canReadIndex(identity, index)) {
+      return AccessPolicy.createPrefixDenial(identity);
+    }
+    return switch (index.state()) {
+      case READY -> read.get();
+      case BUILDING ->
+          new Failure(
+              ErrorCode.INDEX_NOT_READY,
+              "index '" + index.spec().name() + "' is still being built");
+      case FAILED ->
+          new Failure(
+              ErrorCode.INDEX_FAILED,
+              "the build of index '" + index.spec().name() + "' failed: " + index.failure());
+    };
+  }
+
+  private IndexCatalog getReadableCatalog(IndexCatalog catalog) {
+    return new IndexCatalog(
+        catalog.definitions().stream()
+            .filter(index -> AccessPolicy.canReadIndex(identity, index))
+            .toList(),
+        catalog.nextIndexId());
+  }
+
+  private static long getRangeBytes(KeyRange range) {
+    byte[] end = range.toExclusive();
+    return range.from().length + (end == null ? 0L : end.length);
+  }
+
+  private static CountReply countRange(EngineView view, CountRequest request) {
+    return new CountReply(
+        view.getRevision(),
+        request.space() == Keys.ROW_SPACE
+            ? view.countRows(request.range())
+            : view.countIndex(request.space(), request.range()));
+  }
+
+  /** Visits one row more than the page holds, to learn whether the range continues. */
+  private static ScanReply scanPage(EngineView view, ScanRequest request) {
+    PageBuilder page = new PageBuilder(Math.min(request.limit(), MAX_PAGE_ROW_COUNT));
+    long visitLimit = page.maxRowCount + 1L;
+    if (request.space() == Keys.ROW_SPACE) {
+      view.scanRows(
+          request.range(), request.reverse(), visitLimit, row -> page.tryAddRow(NO_INDEX_KEY, row));
+    } else {
+      view.scanIndex(
+          request.space(), request.range(), request.reverse(), visitLimit, page::tryAddRow);
+    }
+    return new ScanReply(view.getRevision(), page.rows, page.hasMore);
+  }
+
+  private static final class PageBuilder {
+    final int maxRowCount;
+    final List<ScannedRow> rows = new ArrayList<>();
+    int sizeBytes;
+    boolean hasMore;
+
+    PageBuilder(int maxRowCount) {
+      this.maxRowCount = maxRowCount;
+    }
+
+    boolean tryAddRow(byte[] indexKey, StoredRow row) {
+      hasMore = rows.size() == maxRowCount || sizeBytes >= MAX_PAGE_BYTES;
+      if (!hasMore) {
+        rows.add(new ScannedRow(indexKey, row));
+        sizeBytes += indexKey.length + row.key().length + row.value().length;
+      }
+      return !hasMore;
+    }
+  }
+}
