@@ -75,11 +75,7 @@ final class MembershipOperations {
     if (committed.findMember(id) == null && !committed.removedIds().contains(id)) {
       return new Failure(ErrorCode.PRECONDITION_FAILED, "node " + id + " is not a member");
     }
-    // The core counts a node as healthy until a timeout, even if its connection has just closed.
-    boolean hasStaleHealth =
-        raft.getStatus().followers().stream()
-            .anyMatch(follower -> follower.active() && !driver.isConnected(follower.id()));
-    return raft.isSafeToStop(id) && !hasStaleHealth
+    return raft.isSafeToStop(id)
         ? new Success()
         : new Failure(
             ErrorCode.NOT_READY,

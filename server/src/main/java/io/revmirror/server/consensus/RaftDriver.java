@@ -11,12 +11,10 @@ import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.raft.RaftOutput;
-import io.revmirror.raft.RaftStatus;
 import io.revmirror.raft.RefusedException;
 import io.revmirror.raft.model.LogRead;
 import io.revmirror.raft.model.Membership;
 import io.revmirror.server.storage.NodeStorage;
-import java.util.Comparator;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -87,7 +85,7 @@ public final class RaftDriver {
   /** Runs {@code onResigned} once another node leads, or at once if no transfer is possible. */
   public void resignLeadership(Runnable onResigned) {
     try {
-      raft.transferLeadership(selectSuccessor());
+      raft.transferLeadership(0);
     } catch (RefusedException _) {
       onResigned.run();
       return;
@@ -105,11 +103,6 @@ public final class RaftDriver {
   /** Moves a connection from a peer to the core loop. Called from its {@code onMessage}. */
   public void acceptPeer(int peerId, Connection connection) {
     peers.acceptConnection(peerId, connection);
-  }
-
-  /** Returns whether {@code nodeId} is this node or has an open connection to it. */
-  public boolean isConnected(int nodeId) {
-    return nodeId == context.getNodeId() || peers.isConnected(nodeId);
   }
 
   public NodeContext getContext() {
@@ -231,25 +224,10 @@ public final class RaftDriver {
     topologyListener.run();
   }
 
-  /**
-   * Returns the most current connected voter. The core alone might pick one that has just stopped.
-   */
-  private int selectSuccessor() {
-    return raft.getStatus().followers().stream()
-        .filter(
-            follower ->
-                follower.verified()
-                    && follower.active()
-                    && raft.getMembership().isVoter(follower.id())
-                    && peers.isConnected(follower.id()))
-        .max(Comparator.comparingLong(RaftStatus.FollowerStatus::matchIndex))
-        .map(RaftStatus.FollowerStatus::id)
-        .orElse(0);
-  }
-
   private void waitForSuccessor(long deadlineNanos, Runnable onResigned) {
     boolean hasSuccessor = !raft.isLeader() && raft.getLeaderId() != 0;
-    boolean hasQuorum = raft.getMembership().hasMajority(this::isConnected);
+    boolean hasQuorum =
+        raft.getMembership().hasMajority(id -> id == context.getNodeId() || peers.isConnected(id));
     if (hasSuccessor || !hasQuorum || context.getNanoTime() - deadlineNanos >= 0) {
       onResigned.run();
     } else {

@@ -197,9 +197,9 @@ public final class StoreService {
 
   private <T> CompletableFuture<T> callPipeline(
       Function<CommitPipeline, CompletableFuture<T>> operation) {
-    return CompletableFuture.supplyAsync(
-            () -> operation.apply(driver.getLeadership().requirePipeline()),
-            driver.getContext().coreLoop())
-        .thenCompose(Function.identity());
+    return CompletableFuture.completedFuture(driver.getLeadership())
+        .thenComposeAsync(
+            leadership -> operation.apply(leadership.requirePipeline()),
+            driver.getContext().coreLoop());
   }
 }
