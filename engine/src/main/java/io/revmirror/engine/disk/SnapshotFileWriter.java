@@ -63,7 +63,8 @@ public final class SnapshotFileWriter implements Closeable {
                       workers, parallelism, () -> writer.appendNextChunk(source) > 0)
                   .<Void>handleAsync(
                       (_, error) -> {
-                        try (writer) {
+                        try (writer;
+                            source) {
                           if (error != null) {
                             throw new CompletionException(error.getCause());
                           }

@@ -127,6 +127,17 @@ public final class DataDirectory implements Closeable {
     renameWithSuffix(file, QUARANTINE_SUFFIX);
   }
 
+  /** Sets a copy of a damaged file aside before the file is shortened to its valid prefix. */
+  public void quarantineCopy(Path file) throws IOException {
+    try (DiskFile source = disk.openForReading(file);
+        DiskFile copy =
+            disk.openForWriting(file.resolveSibling(file.getFileName() + QUARANTINE_SUFFIX))) {
+      copy.write(0, source.read(0, Math.toIntExact(source.getSize())));
+      copy.sync();
+    }
+    sync();
+  }
+
   public void deleteQuarantinedFiles() throws IOException {
     for (String name : listDataFiles(QUARANTINE_SUFFIX)) {
       disk.delete(path.resolve(name));

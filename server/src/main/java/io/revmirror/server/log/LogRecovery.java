@@ -185,8 +185,11 @@ public final class LogRecovery {
       directory.quarantineFile(getPath(number));
     }
     if (!acceptedSegments.isEmpty()) {
-      try (DiskFile file =
-          directory.getDisk().openForWriting(getPath(acceptedSegments.getLast()))) {
+      Path lastSegment = getPath(acceptedSegments.getLast());
+      if (damage != null) {
+        directory.quarantineCopy(lastSegment);
+      }
+      try (DiskFile file = directory.getDisk().openForWriting(lastSegment)) {
         // After a failed sync, Linux keeps the pages readable but clean; only a rewrite saves them.
         file.write(lastGroupOffset, file.read(lastGroupOffset, lastGroupBytes));
         file.truncate((long) lastGroupOffset + lastGroupBytes);

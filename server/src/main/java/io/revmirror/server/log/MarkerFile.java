@@ -1,7 +1,5 @@
 package io.revmirror.server.log;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.disk.Disk;
@@ -13,7 +11,6 @@ import io.revmirror.server.disk.StateRecord;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,17 +25,15 @@ public final class MarkerFile implements Closeable {
   private @Nullable DiskFile file;
 
   /**
-   * Names the marker of {@code dataDirectory} within {@code markerDirectory}, and creates the
-   * latter.
+   * Names the marker by cluster and node alone, so that every copy of a data directory, wherever it
+   * is mounted, is checked against the same file.
    */
-  public MarkerFile(Disk disk, Path markerDirectory, Path dataDirectory, NodeIdentity identity)
-      throws IOException {
-    UUID pathHash =
-        UUID.nameUUIDFromBytes(
-            dataDirectory.toAbsolutePath().normalize().toString().getBytes(UTF_8));
+  public MarkerFile(Disk disk, Path markerDirectory, NodeIdentity identity) throws IOException {
+
     this.disk = disk;
     this.path =
-        markerDirectory.resolve("revmirror-" + identity.nodeId() + "-" + pathHash + ".marker");
+        markerDirectory.resolve(
+            "revmirror-" + identity.clusterId() + "-" + identity.nodeId() + ".marker");
     this.identity = identity;
     disk.createDirectories(markerDirectory);
   }

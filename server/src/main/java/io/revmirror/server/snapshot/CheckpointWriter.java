@@ -80,7 +80,11 @@ public final class CheckpointWriter {
   private CompletableFuture<Void> writeFile(Request request, NewCheckpoint file) {
     return background
         .submitTask(() -> new SnapshotWriter(request.view()))
-        .thenCompose(source -> background.runJob(() -> writeNextChunk(request, source, file)))
+        .thenCompose(
+            source ->
+                background
+                    .runJob(() -> writeNextChunk(request, source, file))
+                    .whenComplete((_, _) -> source.close()))
         .exceptionallyCompose(
             error ->
                 background.submitTask(

@@ -54,11 +54,7 @@ record RecoveredFiles(
     try {
       LogRecovery log = LogRecovery.recoverLog(directory, checkpoint.metadata().position().index());
       MarkerFile markerFile =
-          new MarkerFile(
-              directory.getDisk(),
-              config.markerDirectory(),
-              config.dataDirectory(),
-              directory.getIdentity());
+          new MarkerFile(directory.getDisk(), config.markerDirectory(), directory.getIdentity());
       HardState hardState = HardStateFile.readHardState(directory);
       if (!hardState.damaged()) {
         directory.deleteQuarantinedFiles();

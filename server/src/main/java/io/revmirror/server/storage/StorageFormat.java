@@ -70,11 +70,7 @@ final class StorageFormat {
   private static void createLog(StorageConfig config, DataDirectory directory, LogWrite write)
       throws IOException {
     MarkerFile markerFile =
-        new MarkerFile(
-            directory.getDisk(),
-            config.markerDirectory(),
-            config.dataDirectory(),
-            directory.getIdentity());
+        new MarkerFile(directory.getDisk(), config.markerDirectory(), directory.getIdentity());
     DurableLog.createLog(directory, markerFile, write);
   }
 }

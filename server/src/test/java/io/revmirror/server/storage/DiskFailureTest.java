@@ -1,0 +1,86 @@
+package io.revmirror.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Full disks, and syncs that fail or stall. */
+class DiskFailureTest extends StorageTestBase {
+  DiskFailureTest() {
+    super(600);
+  }
+
+  @Test
+  void nothingIsAcknowledgedAfterAFailedSync() throws IOException {
+    TestNode node = startNode(3);
+    node.disk.failNextSync();
+
+    node.commitThrough(6);
+
+    assertThat(node.failure).hasMessageContaining("sync failure");
+    assertThat(node.acknowledged.lastPosition().index()).isEqualTo(3);
+  }
+
+  @Test
+  void entryRecoveredFromThePageCacheAfterAFailedSyncIsMadeDurable() throws IOException {
+    TestNode node = startNode(3);
+    node.disk.failNextSync();
+    node.commitThrough(4);
+    node.restart();
+    assertThat(node.recovered.log().getLastPosition().index()).isEqualTo(4);
+
+    node.disk.losePower();
+    node.restart();
+
+    assertThat(node.recovered.log().getLastPosition().index()).isEqualTo(4);
+  }
+
+  @Test
+  void writesDuringAStalledSyncShareOneWriteAndOneSync() throws IOException {
+    TestNode node = startNode(2);
+    node.environment.getQueue("log-writer").setPaused(true);
+    node.commitThrough(5);
+    assertThat(node.acknowledged.lastPosition().index()).isEqualTo(2);
+
+    node.disk.failAfterOperations(3); // The write, the sync and the marker.
+    node.environment.getQueue("log-writer").setPaused(false);
+    scheduler.runForMillis(1);
+
+    assertThat(node.acknowledged.lastPosition().index()).isEqualTo(5);
+  }
+
+  @Test
+  void checkpointOnAFullDiskKeepsTheLogAndIsRetried() throws IOException {
+    TestNode node = startNode(40);
+    List<Path> files = node.disk.listFiles();
+    node.disk.setCapacityBytes(node.disk.getUsedBytes() + 1000);
+
+    node.writeCheckpoint(true);
+    assertThat(node.disk.listFiles()).isEqualTo(files);
+    assertThat(node.failure).isNull();
+
+    node.disk.setCapacityBytes(Long.MAX_VALUE);
+    scheduler.runForMillis(10_000);
+    node.restart();
+    assertThat(node.getRevision()).isEqualTo(40);
+  }
+
+  @Test
+  void fullDiskStopsTheLogWithoutLosingAcknowledgedEntries() throws IOException {
+    TestNode node = startNode(11);
+    node.disk.setCapacityBytes(node.disk.getUsedBytes());
+
+    node.commitThrough(40);
+    assertThat(node.failure).hasMessageContaining("No space left");
+
+    node.disk.losePower();
+    node.restart();
+    assertThat(
+            node.acknowledged.isReachedBy(
+                node.recovered.hardState(), node.recovered.log().getLastPosition()))
+        .isTrue();
+  }
+}

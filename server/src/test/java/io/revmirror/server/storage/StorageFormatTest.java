@@ -1,0 +1,103 @@
+package io.revmirror.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.engine.disk.LocalDisk;
+import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.snapshot.DownloadOptions;
+import io.revmirror.protocol.snapshot.FileSink;
+import io.revmirror.protocol.snapshot.SnapshotDownload;
+import io.revmirror.server.disk.DataDirectory;
+import io.revmirror.server.disk.NodeIdentity;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StorageFormatTest extends StorageTestBase {
+  private static final Path BACKUP_FILE = Path.of("/data/backup");
+
+  StorageFormatTest() {
+    super(600);
+  }
+
+  @Test
+  void refusesToFormatAUsedDirectory() throws IOException {
+    TestNode node = startNode(5);
+    node.close();
+
+    assertThatThrownBy(
+            () ->
+                NodeStorage.format(
+                    TestNode.SMALL_CONFIG, node.disk, node.identity, TestNode.MEMBERSHIP))
+        .hasMessageContaining("already holds");
+  }
+
+  @Test
+  void refusesADirectoryThatIsInUseOrBelongsToAnotherNode(@TempDir Path path) throws IOException {
+    NodeIdentity identity = new NodeIdentity(TestNode.CLUSTER_ID, 1);
+    try (var _ = DataDirectory.open(new LocalDisk(), path, identity)) {
+      assertThatThrownBy(() -> DataDirectory.open(new LocalDisk(), path, identity))
+          .hasMessageContaining("locked");
+    }
+    assertThatThrownBy(
+            () ->
+                DataDirectory.open(new LocalDisk(), path, new NodeIdentity(TestNode.CLUSTER_ID, 2)))
+        .hasMessageContaining("belongs to node 1");
+  }
+
+  @Test
+  void restoresABackupAtAHigherRevision() throws IOException {
+    TestNode node = createNodeWithOnlyABackup();
+
+    NodeStorage.restore(
+        TestNode.SMALL_CONFIG, node.disk, node.identity, TestNode.MEMBERSHIP, BACKUP_FILE, 1000);
+    node.start();
+
+    assertThat(node.getRevision()).isEqualTo(1000);
+    assertThat(node.computeDigest()).isEqualTo(history.computeDigest(20));
+    assertThat(node.recovered.hardState().damaged()).isFalse();
+    assertThat(node.recovered.snapshot().membership()).isEqualTo(TestNode.MEMBERSHIP);
+  }
+
+  @Test
+  void damagedBackupLeavesTheDirectoryUnused() throws IOException {
+    TestNode node = createNodeWithOnlyABackup();
+    node.disk.corruptByte(BACKUP_FILE, 100);
+
+    assertThatThrownBy(
+            () ->
+                NodeStorage.restore(
+                    TestNode.SMALL_CONFIG,
+                    node.disk,
+                    node.identity,
+                    TestNode.MEMBERSHIP,
+                    BACKUP_FILE,
+                    1000))
+        .isInstanceOf(MalformedDataException.class);
+    assertThat(NodeStorage.isFormatted(TestNode.SMALL_CONFIG, node.disk)).isFalse();
+  }
+
+  private TestNode createNodeWithOnlyABackup() throws IOException {
+    TestNode source = startNode(20);
+    source.writeCheckpoint(false);
+    TestNode node = startNode(1);
+    node.close();
+    node.disk.wipeFiles();
+    TestEnvironment client = new TestEnvironment(scheduler, network, node.disk);
+    DownloadOptions options =
+        new DownloadOptions(List.of(source.endpoint), Hello.forClient(null, "backup"), 20, 0, 0);
+    scheduler.runUntilDone(
+        SnapshotDownload.start(
+                client,
+                client.getQueue("loop"),
+                client.getQueue("worker"),
+                options,
+                manifest -> new FileSink(node.disk, BACKUP_FILE, manifest))
+            .getResult());
+    return node;
+  }
+}

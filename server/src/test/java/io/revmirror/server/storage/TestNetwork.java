@@ -1,0 +1,53 @@
+package io.revmirror.server.storage;
+
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.runtime.Connection;
+import io.revmirror.protocol.runtime.ConnectionHandler;
+import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.runtime.Listener;
+import io.revmirror.protocol.runtime.Network;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** Passes message objects between loops without delay. */
+final class TestNetwork implements Network {
+  private record Server(EventLoop loop, Function<Connection, ConnectionHandler> handlerFactory) {}
+
+  private final Map<Endpoint, Server> servers = new HashMap<>();
+
+  @Override
+  public Connection connect(Endpoint endpoint, EventLoop loop, ConnectionHandler handler) {
+    Server server = servers.get(endpoint);
+    TestConnection outbound = new TestConnection(loop);
+    TestConnection inbound = new TestConnection(server.loop());
+    outbound.connectTo(inbound, server.handlerFactory().apply(inbound));
+    inbound.connectTo(outbound, handler);
+    return outbound;
+  }
+
+  @Override
+  public Connection connectToMirror(Endpoint endpoint, EventLoop loop, ConnectionHandler handler) {
+    return connect(endpoint, loop, handler);
+  }
+
+  @Override
+  public Listener listen(
+      Endpoint endpoint,
+      List<EventLoop> loops,
+      Function<Connection, ConnectionHandler> handlerFactory) {
+    servers.put(endpoint, new Server(loops.getFirst(), handlerFactory));
+    return new Listener() {
+      @Override
+      public Endpoint getEndpoint() {
+        return endpoint;
+      }
+
+      @Override
+      public void close() {
+        servers.remove(endpoint);
+      }
+    };
+  }
+}

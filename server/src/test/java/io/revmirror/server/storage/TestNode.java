@@ -1,0 +1,227 @@
+package io.revmirror.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.engine.Engine;
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.disk.SimulatedDisk;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.cluster.Topology;
+import io.revmirror.protocol.cluster.Welcome;
+import io.revmirror.protocol.runtime.Connection;
+import io.revmirror.protocol.runtime.ConnectionHandler;
+import io.revmirror.protocol.runtime.Network;
+import io.revmirror.protocol.snapshot.SnapshotRequest;
+import io.revmirror.protocol.stream.Subscribe;
+import io.revmirror.raft.model.HardState;
+import io.revmirror.raft.model.LogEntry;
+import io.revmirror.raft.model.LogPosition;
+import io.revmirror.raft.model.LogWrite;
+import io.revmirror.raft.model.Marker;
+import io.revmirror.raft.model.Member;
+import io.revmirror.raft.model.Membership;
+import io.revmirror.raft.model.RecoveredState;
+import io.revmirror.raft.model.SnapshotMetadata;
+import io.revmirror.server.disk.NodeIdentity;
+import io.revmirror.server.snapshot.LoadedCheckpoint;
+import io.revmirror.server.stream.Subscription;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** Drives a {@link NodeStorage} as the consensus core and the state machine would. */
+final class TestNode implements StorageListener, ConnectionHandler, AutoCloseable {
+  static final UUID CLUSTER_ID = new UUID(1, 2);
+  static final Membership MEMBERSHIP = Membership.of(List.of(new Member(1, "store1:7400", true)));
+  static final StorageConfig SMALL_CONFIG =
+      StorageConfig.createDefault(Path.of("/data"))
+          .withSegmentBytes(4096)
+          .withMaxHistoryBytes(16_384)
+          .withFeedBufferBytes(1024);
+
+  final SimulatedDisk disk;
+  final NodeIdentity identity;
+  final Endpoint endpoint;
+  private final TestScheduler scheduler;
+  private final Network network;
+  private final TestHistory history;
+  StorageConfig config;
+  TestEnvironment environment;
+  NodeStorage storage;
+  RecoveredState recovered;
+  Throwable failure;
+
+  /** The marker of the last write that was reported as persisted. */
+  Marker acknowledged = new Marker(1, 1, 0, TestHistory.getPosition(1));
+
+  private final List<Marker> markersBySequence = new ArrayList<>();
+  private Engine engine;
+  private long term;
+
+  TestNode(
+      int nodeId,
+      TestScheduler scheduler,
+      Network network,
+      TestHistory history,
+      StorageConfig config)
+      throws IOException {
+    this.scheduler = scheduler;
+    this.network = network;
+    this.history = history;
+    this.config = config;
+    disk = new SimulatedDisk(scheduler.getRandom().nextLong());
+    identity = new NodeIdentity(CLUSTER_ID, nodeId);
+    endpoint = new Endpoint("store" + nodeId, 7400);
+    NodeStorage.format(config, disk, identity, MEMBERSHIP);
+    start();
+  }
+
+  void start() throws IOException {
+    environment = new TestEnvironment(scheduler, network, disk);
+    failure = null;
+    NodeStorage.Opened opened =
+        scheduler.runUntilDone(
+            NodeStorage.open(config, environment, identity, environment.getQueue("core"), this));
+    storage = opened.storage();
+    recovered = opened.raftState();
+    engine = opened.checkpoint().engine();
+    term = recovered.hardState().term();
+    network.listen(endpoint, List.of(environment.getQueue("client")), _ -> this);
+  }
+
+  /** Kills the process. */
+  @Override
+  public void close() {
+    environment.close();
+    disk.crashProcess();
+    engine.close();
+  }
+
+  void restart() throws IOException {
+    close();
+    start();
+  }
+
+  long getRevision() {
+    return engine.getRevision();
+  }
+
+  long computeDigest() {
+    return engine.getWriterView().recomputeDigest();
+  }
+
+  /** Writes and applies the history up to {@code revision}, with one sync for each entry. */
+  void commitThrough(long revision) {
+    while (getRevision() < revision) {
+      writeEntry(history.getEntry(getRevision() + 1));
+      applyThrough(getRevision() + 1);
+      scheduler.runForMillis(1);
+    }
+  }
+
+  void writeEntry(LogEntry entry) {
+    submitWrite(entry.getPosition(), null, List.of(entry));
+  }
+
+  void applyThrough(long revision) {
+    for (ChangeBatch batch : history.getBatches(getRevision(), revision)) {
+      engine.apply(batch);
+      engine.publish();
+      storage.getFeed().publish(batch);
+    }
+  }
+
+  /** Starts a checkpoint, and runs long enough for it and for the next round of deletions. */
+  void writeCheckpoint(boolean compactHistory) {
+    var _ = startCheckpoint(compactHistory);
+    scheduler.runForMillis(2000);
+  }
+
+  CompletableFuture<Void> startCheckpoint(boolean compactHistory) {
+    SnapshotMetadata metadata =
+        new SnapshotMetadata(TestHistory.getPosition(getRevision()), MEMBERSHIP);
+    return storage.writeCheckpoint(engine.openView(), metadata, new byte[] {42}, compactHistory);
+  }
+
+  void installCheckpointOf(TestNode source) {
+    LoadedCheckpoint checkpoint =
+        scheduler.runUntilDone(
+            storage.downloadCheckpoint(List.of(source.endpoint), getRevision() + 1));
+    assertThat(checkpoint.stateAttachment()).containsExactly(42);
+    engine.close();
+    engine = checkpoint.engine();
+    storage.getFeed().reset(getRevision(), history.getHistoryHash(getRevision()));
+    LogPosition position = checkpoint.metadata().position();
+    submitWrite(position, position, List.of());
+  }
+
+  TestConnection createConnection() {
+    return new TestConnection(environment.getQueue("client"));
+  }
+
+  Subscription subscribe(TestConnection connection, long revision) {
+    Subscription subscription =
+        storage
+            .getFeed()
+            .subscribe(connection, 1, new Subscribe(revision, history.getHistoryHash(revision)));
+    scheduler.runForMillis(100);
+    return subscription;
+  }
+
+  List<ChangeBatch> scanHistory() {
+    List<ChangeBatch> batches = new ArrayList<>();
+    scheduler.runUntilDone(storage.getFeed().scan(0, getRevision(), batches::add));
+    return batches;
+  }
+
+  List<Path> listFiles(String prefix) {
+    return disk.listFiles().stream()
+        .filter(path -> path.getFileName().toString().startsWith(prefix))
+        .toList();
+  }
+
+  @Override
+  public void onPersisted(long sequence) {
+    acknowledged = markersBySequence.get((int) sequence);
+  }
+
+  @Override
+  public void onCompactLog(long index) {
+    assertThat(index).isLessThanOrEqualTo(getRevision());
+  }
+
+  @Override
+  public void onCheckpointNeeded() {
+    var _ = startCheckpoint(false);
+  }
+
+  @Override
+  public void onFailure(Throwable error) {
+    failure = error;
+  }
+
+  @Override
+  public void onMessage(Connection connection, long requestId, Message message) {
+    if (message instanceof SnapshotRequest request) {
+      storage.getSnapshotService().handleRequest(connection, requestId, request);
+    } else {
+      connection.send(
+          requestId, new Welcome(CLUSTER_ID, identity.nodeId(), new Topology(0, 0, List.of())));
+    }
+  }
+
+  private void submitWrite(
+      LogPosition lastPosition, LogPosition resetPosition, List<LogEntry> entries) {
+    HardState hardState =
+        lastPosition.term() > term ? new HardState(lastPosition.term(), 0, false) : null;
+    term = Math.max(term, lastPosition.term());
+    Marker marker = new Marker(1, term, 0, lastPosition);
+    storage.write(
+        new LogWrite(markersBySequence.size(), null, hardState, resetPosition, entries, marker));
+    markersBySequence.add(marker);
+  }
+}
