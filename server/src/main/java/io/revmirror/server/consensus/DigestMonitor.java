@@ -3,8 +3,8 @@ package io.revmirror.server.consensus;
 import io.revmirror.protocol.cluster.PeerHeartbeat;
 import io.revmirror.raft.model.Membership;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.slf4j.Logger;
@@ -23,7 +23,7 @@ public final class DigestMonitor {
   private final int nodeId;
   private final long[] digests = new long[RETAINED_DIGEST_COUNT];
   private final SortedMap<Integer, PeerHeartbeat> pendingReports = new TreeMap<>();
-  private final SortedSet<Integer> divergentNodeIds = new TreeSet<>();
+  private final NavigableSet<Integer> divergentNodeIds = new TreeSet<>();
   private long firstIndex;
   private long lastIndex;
 

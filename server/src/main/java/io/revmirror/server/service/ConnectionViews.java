@@ -88,7 +88,7 @@ final class ConnectionViews {
 
   private Message executeRead(PendingRead read) {
     long viewId = read.request().viewId();
-    if (!read.view().equals(viewsById.get(viewId))) {
+    if (!viewsById.containsKey(viewId)) {
       return new Failure(ErrorCode.CLOSED, "view " + viewId + " is closed");
     }
     try {

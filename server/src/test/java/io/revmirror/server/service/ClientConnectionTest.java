@@ -1,0 +1,150 @@
+package io.revmirror.server.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.Limits;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.admin.AddMemberRequest;
+import io.revmirror.protocol.admin.NodeStatus;
+import io.revmirror.protocol.admin.RemoveMemberRequest;
+import io.revmirror.protocol.admin.StatusRequest;
+import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.cluster.Member;
+import io.revmirror.protocol.cluster.RaftPayload;
+import io.revmirror.protocol.commit.Committed;
+import io.revmirror.protocol.read.CloseView;
+import io.revmirror.protocol.read.CountRequest;
+import io.revmirror.protocol.read.GetReply;
+import io.revmirror.protocol.read.GetRequest;
+import io.revmirror.protocol.read.Probe;
+import io.revmirror.protocol.read.ProbeReply;
+import io.revmirror.protocol.read.ScanReply;
+import io.revmirror.protocol.read.ScanRequest;
+import io.revmirror.protocol.rpc.RpcException;
+import io.revmirror.server.RawClient;
+import io.revmirror.server.embedded.EmbeddedCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClientConnectionTest {
+  @TempDir static Path directory;
+  @AutoClose static EmbeddedCluster cluster;
+  @AutoClose RawClient client;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster = EmbeddedCluster.start(directory, 1);
+  }
+
+  @BeforeEach
+  void connectClient() {
+    client = new RawClient(cluster.getEndpoints().getFirst());
+  }
+
+  @Test
+  void refusesInvalidHandshakes() {
+    UUID clusterId = cluster.getNode(1).getStatus().join().clusterId();
+    assertRefused(
+        new Hello(Hello.PROTOCOL_VERSION + 1, Hello.Kind.CLIENT, null, 0, ""),
+        ErrorCode.UNSUPPORTED_VERSION);
+    assertRefused(Hello.forClient(UUID.randomUUID(), ""), ErrorCode.CLUSTER_MISMATCH);
+    assertRefused(
+        new Hello(Hello.PROTOCOL_VERSION, Hello.Kind.PEER, null, 2, ""),
+        ErrorCode.CLUSTER_MISMATCH);
+    assertRefused(Hello.forPeer(clusterId, 1), ErrorCode.INVALID_REQUEST);
+  }
+
+  @Test
+  void refusesMessagesThatAreNotRequests() {
+    assertThat(client.getErrorCode(new RaftPayload(new byte[] {6, 99})))
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+    assertThat(client.getErrorCode(new Committed(1))).isEqualTo(ErrorCode.INVALID_REQUEST);
+    assertThat(client.getErrorCode(new CountRequest(1, 99, KeyRange.ALL)))
+        .isEqualTo(ErrorCode.INDEX_NOT_FOUND);
+    assertThat(
+            client.getErrorCode(
+                new AddMemberRequest(new Member(2, new Endpoint("not a host", 1), true))))
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+    assertThat(client.getErrorCode(new RemoveMemberRequest(0)))
+        .isEqualTo(ErrorCode.PRECONDITION_FAILED);
+  }
+
+  @Test
+  void viewKeepsItsRevisionUntilClosed() {
+    GetRequest request = new GetRequest(1, Keys.fromString("pinned"));
+    long firstRevision = client.putRow("pinned", new byte[] {1});
+    assertThat(((GetReply) client.sendRequest(request)).revision()).isEqualTo(firstRevision);
+
+    client.putRow("pinned", new byte[] {2});
+    assertThat(((GetReply) client.sendRequest(request)).row().value()).containsExactly(1);
+
+    client.pushMessage(new CloseView(1));
+    assertThat(((GetReply) client.sendRequest(request)).row().value()).containsExactly(2);
+  }
+
+  @Test
+  void scanPagesAreBoundedByRowsAndBytes() {
+    IntStream.range(0, 3).forEach(index -> client.putRow("page/" + index, new byte[600_000]));
+    KeyRange range = KeyRange.ofPrefix(Keys.fromString("page/"));
+
+    ScanReply firstPage =
+        (ScanReply) client.sendRequest(new ScanRequest(1, Keys.ROW_SPACE, range, false, 100));
+    assertThat(firstPage.rows()).hasSize(2);
+    assertThat(firstPage.hasMore()).isTrue();
+
+    ScanReply lastPage =
+        (ScanReply)
+            client.sendRequest(
+                new ScanRequest(
+                    1,
+                    Keys.ROW_SPACE,
+                    range.getRemainingRange(Keys.fromString("page/1"), false),
+                    false,
+                    1));
+    assertThat(lastPage.rows()).hasSize(1);
+    assertThat(lastPage.hasMore()).isFalse();
+  }
+
+  @Test
+  void pipelinedReadsMayExceedTheSendBufferLimit() {
+    client.putRow("large", new byte[Limits.MAX_VALUE_BYTES]);
+    List<CompletableFuture<Integer>> valueSizes =
+        IntStream.range(0, 300)
+            .mapToObj(
+                _ ->
+                    client
+                        .sendAsync(new GetRequest(1, Keys.fromString("large")))
+                        .thenApply(reply -> ((GetReply) reply).row().value().length))
+            .toList();
+    assertThat(valueSizes)
+        .allSatisfy(size -> assertThat(size.join()).isEqualTo(Limits.MAX_VALUE_BYTES));
+  }
+
+  @Test
+  void resumesReadingAfterTheInFlightLimit() {
+    List<CompletableFuture<Message>> replies =
+        IntStream.range(0, 20_000).mapToObj(_ -> client.sendAsync(new StatusRequest())).toList();
+    assertThat(replies).allMatch(reply -> reply.join() instanceof NodeStatus);
+    assertThat(client.sendRequest(new Probe(0, "", 0, 0))).isInstanceOf(ProbeReply.class);
+  }
+
+  private static void assertRefused(Hello hello, ErrorCode expectedCode) {
+    assertThatThrownBy(() -> new RawClient(cluster.getEndpoints().getFirst(), null, hello))
+        .isInstanceOfSatisfying(
+            RpcException.class, e -> assertThat(e.getCode()).isEqualTo(expectedCode));
+  }
+}
