@@ -1,0 +1,164 @@
+package io.revmirror.client;
+
+import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.TransactionId;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operations that {@link Mirror} and {@link StoreClient} share. All are thread-safe, and the
+ * blocking ones suit virtual threads.
+ *
+ * <p>A failed operation throws a {@link RevmirrorException}, or completes its future with one. The
+ * asynchronous methods never block. Blocking methods end within their timeout; an interrupt does
+ * not end them early, and the interrupt status is preserved.
+ */
+public interface Client extends AutoCloseable {
+
+  /**
+   * Runs {@code reader} on a view of one revision. The revision is at most 2 s stale, and at least
+   * as new as every revision that this process has read or committed before the call.
+   *
+   * <p>The view is valid only until {@code reader} returns. A mirror checks staleness again at that
+   * point, so use {@link #pinSnapshot()} for reads that take longer than about a second.
+   *
+   * @throws UnavailableException if no such revision is available
+   */
+  <T extends @Nullable Object> ReadResult<T> read(Function<View, T> reader);
+
+  /** Like {@link #read}, at a revision that includes every commit saved before the call. */
+  <T extends @Nullable Object> ReadResult<T> readFresh(Function<View, T> reader);
+
+  /**
+   * Like {@link #read}, at {@code minRevision} or later. Pass a revision from another process to
+   * read at least what it has read or committed.
+   */
+  <T extends @Nullable Object> ReadResult<T> readAtLeast(
+      long minRevision, Function<View, T> reader);
+
+  /** The non-blocking form of {@link #read}. */
+  default <T extends @Nullable Object> CompletableFuture<ReadResult<T>> readAsync(
+      Function<View, T> reader) {
+    return readAtLeastAsync(0, reader);
+  }
+
+  /** The non-blocking form of {@link #readFresh}. */
+  <T extends @Nullable Object> CompletableFuture<ReadResult<T>> readFreshAsync(
+      Function<View, T> reader);
+
+  /** The non-blocking form of {@link #readAtLeast}. */
+  <T extends @Nullable Object> CompletableFuture<ReadResult<T>> readAtLeastAsync(
+      long minRevision, Function<View, T> reader);
+
+  /** Holds the revision that {@link #read} would use now, until the snapshot is closed. */
+  Snapshot pinSnapshot();
+
+  /**
+   * Runs {@code body} on the calling thread and commits its writes as one serializable transaction.
+   * If anything it read has changed, {@code body} runs again on a newer revision, so it must have
+   * no other side effects. It never runs again while an earlier attempt could still commit.
+   *
+   * <p>On return the commit is saved on a majority of nodes, and every later read in this process
+   * includes it. A body without writes or guards is a {@link #read}. An exception from {@code body}
+   * discards its writes and propagates.
+   *
+   * @throws ConflictException if attempts still conflict at the commit timeout
+   * @throws RejectedException if a guard, a unique index or a limit rejects the commit
+   * @throws UnavailableException if the commit was refused and did not take effect
+   * @throws OutcomeUnknownException if the outcome is still unknown at the commit timeout
+   */
+  <T extends @Nullable Object> CommitResult<T> transact(Function<Transaction, T> body);
+
+  /**
+   * The non-blocking form of {@link #transact}. A mirror may run the first attempt on the calling
+   * thread; everything else runs on the {@linkplain ClientBuilder#executor executor}. Concurrent
+   * transactions commit in any order, and cancelling the future does not stop the transaction.
+   */
+  <T extends @Nullable Object> CompletableFuture<CommitResult<T>> transactAsync(
+      Function<Transaction, T> body);
+
+  /** Runs {@link #transact} with a body that returns no value. */
+  default CommitResult<@Nullable Void> write(Consumer<Transaction> body) {
+    return this.<@Nullable Void>transact(
+        transaction -> {
+          body.accept(transaction);
+          return null;
+        });
+  }
+
+  /** Commits one row, replacing any existing value. */
+  default CommitResult<@Nullable Void> put(byte[] key, byte[] value) {
+    return write(transaction -> transaction.put(key, value));
+  }
+
+  /** Commits one row of {@code table}, replacing any existing value. */
+  default <T> CommitResult<@Nullable Void> put(Table<T> table, String key, T value) {
+    return write(transaction -> transaction.put(table, key, value));
+  }
+
+  /** Commits the deletion of one row. Deleting an absent row succeeds without a new revision. */
+  default CommitResult<@Nullable Void> delete(byte[] key) {
+    return write(transaction -> transaction.delete(key));
+  }
+
+  /** Commits the deletion of one row of {@code table}. */
+  default CommitResult<@Nullable Void> delete(Table<?> table, String key) {
+    return write(transaction -> transaction.delete(table, key));
+  }
+
+  /**
+   * Returns the final outcome of an attempt by any process. An attempt that has not committed yet
+   * is fenced first, so that it never can.
+   *
+   * @throws OutcomeUnknownException with {@code OUTCOME_EXPIRED} if the store no longer knows
+   * @throws UnavailableException if no leader answered; call again
+   */
+  CommitOutcome resolveCommit(TransactionId transactionId);
+
+  /** The non-blocking form of {@link #resolveCommit}. */
+  CompletableFuture<CommitOutcome> resolveCommitAsync(TransactionId transactionId);
+
+  /**
+   * Creates an index and returns while existing rows are still being indexed; see {@link
+   * #waitForIndex}. Creating an index that exists with an equal {@code spec} changes nothing.
+   */
+  default CommitResult<@Nullable Void> createIndex(IndexSpec spec) {
+    return write(transaction -> transaction.createIndex(spec));
+  }
+
+  /** Drops an index. Transactions that have read it conflict. */
+  default CommitResult<@Nullable Void> dropIndex(String indexName) {
+    return write(transaction -> transaction.dropIndex(indexName));
+  }
+
+  /**
+   * Waits until an index answers queries, and returns a revision at which it does.
+   *
+   * @throws RejectedException if the index does not exist or its build failed
+   * @throws UnavailableException with {@code INDEX_NOT_READY} after {@code timeout} or an interrupt
+   */
+  default long waitForIndex(String indexName, Duration timeout) {
+    return IndexWaiter.waitForIndex(this, indexName, timeout);
+  }
+
+  /** Returns a writer for jobs that are too large for one commit. */
+  default BulkWriter openBulkWriter() {
+    return new BulkWriter(this);
+  }
+
+  /** Returns the counters of this client's transactions. */
+  CommitStatistics getCommitStatistics();
+
+  /** The non-blocking form of {@link #close}. */
+  CompletableFuture<@Nullable Void> closeAsync();
+
+  /**
+   * Releases connections, threads and memory. Commits in flight fail with {@link
+   * OutcomeUnknownException}; later calls fail with {@code CLOSED}.
+   */
+  @Override
+  void close();
+}

@@ -1,0 +1,120 @@
+package io.revmirror.client;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.revmirror.client.internal.ClientConfig;
+import io.revmirror.client.internal.ClientContext;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.runtime.Environment;
+import io.revmirror.protocol.runtime.SystemEnvironment;
+import io.revmirror.protocol.security.TlsConfig;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** The settings that {@link MirrorBuilder} and {@link StoreClientBuilder} share. */
+public abstract sealed class ClientBuilder<B extends ClientBuilder<B>>
+    permits MirrorBuilder, StoreClientBuilder {
+  private static final Duration MAX_TIMEOUT = Duration.ofDays(3650);
+
+  private List<Endpoint> endpoints = List.of();
+  private String clientName = "pid-" + ProcessHandle.current().pid();
+  private @Nullable TlsConfig tlsConfig;
+  private long commitTimeoutNanos = SECONDS.toNanos(10);
+  private long readTimeoutNanos = SECONDS.toNanos(3);
+  private Executor executor = Thread::startVirtualThread;
+  private @Nullable Environment environment;
+  private RevisionFloor revisionFloor = RevisionFloor.PROCESS;
+
+  ClientBuilder() {}
+
+  /**
+   * Sets the nodes to contact first, as comma-separated {@code host:port} pairs. The other members
+   * are discovered through any one of them. Required.
+   */
+  public B endpoints(String endpoints) {
+    return endpoints(Endpoint.parseList(endpoints));
+  }
+
+  /** Sets the nodes to contact first. */
+  public B endpoints(List<Endpoint> endpoints) {
+    this.endpoints = endpoints.stream().distinct().toList();
+    return getThis();
+  }
+
+  /** Sets the name under which the store's status lists this client. Default: the process id. */
+  public B clientName(String clientName) {
+    this.clientName = requireNonNull(clientName, "clientName");
+    return getThis();
+  }
+
+  /** Sets the certificates for mutual TLS. Default: null, for nodes on loopback without TLS. */
+  public B tls(@Nullable TlsConfig tlsConfig) {
+    this.tlsConfig = tlsConfig;
+    return getThis();
+  }
+
+  /** Sets how long a transaction may take, retries included. Default: 10 s. */
+  public B commitTimeout(Duration commitTimeout) {
+    commitTimeoutNanos = toTimeoutNanos("commitTimeout", commitTimeout);
+    return getThis();
+  }
+
+  /** Sets how long a read may wait for a revision or for a node's reply. Default: 3 s. */
+  public B readTimeout(Duration readTimeout) {
+    readTimeoutNanos = toTimeoutNanos("readTimeout", readTimeout);
+    return getThis();
+  }
+
+  /**
+   * Sets where listeners, asynchronous callbacks and future completions run. It must accept every
+   * task and must not run it on the calling thread. Default: a virtual thread for each task.
+   */
+  public B executor(Executor executor) {
+    this.executor = requireNonNull(executor, "executor");
+    return getThis();
+  }
+
+  /**
+   * Replaces the clock, threads, network and disk, as a simulator does. The caller closes {@code
+   * environment}, and its network replaces the {@link #tls} setting.
+   */
+  public B environment(Environment environment) {
+    this.environment = requireNonNull(environment, "environment");
+    return getThis();
+  }
+
+  /** Replaces the JVM-wide {@link RevisionFloor}, so that the client acts as another process. */
+  public B revisionFloor(RevisionFloor revisionFloor) {
+    this.revisionFloor = requireNonNull(revisionFloor, "revisionFloor");
+    return getThis();
+  }
+
+  abstract B getThis();
+
+  ClientContext createContext() {
+    if (endpoints.isEmpty()) {
+      throw new IllegalStateException("endpoints must be set, such as \"store1:7400,store2:7400\"");
+    }
+    ClientConfig config =
+        new ClientConfig(
+            endpoints,
+            clientName,
+            commitTimeoutNanos,
+            readTimeoutNanos,
+            executor,
+            revisionFloor::getClusterFloor);
+    return environment == null
+        ? new ClientContext(config, SystemEnvironment.create(tlsConfig), true)
+        : new ClientContext(config, environment, false);
+  }
+
+  static long toTimeoutNanos(String parameterName, Duration timeout) {
+    if (!timeout.isPositive()) {
+      throw new IllegalArgumentException(parameterName + " must be positive: " + timeout);
+    }
+    return (timeout.compareTo(MAX_TIMEOUT) < 0 ? timeout : MAX_TIMEOUT).toNanos();
+  }
+}

@@ -1,0 +1,73 @@
+package io.revmirror.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.cluster.ClusterConnections;
+import io.revmirror.client.internal.sync.LoadOptions;
+import io.revmirror.client.internal.sync.MirrorSync;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+
+/** Assembles a client whose views are on its own replica. */
+final class DefaultMirror extends AbstractClient implements Mirror {
+  private final MirrorSync sync;
+  private final Executor executor;
+
+  private DefaultMirror(ClientContext context, ClusterConnections cluster, MirrorSync sync) {
+    super(context, cluster, sync.createBackend());
+    this.sync = sync;
+    this.executor = context.getConfig().executor();
+  }
+
+  static DefaultMirror start(ClientContext context, LoadOptions options) {
+    try {
+      ClusterConnections cluster = new ClusterConnections(context);
+      DefaultMirror mirror =
+          new DefaultMirror(context, cluster, new MirrorSync(context, cluster, options));
+      context.start();
+      return mirror;
+    } catch (RuntimeException e) {
+      context.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public void waitUntilReady(Duration timeout) {
+    Futures.joinFuture(sync.waitUntilFresh(ClientBuilder.toTimeoutNanos("timeout", timeout)));
+  }
+
+  @Override
+  public ListenerRegistration addListener(ChangeListener listener) {
+    ListenerDispatcher dispatcher =
+        new ListenerDispatcher(requireNonNull(listener, "listener"), executor);
+    sync.addSubscriber(dispatcher);
+    return () -> {
+      dispatcher.close();
+      sync.removeSubscriber(dispatcher);
+    };
+  }
+
+  @Override
+  public MirrorStatistics getStatistics() {
+    return sync.getStatistics();
+  }
+
+  /** Waits until the mirror serves, for as long as each {@code timeoutNanos} brings progress. */
+  void waitForFirstLoad(long timeoutNanos) {
+    while (true) {
+      BooleanSupplier hasProgress = sync.trackProgress();
+      try {
+        Futures.joinFuture(sync.waitUntilFresh(timeoutNanos));
+        return;
+      } catch (UnavailableException e) {
+        if (!hasProgress.getAsBoolean()) {
+          throw e;
+        }
+      }
+    }
+  }
+}

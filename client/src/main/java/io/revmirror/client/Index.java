@@ -1,0 +1,39 @@
+package io.revmirror.client;
+
+/**
+ * An immutable handle to an index over the rows of a {@link Table}. It refers to the index by name,
+ * so it stays valid across reloads.
+ *
+ * <p>Rows are ordered by their index fields, then by key. A row with an array field occurs once for
+ * each element that matches.
+ */
+public final class Index<T> {
+  private final Table<T> table;
+  private final String name;
+
+  Index(Table<T> table, String name) {
+    this.table = table;
+    this.name = name;
+  }
+
+  /** Returns the name under which the index was created. */
+  public String getName() {
+    return name;
+  }
+
+  /**
+   * Returns a query for the rows whose leading fields equal {@code values}.
+   *
+   * @param values zero or more of: a {@code String} for a string field, a {@code Long}, {@code
+   *     Integer}, {@code Short} or {@code Byte} for an integer field, a {@code Boolean} for a
+   *     boolean field
+   */
+  public Query<T> select(Object... values) {
+    return Query.ofIndex(table, name, values.clone());
+  }
+
+  @Override
+  public String toString() {
+    return "index '" + name + "'";
+  }
+}

@@ -1,0 +1,38 @@
+package io.revmirror.client;
+
+import java.time.Duration;
+
+/**
+ * A full, indexed copy of the store in this process's off-heap memory. Reads take no lock and no
+ * network round trip; transactions read locally and commit through the leader.
+ *
+ * <pre>{@code
+ * try (Mirror mirror = Mirror.builder().endpoints("store1:7400,store2:7400").connect()) {
+ *   Table<Device> devices = Table.ofJson("devices/", Device.class);
+ *   Optional<Device> device = mirror.read(view -> view.get(devices, "truck-17")).value();
+ * }
+ * }</pre>
+ */
+public interface Mirror extends Client {
+
+  /** Returns a builder with default settings. */
+  static MirrorBuilder builder() {
+    return new MirrorBuilder();
+  }
+
+  /**
+   * Waits until the mirror serves reads.
+   *
+   * @throws UnavailableException if it does not within {@code timeout}; the mirror keeps trying
+   */
+  void waitUntilReady(Duration timeout);
+
+  /**
+   * Calls {@code listener} for every later commit, in revision order and one call at a time. A slow
+   * listener delays neither the mirror nor other listeners.
+   */
+  ListenerRegistration addListener(ChangeListener listener);
+
+  /** Returns the current state and counters. */
+  MirrorStatistics getStatistics();
+}

@@ -1,0 +1,74 @@
+package io.revmirror.client;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.revmirror.client.internal.sync.LoadOptions;
+import io.revmirror.protocol.Endpoint;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Builds a {@link Mirror}. */
+public final class MirrorBuilder extends ClientBuilder<MirrorBuilder> {
+  private long connectTimeoutNanos = SECONDS.toNanos(30);
+  private @Nullable Path cacheDirectory;
+  private @Nullable Endpoint peerEndpoint;
+
+  MirrorBuilder() {}
+
+  /** Sets how long {@link #connect()} waits while the mirror makes no progress. Default: 30 s. */
+  public MirrorBuilder connectTimeout(Duration connectTimeout) {
+    connectTimeoutNanos = toTimeoutNanos("connectTimeout", connectTimeout);
+    return this;
+  }
+
+  /**
+   * Sets a directory in which the mirror saves its copy when it closes, so that the next start
+   * needs only the changes since. The file holds all data, unencrypted. Default: none.
+   */
+  public MirrorBuilder cacheDirectory(Path cacheDirectory) {
+    this.cacheDirectory = cacheDirectory.toAbsolutePath();
+    return this;
+  }
+
+  /**
+   * Sets the {@code host:port} on which this mirror exchanges snapshot chunks with other loading
+   * mirrors, which spares the store when many load at once. Port 0 picks a free port. Default:
+   * none.
+   */
+  public MirrorBuilder peerListenAddress(String address) {
+    peerEndpoint = Endpoint.parse(address);
+    return this;
+  }
+
+  /**
+   * Starts a mirror and waits until it serves reads.
+   *
+   * @throws UnavailableException if it makes no progress for the connect timeout
+   * @throws RejectedException if the store denies access
+   */
+  public Mirror connect() {
+    DefaultMirror mirror =
+        DefaultMirror.start(createContext(), new LoadOptions(cacheDirectory, peerEndpoint));
+    try {
+      mirror.waitForFirstLoad(connectTimeoutNanos);
+      return mirror;
+    } catch (RuntimeException e) {
+      mirror.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Starts a mirror and returns at once, even while the store is down. Reads fail with {@code
+   * NOT_READY} until it has loaded.
+   */
+  public Mirror start() {
+    return DefaultMirror.start(createContext(), new LoadOptions(cacheDirectory, peerEndpoint));
+  }
+
+  @Override
+  MirrorBuilder getThis() {
+    return this;
+  }
+}

@@ -1,0 +1,138 @@
+package io.revmirror.client;
+
+import io.revmirror.client.internal.codec.Utf8Codec;
+import io.revmirror.client.internal.read.RowSource;
+import io.revmirror.engine.model.FieldType;
+import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.IndexKeyBuilder;
+import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.protocol.ErrorCode;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The positions that a {@link Query} selects, given the indexes of one revision.
+ *
+ * @param space {@link Keys#ROW_SPACE} or the id of an index
+ */
+record ResolvedQuery(int space, KeyRange range) {
+  private static final KeyRange EMPTY_RANGE = new KeyRange(new byte[0], new byte[0]);
+
+  static ResolvedQuery resolveQuery(Query<?> query, RowSource source) {
+    return switch (query.selector) {
+      case Query.KeySelector(KeyRange range) ->
+          new ResolvedQuery(
+              Keys.ROW_SPACE,
+              narrowRange(query, range, bound -> KeyRange.ofKey(encodeKey(query.table, bound))));
+      case Query.IndexSelector(String indexName, Object[] values) ->
+          resolveIndexQuery(query, getReadyIndex(source.getCatalog(), indexName), values);
+    };
+  }
+
+  private static IndexDefinition getReadyIndex(IndexCatalog catalog, String indexName) {
+    IndexDefinition index = catalog.findByName(indexName);
+    if (index == null) {
+      throw new RejectedException(
+          ErrorCode.INDEX_NOT_FOUND, "index " + indexName + " does not exist");
+    }
+    return switch (index.state()) {
+      case READY -> index;
+      case BUILDING ->
+          throw new UnavailableException(
+              ErrorCode.INDEX_NOT_READY, "index " + indexName + " is still being built");
+      case FAILED ->
+          throw new RejectedException(
+              ErrorCode.INDEX_FAILED,
+              "the build of index " + indexName + " failed: " + index.failure());
+    };
+  }
+
+  private static ResolvedQuery resolveIndexQuery(
+      Query<?> query, IndexDefinition index, Object[] values) {
+    IndexSpec spec = index.spec();
+    if (!query.table.containsKey(spec.keyPrefix())) {
+      throw new IllegalArgumentException(
+          "index %s covers prefix '%s', which is not within %s"
+              .formatted(spec.name(), Keys.toDisplayString(spec.keyPrefix()), query.table));
+    }
+    byte[] prefix = encodeFields(spec, 0, values);
+    KeyRange range =
+        narrowRange(
+            query,
+            KeyRange.ofPrefix(prefix),
+            bound ->
+                KeyRange.ofPrefix(Keys.concat(prefix, encodeFields(spec, values.length, bound))));
+    return new ResolvedQuery(index.id(), range);
+  }
+
+  /** Applies the bounds and the cursor; {@code toEqualRange} gives the positions of one value. */
+  private static KeyRange narrowRange(
+      Query<?> query, KeyRange selected, Function<Object, KeyRange> toEqualRange) {
+    KeyRange range = selected;
+    if (query.lowerBound != null) {
+      KeyRange equal = toEqualRange.apply(query.lowerBound.value());
+      byte[] from = query.lowerBound.inclusive() ? equal.from() : equal.toExclusive();
+      range = from == null ? EMPTY_RANGE : range.intersectWith(new KeyRange(from, null));
+    }
+    if (query.upperBound != null) {
+      KeyRange equal = toEqualRange.apply(query.upperBound.value());
+      byte[] toExclusive = query.upperBound.inclusive() ? equal.toExclusive() : equal.from();
+      range = range.intersectWith(new KeyRange(range.from(), toExclusive));
+    }
+    return query.cursor == null
+        ? range
+        : range.getRemainingRange(query.cursor.getPosition(), query.isReverse);
+  }
+
+  private static byte[] encodeKey(Table<?> table, Object bound) {
+    return switch (bound) {
+      case String text -> table.toRawKey(text);
+      case byte[] bytes -> table.toRawKey(bytes);
+      default ->
+          throw new IllegalArgumentException(
+              "a key bound must be a String or byte[], not " + bound.getClass().getName());
+    };
+  }
+
+  private static byte[] encodeFields(IndexSpec spec, int firstFieldIndex, Object... values) {
+    int usedFieldCount = firstFieldIndex + values.length;
+    if (usedFieldCount > spec.fields().size()) {
+      throw new IllegalArgumentException(
+          "the query uses %d fields, but index %s has %d"
+              .formatted(usedFieldCount, spec.name(), spec.fields().size()));
+    }
+    IndexKeyBuilder builder = new IndexKeyBuilder();
+    for (int fieldIndex = firstFieldIndex; fieldIndex < usedFieldCount; fieldIndex++) {
+      appendField(builder, spec, fieldIndex, values[fieldIndex - firstFieldIndex]);
+    }
+    return builder.build();
+  }
+
+  private static void appendField(
+      IndexKeyBuilder builder, IndexSpec spec, int fieldIndex, @Nullable Object value) {
+    FieldType type = spec.fields().get(fieldIndex).type();
+    if (type == FieldType.STRING && value instanceof String text) {
+      byte[] utf8 = Utf8Codec.encodeText(text);
+      builder.appendUtf8(utf8, 0, utf8.length);
+    } else if (type == FieldType.INTEGER && value instanceof Number number && isInteger(number)) {
+      builder.appendInteger(number.longValue());
+    } else if (type == FieldType.BOOLEAN && value instanceof Boolean flag) {
+      builder.appendBoolean(flag);
+    } else {
+      String actualType = value == null ? "null" : value.getClass().getSimpleName();
+      throw new IllegalArgumentException(
+          "field %d of index %s has type %s, but the query gives %s"
+              .formatted(fieldIndex, spec.name(), type, actualType));
+    }
+  }
+
+  private static boolean isInteger(Number number) {
+    return number instanceof Long
+        || number instanceof Integer
+        || number instanceof Short
+        || number instanceof Byte;
+  }
+}

@@ -1,0 +1,78 @@
+package io.revmirror.client;
+
+import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.TransactionId;
+import java.util.function.Consumer;
+
+/**
+ * One attempt of a transaction. Gets, queries and counts include its earlier writes. The commit is
+ * rejected if a row, absent key, key range or index entry that it read has changed.
+ *
+ * <p>Guards ({@code require...}) and {@link #increment} are evaluated by the leader at the commit's
+ * own revision. They read nothing, so they never conflict.
+ */
+public interface Transaction extends View {
+
+  /** Writes {@code value} at a raw key. */
+  void put(byte[] key, byte[] value);
+
+  /**
+   * Writes {@code value} at {@code key}. If this transaction has read the row, JSON members that
+   * the class of {@code value} does not know are kept; otherwise the row is replaced whole.
+   */
+  <T> void put(Table<T> table, String key, T value);
+
+  /** Deletes the row at a raw key, if there is one. */
+  void delete(byte[] key);
+
+  /** Deletes the row at {@code key}, if there is one. */
+  default void delete(Table<?> table, String key) {
+    delete(table.toRawKey(key));
+  }
+
+  /**
+   * Adds {@code delta} to the integer at the JSON Pointer {@code pointer} of the row at a raw key.
+   * An absent row or member counts as 0.
+   */
+  void increment(byte[] key, String pointer, long delta);
+
+  /** Adds {@code delta} to the integer at the JSON Pointer {@code pointer} of the row. */
+  default void increment(Table<?> table, String key, String pointer, long delta) {
+    increment(table.toRawKey(key), pointer, delta);
+  }
+
+  /** Rejects the commit unless the row at a raw key has {@code modRevision} before it. */
+  void requireModRevision(byte[] key, long modRevision);
+
+  /** Rejects the commit unless the row has {@code modRevision} before it. */
+  default void requireModRevision(Table<?> table, String key, long modRevision) {
+    requireModRevision(table.toRawKey(key), modRevision);
+  }
+
+  /** Rejects the commit unless a raw key is absent before it. */
+  void requireAbsent(byte[] key);
+
+  /** Rejects the commit unless {@code key} is absent before it. */
+  default void requireAbsent(Table<?> table, String key) {
+    requireAbsent(table.toRawKey(key));
+  }
+
+  /** Rejects the commit if {@code indexQuery} would match more than {@code maxCount} after it. */
+  void requireCountAtMost(Query<?> indexQuery, long maxCount);
+
+  /** Rejects the commit if {@code indexQuery} would match fewer than {@code minCount} after it. */
+  void requireCountAtLeast(Query<?> indexQuery, long minCount);
+
+  /** Creates an index. This must be the only write of the transaction. */
+  void createIndex(IndexSpec spec);
+
+  /** Drops an index. This must be the only write of the transaction. */
+  void dropIndex(String indexName);
+
+  /**
+   * Passes the id of this attempt to {@code action} before anything is sent. Store the id durably
+   * there, and {@link Client#resolveCommit} can settle the outcome even if this process dies. If
+   * {@code action} throws, nothing is committed.
+   */
+  void beforeCommit(Consumer<TransactionId> action);
+}

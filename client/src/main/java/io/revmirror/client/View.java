@@ -1,0 +1,54 @@
+package io.revmirror.client;
+
+import io.revmirror.engine.model.IndexDefinition;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * All rows and indexes at exactly one revision. A view is used by one thread at a time, and throws
+ * {@link IllegalStateException} once it has ended. Everything it returns is a copy that stays
+ * valid.
+ */
+public interface View {
+
+  /** Returns the revision that every read of this view reflects. */
+  long getRevision();
+
+  /** Returns the value at a raw key. */
+  Optional<byte[]> get(byte[] key);
+
+  /** Returns the value at {@code key}, which excludes the prefix of {@code table}. */
+  <T> Optional<T> get(Table<T> table, String key);
+
+  /** Returns the value and revisions at a raw key. */
+  Optional<Row<byte[]>> getRow(byte[] key);
+
+  /** Returns the value and revisions at {@code key}. */
+  <T> Optional<Row<T>> getRow(Table<T> table, String key);
+
+  /** Returns the rows whose leading index fields equal {@code values}, in index order. */
+  default <T> List<Row<T>> find(Index<T> index, Object... values) {
+    return find(index.select(values));
+  }
+
+  /** Returns the rows that match {@code query}. */
+  <T> List<Row<T>> find(Query<T> query);
+
+  /** Returns the rows that match {@code query}, and a cursor if its limit was reached. */
+  <T> Page<T> findPage(Query<T> query);
+
+  /** Passes the rows that match {@code query} to {@code action} without collecting them. */
+  <T> void forEach(Query<T> query, Consumer<Row<T>> action);
+
+  /** Counts the rows whose leading index fields equal {@code values}, without a scan. */
+  default long count(Index<?> index, Object... values) {
+    return count(index.select(values));
+  }
+
+  /** Returns the size of the result of {@link #find(Query)}, without a scan. */
+  long count(Query<?> query);
+
+  /** Returns the indexes that exist at this revision, in order of creation. */
+  List<IndexDefinition> listIndexes();
+}

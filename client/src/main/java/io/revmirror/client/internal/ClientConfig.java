@@ -1,0 +1,22 @@
+package io.revmirror.client.internal;
+
+import io.revmirror.protocol.Endpoint;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+
+/**
+ * The settings of one client.
+ *
+ * @param executor runs application code, which never runs on the event loop
+ * @param revisionFloors gives the highest revision of a cluster that this process has seen
+ */
+public record ClientConfig(
+    List<Endpoint> endpoints,
+    String clientName,
+    long commitTimeoutNanos,
+    long readTimeoutNanos,
+    Executor executor,
+    Function<UUID, AtomicLong> revisionFloors) {}

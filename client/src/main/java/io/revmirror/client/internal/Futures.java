@@ -1,0 +1,70 @@
+package io.revmirror.client.internal;
+
+import static java.util.Objects.requireNonNull;
+
+import io.revmirror.client.RevmirrorException;
+import io.revmirror.protocol.rpc.RpcException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Operations on futures that keep exceptions visible and unwrapped. */
+public final class Futures {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Futures.class);
+
+  private Futures() {}
+
+  /** Passes the result or the unwrapped failure to {@code callback}, and logs what that throws. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public static <T extends @Nullable Object> void addCallback(
+      CompletableFuture<T> future, BiConsumer<@Nullable T, @Nullable Throwable> callback) {
+    future.whenComplete(
+        (result, failure) -> {
+          try {
+            callback.accept(result, failure == null ? null : unwrapFailure(failure));
+          } catch (RuntimeException | Error e) {
+            LOGGER.error("A client callback failed", e);
+          }
+        });
+  }
+
+  /** Passes the outcome of a call to {@code onReply} or {@code onFailure}. */
+  public static <T> void handleReply(
+      CompletableFuture<T> call, Consumer<T> onReply, Consumer<RpcException> onFailure) {
+    addCallback(
+        call,
+        (reply, failure) -> {
+          if (failure == null) {
+            onReply.accept(requireNonNull(reply));
+          } else {
+            onFailure.accept(RpcException.from(failure));
+          }
+        });
+  }
+
+  /** Waits for {@code future}, and throws its failure with the stack trace of the caller. */
+  public static <T extends @Nullable Object> T joinFuture(CompletableFuture<T> future) {
+    try {
+      return future.join();
+    } catch (CompletionException e) {
+      switch (unwrapFailure(e)) {
+        case RevmirrorException failure -> {
+          failure.setStackTrace(Thread.currentThread().getStackTrace());
+          throw failure;
+        }
+        case RuntimeException failure -> throw failure;
+        case Error error -> throw error;
+        default -> throw e;
+      }
+    }
+  }
+
+  public static Throwable unwrapFailure(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return failure instanceof CompletionException && cause != null ? cause : failure;
+  }
+}

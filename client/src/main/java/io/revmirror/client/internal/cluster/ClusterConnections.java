@@ -1,0 +1,248 @@
+package io.revmirror.client.internal.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.Failures;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.cluster.Member;
+import io.revmirror.protocol.cluster.Topology;
+import io.revmirror.protocol.rpc.RpcConnection;
+import io.revmirror.protocol.rpc.RpcException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a connection to every node. A new leader therefore announces itself on a connection that is
+ * already open, and a failover costs the client neither polling nor a handshake. Loop-confined.
+ *
+ * <p>The first node to answer fixes the cluster id, and nodes of other clusters are ignored. The
+ * client follows a restored cluster, which has a new id, only if no node of the old one answers and
+ * a majority of the configured endpoints report the new id.
+ */
+public final class ClusterConnections {
+  /** How long an operation waits for a leader: longer than a failover, yet a prompt refusal. */
+  public static final long MAX_FAILOVER_NANOS = SECONDS.toNanos(2);
+
+  private static final long DISCOVERY_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClusterConnections.class);
+
+  private final ClientContext context;
+  private final List<NodeLink> configuredLinks;
+  private final Map<Endpoint, NodeLink> discoveredLinks = new LinkedHashMap<>();
+  private final List<Runnable> changeHandlers = new ArrayList<>();
+
+  private List<NodeLink> connectedLinks = List.of();
+  private @Nullable UUID clusterId;
+  private long discoveryDeadlineNanos;
+  private @Nullable RpcConnection leader;
+
+  /** Counted in ticks, so that a pause of this process is not taken for a loss of quorum. */
+  private long leaderlessTicks;
+
+  private volatile AtomicLong revisionFloor = new AtomicLong();
+
+  public ClusterConnections(ClientContext context) {
+    this.context = context;
+    configuredLinks = context.getConfig().endpoints().stream().map(this::createLink).toList();
+    context.addComponent(this::onTick, () -> streamLinks().forEach(NodeLink::close));
+  }
+
+  /** Calls {@code handler} after any change of connections, leader or cluster id. */
+  public void addChangeHandler(Runnable handler) {
+    changeHandlers.add(handler);
+  }
+
+  public @Nullable UUID getClusterId() {
+    return clusterId;
+  }
+
+  /** Returns the highest revision of the cluster that this process has seen. Thread-safe. */
+  public long getRevisionFloor() {
+    return revisionFloor.get();
+  }
+
+  /** Thread-safe. Only the first caller with a new revision writes to shared memory. */
+  public void raiseRevisionFloor(long revision) {
+    AtomicLong floor = revisionFloor;
+    if (revision > floor.get()) {
+      floor.accumulateAndGet(revision, Math::max);
+    }
+  }
+
+  public @Nullable RpcConnection getLeader() {
+    return leader != null && leader.isOpen() ? leader : null;
+  }
+
+  /** Returns the endpoints of all known nodes, reachable or not. */
+  public List<Endpoint> getEndpoints() {
+    return streamLinks().map(NodeLink::getEndpoint).toList();
+  }
+
+  /** Returns the connected nodes, the best source for a client with {@code seed} first. */
+  public List<NodeLink> rankNodes(long seed) {
+    return connectedLinks.stream()
+        .sorted(NodeRanking.createOrder(seed, context.getNanoTime()))
+        .toList();
+  }
+
+  public boolean isHealthyFollower(NodeLink link) {
+    return leader != null && NodeRanking.isHealthyFollower(link, context.getNanoTime());
+  }
+
+  /** Returns whether all nodes have had time to answer, so that a choice among them is even. */
+  public boolean isDiscoveryComplete() {
+    return clusterId != null
+        && (context.hasPassed(discoveryDeadlineNanos)
+            || streamLinks().noneMatch(NodeLink::isFirstDialPending));
+  }
+
+  /** Returns whether no leader has been reachable for longer than a failover takes. */
+  public boolean isQuorumLost() {
+    return leader == null && leaderlessTicks * ClientContext.TICK_NANOS > MAX_FAILOVER_NANOS;
+  }
+
+  /** Returns the cause if a majority of the configured endpoints reject this client, else null. */
+  public @Nullable RevmirrorException findAccessFailure() {
+    List<RpcException> denials =
+        streamDialFailures().filter(failure -> Failures.isAccessDenied(failure.getCode())).toList();
+    return connectedLinks.isEmpty() && 2 * denials.size() > configuredLinks.size()
+        ? Failures.fromRpc(denials.getFirst())
+        : null;
+  }
+
+  /** Returns the failure of an operation for which no leader was found. */
+  public RevmirrorException createNoQuorumFailure() {
+    RevmirrorException accessFailure = findAccessFailure();
+    if (accessFailure != null) {
+      return accessFailure;
+    }
+    String causes =
+        streamDialFailures()
+            .map(failure -> "; " + failure.getMessage())
+            .collect(Collectors.joining());
+    return Failures.fromCode(
+        ErrorCode.NO_QUORUM,
+        "no leader with a majority is among the %d reachable nodes%s"
+            .formatted(connectedLinks.size(), causes));
+  }
+
+  private void onTick() {
+    leaderlessTicks = leader == null ? leaderlessTicks + 1 : 0;
+    streamLinks().forEach(NodeLink::dialIfDue);
+  }
+
+  private void onLinkChanged() {
+    if (context.isClosed()) {
+      return;
+    }
+    selectCluster();
+    Topology topology = findNewestTopology();
+    if (topology != null) {
+      discoverMembers(topology);
+    }
+    connectedLinks = streamConnectedLinks().toList();
+    leader = topology == null ? null : findLeader(topology);
+    if (leader != null) {
+      leaderlessTicks = 0;
+    }
+    changeHandlers.forEach(Runnable::run);
+  }
+
+  private void selectCluster() {
+    if (streamConnectedLinks().findAny().isPresent()) {
+      return;
+    }
+    List<UUID> reportedIds =
+        configuredLinks.stream().flatMap(link -> Stream.ofNullable(link.getClusterId())).toList();
+    for (UUID reportedId : reportedIds) {
+      if (clusterId == null
+          || 2 * Collections.frequency(reportedIds, reportedId) > configuredLinks.size()) {
+        if (clusterId != null) {
+          LOGGER.warn("Cluster {} has been replaced by cluster {}", clusterId, reportedId);
+        }
+        clusterId = reportedId;
+        revisionFloor = context.getConfig().revisionFloors().apply(reportedId);
+        discoveryDeadlineNanos = context.getNanoTime() + DISCOVERY_TIMEOUT_NANOS;
+        return;
+      }
+    }
+  }
+
+  /** Prefers a topology with a leader, then a higher term, then the leader's own report. */
+  private @Nullable Topology findNewestTopology() {
+    return streamConnectedLinks()
+        .filter(link -> !link.getTopology().members().isEmpty())
+        .max(
+            Comparator.<NodeLink, Boolean>comparing(link -> link.getTopology().leaderId() != 0)
+                .thenComparingLong(link -> link.getTopology().term())
+                .thenComparing(link -> link.getTopology().leaderId() == link.getNodeId()))
+        .map(NodeLink::getTopology)
+        .orElse(null);
+  }
+
+  private @Nullable RpcConnection findLeader(Topology newest) {
+    for (NodeLink link : connectedLinks) {
+      Topology own = link.getTopology();
+      boolean hasSteppedDown = own.term() >= newest.term() && own.leaderId() != link.getNodeId();
+      if (link.getNodeId() == newest.leaderId() && !hasSteppedDown) {
+        return link.getConnection();
+      }
+    }
+    return null;
+  }
+
+  /** Dials the advertised endpoint of each member that no configured endpoint leads to. */
+  private void discoverMembers(Topology topology) {
+    List<Endpoint> endpoints =
+        topology.members().stream()
+            .filter(member -> !isConfigured(member))
+            .map(Member::endpoint)
+            .toList();
+    for (NodeLink link : List.copyOf(discoveredLinks.values())) {
+      if (!endpoints.contains(link.getEndpoint())) {
+        discoveredLinks.remove(link.getEndpoint());
+        link.close();
+      }
+    }
+    endpoints.forEach(
+        endpoint -> discoveredLinks.computeIfAbsent(endpoint, this::createLink).dialIfDue());
+  }
+
+  private boolean isConfigured(Member member) {
+    return configuredLinks.stream()
+        .anyMatch(
+            link ->
+                link.getEndpoint().equals(member.endpoint()) || link.getNodeId() == member.id());
+  }
+
+  private NodeLink createLink(Endpoint endpoint) {
+    return new NodeLink(context, endpoint, this::onLinkChanged);
+  }
+
+  private Stream<NodeLink> streamLinks() {
+    return Stream.concat(configuredLinks.stream(), discoveredLinks.values().stream());
+  }
+
+  private Stream<NodeLink> streamConnectedLinks() {
+    return streamLinks().filter(link -> clusterId != null && clusterId.equals(link.getClusterId()));
+  }
+
+  private Stream<RpcException> streamDialFailures() {
+    return configuredLinks.stream().flatMap(link -> Stream.ofNullable(link.getLastFailure()));
+  }
+}

@@ -1,0 +1,2 @@
+/** The built-in value codecs of tables. */
+package io.revmirror.client.internal.codec;

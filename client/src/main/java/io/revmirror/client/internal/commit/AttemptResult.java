@@ -1,0 +1,18 @@
+package io.revmirror.client.internal.commit;
+
+import io.revmirror.client.RevmirrorException;
+import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.commit.Conflict;
+
+/** How an attempt ended, unless it ended the whole transaction with an exception. */
+public sealed interface AttemptResult {
+
+  /** A majority has synced the commit. */
+  record Saved(TransactionId transactionId, long revision) implements AttemptResult {}
+
+  /** Something that the attempt read has changed. */
+  record Conflicted(Conflict conflict) implements AttemptResult {}
+
+  /** The attempt did not commit and never will, but a new attempt may. */
+  record Aborted(RevmirrorException cause) implements AttemptResult {}
+}

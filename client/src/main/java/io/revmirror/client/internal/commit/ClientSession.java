@@ -1,0 +1,74 @@
+package io.revmirror.client.internal.commit;
+
+import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.rpc.RpcConnection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+
+/**
+ * Numbers the attempts of one client session, and tells the store which outcomes it must retain:
+ * those above the watermark, and those that were reported to the application as unknown (P2).
+ */
+final class ClientSession {
+  private static final int MAX_UNRESOLVED_SEQUENCES = 1024;
+
+  private final long sessionId;
+  private final UUID clusterId;
+  private final LinkedHashSet<Long> openSequences = new LinkedHashSet<>();
+  private final Set<Long> unresolvedSequences = new LinkedHashSet<>();
+  private long lastSequence;
+  private boolean isExpired;
+
+  ClientSession(long sessionId, UUID clusterId) {
+    this.sessionId = sessionId;
+    this.clusterId = clusterId;
+  }
+
+  /**
+   * Returns whether new attempts may use this session. One with many unknown outcomes is left as it
+   * is, since the store keeps its outcomes for 24 hours anyway.
+   */
+  boolean isUsableWith(RpcConnection leader) {
+    return !isExpired && belongsTo(leader) && unresolvedSequences.size() < MAX_UNRESOLVED_SEQUENCES;
+  }
+
+  boolean belongsTo(RpcConnection connection) {
+    return clusterId.equals(connection.getWelcome().clusterId());
+  }
+
+  void markExpired() {
+    isExpired = true;
+  }
+
+  TransactionId beginAttempt() {
+    openSequences.add(++lastSequence);
+    return new TransactionId(sessionId, lastSequence);
+  }
+
+  void endAttempt(TransactionId transactionId, boolean isOutcomeKnown) {
+    openSequences.remove(transactionId.sequence());
+    if (!isOutcomeKnown) {
+      unresolvedSequences.add(transactionId.sequence());
+    }
+  }
+
+  CommitRequest createRequest(TransactionId transactionId, CommitPayload payload) {
+    return new CommitRequest(
+        transactionId,
+        openSequences.getFirst() - 1,
+        List.copyOf(unresolvedSequences),
+        payload.readRevision(),
+        payload.readKeys(),
+        payload.readRanges(),
+        payload.guards(),
+        payload.writes());
+  }
+
+  /** Records that the store has replicated the unresolved sequences of {@code request}. */
+  void onCommitted(CommitRequest request) {
+    request.unresolvedSequences().forEach(unresolvedSequences::remove);
+  }
+}

@@ -1,0 +1,205 @@
+package io.revmirror.client.internal.commit;
+
+import static java.util.Objects.requireNonNull;
+
+import io.revmirror.client.OutcomeUnknownException;
+import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.Failures;
+import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.cluster.ClusterConnections;
+import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.commit.Committed;
+import io.revmirror.protocol.commit.Conflict;
+import io.revmirror.protocol.commit.ResolveRequest;
+import io.revmirror.protocol.commit.Resolved;
+import io.revmirror.protocol.rpc.RpcConnection;
+import io.revmirror.protocol.rpc.RpcException;
+import io.revmirror.protocol.runtime.EventLoop;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to commit a payload under one transaction id.
+ *
+ * <p>Safety (P2, P9): {@code mayCommit} is set before the request enters a buffer. It is cleared
+ * only by a definite reply to that very request, or by a resolution, which fences the id. While it
+ * is set, the only request sent is {@link ResolveRequest}, and every failure is reported as an
+ * unknown outcome. So a refused attempt never takes effect, and no body reruns while it could.
+ */
+final class CommitAttempt extends LeaderCall<AttemptResult> {
+  private record Registration(ClientSession session, TransactionId transactionId) {}
+
+  private final SessionOpener sessionOpener;
+  private final EventLoop loop;
+  private final CommitPayload payload;
+  private final @Nullable Function<TransactionId, CompletableFuture<?>> idAnnouncer;
+  private @Nullable Registration registration;
+  private boolean isAnnouncing;
+  private boolean mayCommit;
+
+  CommitAttempt(
+      ClientContext context,
+      ClusterConnections cluster,
+      SessionOpener sessionOpener,
+      CommitSubmission submission,
+      CompletableFuture<AttemptResult> future) {
+    super(context, cluster, submission.deadlineNanos(), future);
+    this.sessionOpener = sessionOpener;
+    this.loop = context.getLoop();
+    this.payload = submission.payload();
+    this.idAnnouncer = submission.idAnnouncer();
+  }
+
+  @Override
+  void sendNextRequest(RpcConnection leader) {
+    if (registration == null) {
+      registerAttempt(leader);
+    }
+    Registration current = registration;
+    if (current == null || isAnnouncing) {
+      return;
+    }
+    if (!current.session().belongsTo(leader)) {
+      abort(Failures.fromCode(ErrorCode.UNAVAILABLE, "the cluster has been replaced"));
+    } else if (mayCommit) {
+      sendResolve(leader, current.transactionId());
+    } else {
+      sendCommit(leader, current.session(), current.transactionId());
+    }
+  }
+
+  @Override
+  boolean isOutcomePending() {
+    return mayCommit;
+  }
+
+  @Override
+  void abort(RevmirrorException cause) {
+    failAttempt(
+        mayCommit
+            ? new OutcomeUnknownException(
+                ErrorCode.OUTCOME_UNKNOWN,
+                requireNonNull(registration).transactionId(),
+                cause.getLocalizedMessage())
+            : cause);
+  }
+
+  private void registerAttempt(RpcConnection leader) {
+    ClientSession session;
+    try {
+      session = sessionOpener.getSession(leader);
+    } catch (RevmirrorException e) {
+      abort(e);
+      return;
+    }
+    if (session == null) {
+      return;
+    }
+    registration = new Registration(session, session.beginAttempt());
+    if (idAnnouncer != null) {
+      isAnnouncing = true;
+      Futures.addCallback(
+          idAnnouncer.apply(registration.transactionId()),
+          (_, failure) -> loop.execute(() -> onAnnounced(failure)));
+    }
+  }
+
+  private void onAnnounced(@Nullable Throwable failure) {
+    isAnnouncing = false;
+    if (failure == null) {
+      advance();
+    } else {
+      failAttempt(failure);
+    }
+  }
+
+  private void sendCommit(
+      RpcConnection leader, ClientSession session, TransactionId transactionId) {
+    CommitRequest request = session.createRequest(transactionId, payload);
+    mayCommit = true;
+    sendRequest(
+        leader,
+        request,
+        Message.class,
+        reply -> onCommitReply(session, request, reply),
+        failure -> onCommitFailure(session, failure));
+  }
+
+  private void onCommitReply(ClientSession session, CommitRequest request, Message reply) {
+    if (reply instanceof Committed committed) {
+      session.onCommitted(request);
+      finishAttempt(new AttemptResult.Saved(request.transactionId(), committed.revision()));
+    } else if (reply instanceof Conflict conflict) {
+      finishAttempt(new AttemptResult.Conflicted(conflict));
+    } else if (reply instanceof Failure failure) {
+      onCommitFailure(
+          session,
+          new RpcException(failure.code(), RpcException.Delivery.ANSWERED, failure.message()));
+    }
+  }
+
+  /** Ends the attempt, or leaves it for the next {@link #advance()} to resend or resolve. */
+  private void onCommitFailure(ClientSession session, RpcException failure) {
+    mayCommit = isAmbiguous(failure);
+    if (mayCommit || isLeaderFailure(failure)) {
+      return;
+    }
+    if (failure.getCode() == ErrorCode.SESSION_EXPIRED) {
+      session.markExpired();
+    }
+    switch (failure.getCode()) {
+      case SESSION_EXPIRED, REVISION_TOO_OLD ->
+          finishAttempt(new AttemptResult.Aborted(Failures.fromRpc(failure)));
+      // That includes TRANSACTION_FENCED: whoever resolved the id may repeat the work itself.
+      default -> abort(Failures.fromRpc(failure));
+    }
+  }
+
+  private void sendResolve(RpcConnection leader, TransactionId transactionId) {
+    sendRequest(
+        leader,
+        new ResolveRequest(transactionId),
+        Resolved.class,
+        reply -> onResolved(transactionId, reply),
+        this::onResolveFailure);
+  }
+
+  private void onResolved(TransactionId transactionId, Resolved reply) {
+    finishAttempt(
+        reply.committed()
+            ? new AttemptResult.Saved(transactionId, reply.revision())
+            : new AttemptResult.Aborted(
+                Failures.fromCode(
+                    ErrorCode.UNAVAILABLE,
+                    "transaction " + transactionId + " was interrupted and did not commit")));
+  }
+
+  private void onResolveFailure(RpcException failure) {
+    if (!isLeaderFailure(failure) && failure.getCode() != ErrorCode.OVERLOADED) {
+      abort(Failures.fromRpc(failure));
+    }
+  }
+
+  private void finishAttempt(AttemptResult result) {
+    mayCommit = false;
+    endRegistration();
+    future.complete(result);
+  }
+
+  private void failAttempt(Throwable failure) {
+    endRegistration();
+    future.completeExceptionally(failure);
+  }
+
+  private void endRegistration() {
+    if (registration != null) {
+      registration.session().endAttempt(registration.transactionId(), !mayCommit);
+    }
+  }
+}

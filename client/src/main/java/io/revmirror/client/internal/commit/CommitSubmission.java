@@ -1,0 +1,17 @@
+package io.revmirror.client.internal.commit;
+
+import io.revmirror.engine.model.TransactionId;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt, as a transaction hands it to the {@link CommitSender}.
+ *
+ * @param idAnnouncer if not null, receives the transaction id; nothing is sent until its future has
+ *     succeeded
+ */
+public record CommitSubmission(
+    CommitPayload payload,
+    long deadlineNanos,
+    @Nullable Function<TransactionId, CompletableFuture<?>> idAnnouncer) {}

@@ -1,0 +1,136 @@
+package io.revmirror.client.internal.commit;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.Failures;
+import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.cluster.ClusterConnections;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.rpc.RpcConnection;
+import io.revmirror.protocol.rpc.RpcException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operation that needs the leader's answer. It has at most one request outstanding, which it
+ * abandons when the leader changes. Loop-confined.
+ */
+abstract class LeaderCall<T> {
+  private static final long REPLY_TIMEOUT_NANOS = SECONDS.toNanos(4);
+
+  final CompletableFuture<T> future;
+
+  private final ClientContext context;
+  private final ClusterConnections cluster;
+  private final long deadlineNanos;
+  private @Nullable RpcConnection pendingLeader;
+  private long requestCount;
+
+  LeaderCall(
+      ClientContext context,
+      ClusterConnections cluster,
+      long deadlineNanos,
+      CompletableFuture<T> future) {
+    this.context = context;
+    this.cluster = cluster;
+    this.deadlineNanos = deadlineNanos;
+    this.future = future;
+  }
+
+  /** Sends {@code request}. A timeout closes the connection, which may be half-open. */
+  static <R extends Message> CompletableFuture<R> callLeader(
+      RpcConnection leader, Message request, Class<R> replyType) {
+    return leader
+        .call(request, replyType, REPLY_TIMEOUT_NANOS)
+        .whenComplete(
+            (_, error) -> {
+              if (error != null && RpcException.from(error).getCode() == ErrorCode.TIMEOUT) {
+                leader.close();
+              }
+            });
+  }
+
+  /** Returns whether the request may have taken effect, or still may. */
+  static boolean isAmbiguous(RpcException failure) {
+    return switch (failure.getCode()) {
+      case OUTCOME_UNKNOWN, OUTCOME_EXPIRED, TIMEOUT, UNAVAILABLE, INTERNAL ->
+          failure.isPossiblySent();
+      default -> failure.getDelivery() == RpcException.Delivery.POSSIBLY_SENT;
+    };
+  }
+
+  /** Returns whether the cause is the state of the node rather than the request. */
+  static boolean isLeaderFailure(RpcException failure) {
+    return switch (failure.getCode()) {
+      case NOT_LEADER,
+          NOT_READY,
+          NO_QUORUM,
+          CLOSED,
+          STORAGE_FAILURE,
+          OUTCOME_UNKNOWN,
+          TIMEOUT,
+          UNAVAILABLE,
+          INTERNAL ->
+          true;
+      default -> false;
+    };
+  }
+
+  /** Sends the next request to {@code leader}, if the operation is ready to. */
+  abstract void sendNextRequest(RpcConnection leader);
+
+  /** Ends the operation without the leader's answer. */
+  abstract void abort(RevmirrorException cause);
+
+  /** Makes what progress is possible now. Called at each tick and change of the cluster. */
+  final void advance() {
+    if (future.isDone()) {
+      return;
+    }
+    RpcConnection leader = cluster.getLeader();
+    boolean isExpired = context.hasPassed(deadlineNanos);
+    if (leader == null) {
+      if (isExpired || (cluster.isQuorumLost() && !isOutcomePending())) {
+        abort(cluster.createNoQuorumFailure());
+      }
+    } else if (isExpired) {
+      abort(
+          Failures.fromCode(
+              ErrorCode.TIMEOUT,
+              "the leader at "
+                  + leader.getEndpoint()
+                  + " gave no result within the commit timeout"));
+    } else if (!leader.equals(pendingLeader)) {
+      sendNextRequest(leader);
+    }
+  }
+
+  /** Returns whether a commit may be in a log, so that waiting for a leader is worthwhile. */
+  boolean isOutcomePending() {
+    return false;
+  }
+
+  /** Sends {@code request}; the handlers run only if it is still the outstanding one. */
+  final <R extends Message> void sendRequest(
+      RpcConnection leader,
+      Message request,
+      Class<R> replyType,
+      Consumer<R> onReply,
+      Consumer<RpcException> onFailure) {
+    pendingLeader = leader;
+    long requestNumber = ++requestCount;
+    CompletableFuture<R> call = callLeader(leader, request, replyType);
+    Futures.addCallback(
+        call,
+        (_, _) -> {
+          if (requestNumber == requestCount && !future.isDone()) {
+            pendingLeader = null;
+            Futures.handleReply(call, onReply, onFailure);
+          }
+        });
+  }
+}

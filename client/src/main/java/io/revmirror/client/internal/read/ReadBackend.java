@@ -1,0 +1,30 @@
+package io.revmirror.client.internal.read;
+
+import java.util.concurrent.CompletableFuture;
+
+/** Where a client's views come from: its own replica or the store nodes. Thread-safe. */
+public interface ReadBackend {
+
+  /** Returns the highest revision that this process has read or committed. */
+  long getRevisionFloor();
+
+  void raiseRevisionFloor(long revision);
+
+  /** Returns whether the backend serves views, but none at {@code revision} yet. */
+  boolean isBehind(long revision);
+
+  /**
+   * Completes once the backend is not behind the committed {@code revision}, or at the read
+   * timeout. It never fails: after a timeout, {@link #openView} does.
+   */
+  CompletableFuture<?> waitForRevision(long revision);
+
+  /** Completes once new views include every commit saved before this call, or fails. */
+  CompletableFuture<?> waitUntilFresh();
+
+  /** Opens a view at {@code minRevision} or later, or throws. It does not block. */
+  SourceView openView(long minRevision);
+
+  /** Returns whether reading from a view blocks on the network. */
+  boolean hasBlockingViews();
+}

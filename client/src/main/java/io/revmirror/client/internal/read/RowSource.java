@@ -1,0 +1,36 @@
+package io.revmirror.client.internal.read;
+
+import io.revmirror.engine.IndexMemberVisitor;
+import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.StoredRow;
+import org.jspecify.annotations.Nullable;
+
+/** The rows and indexes of one revision. Space 0 holds rows by key; space n is index n. */
+public interface RowSource {
+  /** The index key that a scan of the row space passes to its visitor. */
+  @SuppressWarnings("MutablePublicArray") // An empty array has nothing to mutate.
+  byte[] NO_INDEX_KEY = new byte[0];
+
+  /** Returns a row whose arrays the application may modify. */
+  static StoredRow copyRow(StoredRow row) {
+    return new StoredRow(
+        row.key().clone(),
+        row.value().clone(),
+        row.createRevision(),
+        row.modRevision(),
+        row.version());
+  }
+
+  long getRevision();
+
+  IndexCatalog getCatalog();
+
+  @Nullable StoredRow getRow(byte[] key);
+
+  /** Visits at most {@code limit} members of {@code space} in order of position. */
+  void scanMembers(
+      int space, KeyRange range, boolean reverse, long limit, IndexMemberVisitor visitor);
+
+  long countMembers(int space, KeyRange range);
+}

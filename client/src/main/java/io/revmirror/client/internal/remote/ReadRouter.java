@@ -1,0 +1,159 @@
+package io.revmirror.client.internal.remote;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.Failures;
+import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.cluster.ClusterConnections;
+import io.revmirror.client.internal.cluster.NodeLink;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.read.CloseView;
+import io.revmirror.protocol.rpc.RpcConnection;
+import io.revmirror.protocol.rpc.RpcException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Sends read requests, and blocks the calling thread until their replies. */
+final class ReadRouter {
+  /** How long one node may take to open a view before the next is asked as well. */
+  private static final long HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(300);
+
+  /** The first reply on a view, and the connection that holds the view. */
+  record OpenedView<R>(RpcConnection connection, R reply) {}
+
+  private final ClientContext context;
+  private final ClusterConnections cluster;
+  private final Set<ViewOpening<?>> openings = new LinkedHashSet<>();
+  private final Set<CompletableFuture<?>> pendingReplies = new LinkedHashSet<>();
+  private final long seed;
+
+  ReadRouter(ClientContext context, ClusterConnections cluster) {
+    this.context = context;
+    this.cluster = cluster;
+    seed = context.getEnvironment().getRandom().nextLong();
+    context.addComponent(this::advanceOpenings, this::failPendingReplies);
+    cluster.addChangeHandler(this::advanceOpenings);
+  }
+
+  /** Sends the first request of a view to one node after another, until one answers. */
+  <R extends Message> OpenedView<R> openView(long viewId, Message request, Class<R> replyType) {
+    return waitForReply(
+        future -> {
+          ViewOpening<R> opening = new ViewOpening<>(viewId, request, replyType, future);
+          openings.add(opening);
+          Futures.addCallback(future, (_, _) -> openings.remove(opening));
+          opening.advance();
+        });
+  }
+
+  /** Sends a request on the connection that holds its view. */
+  <R extends Message> R continueView(
+      RpcConnection connection, Message request, Class<R> replyType) {
+    return waitForReply(
+        future ->
+            Futures.handleReply(
+                connection.call(request, replyType, context.getConfig().readTimeoutNanos()),
+                future::complete,
+                failure ->
+                    future.completeExceptionally(
+                        Failures.fromCode(
+                            isNodeFailure(failure) ? ErrorCode.VIEW_EXPIRED : failure.getCode(),
+                            failure.getMessage()))));
+  }
+
+  private <T> T waitForReply(Consumer<CompletableFuture<T>> operation) {
+    return Futures.joinFuture(
+        context.<T>callOnLoop(
+            future -> {
+              pendingReplies.add(future);
+              Futures.addCallback(future, (_, _) -> pendingReplies.remove(future));
+              operation.accept(future);
+            }));
+  }
+
+  private void advanceOpenings() {
+    List.copyOf(openings).forEach(ViewOpening::advance);
+  }
+
+  private void failPendingReplies() {
+    List.copyOf(pendingReplies)
+        .forEach(future -> future.completeExceptionally(Failures.createClosedFailure()));
+  }
+
+  private static boolean isNodeFailure(RpcException failure) {
+    return switch (failure.getCode()) {
+      case UNAVAILABLE,
+          TIMEOUT,
+          CLOSED,
+          NOT_READY,
+          NOT_LEADER,
+          NO_QUORUM,
+          OVERLOADED,
+          VIEW_EXPIRED ->
+          true;
+      default -> false;
+    };
+  }
+
+  private final class ViewOpening<R extends Message> {
+    private final long viewId;
+    private final Message request;
+    private final Class<R> replyType;
+    private final CompletableFuture<OpenedView<R>> future;
+    private final long deadlineNanos =
+        context.getNanoTime() + context.getConfig().readTimeoutNanos();
+    private final List<NodeLink> pendingLinks = new ArrayList<>();
+    private long hedgeNanos;
+
+    ViewOpening(
+        long viewId, Message request, Class<R> replyType, CompletableFuture<OpenedView<R>> future) {
+      this.viewId = viewId;
+      this.request = request;
+      this.replyType = replyType;
+      this.future = future;
+    }
+
+    void advance() {
+      if (context.hasPassed(deadlineNanos)) {
+        future.completeExceptionally(
+            cluster.getLeader() == null
+                ? cluster.createNoQuorumFailure()
+                : Failures.fromCode(ErrorCode.TIMEOUT, "no node answered within the read timeout"));
+      } else if (pendingLinks.isEmpty() || context.hasPassed(hedgeNanos)) {
+        pendingLinks.forEach(NodeLink::markSuspected);
+        cluster.rankNodes(seed).stream()
+            .filter(link -> !pendingLinks.contains(link))
+            .findFirst()
+            .ifPresent(this::sendRequest);
+      }
+    }
+
+    private void sendRequest(NodeLink link) {
+      RpcConnection connection = link.getConnection();
+      pendingLinks.add(link);
+      hedgeNanos = context.getNanoTime() + HEDGE_DELAY_NANOS;
+      Futures.handleReply(
+          connection.call(request, replyType, context.getConfig().readTimeoutNanos()),
+          reply -> {
+            if (!future.complete(new OpenedView<>(connection, reply))) {
+              connection.push(new CloseView(viewId));
+            }
+          },
+          failure -> {
+            connection.push(new CloseView(viewId));
+            pendingLinks.remove(link);
+            if (isNodeFailure(failure)) {
+              link.markSuspected();
+            } else {
+              future.completeExceptionally(Failures.fromRpc(failure));
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package io.revmirror.client.internal.remote;
+
+import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.Failures;
+import io.revmirror.client.internal.cluster.ClusterConnections;
+import io.revmirror.client.internal.read.ReadBackend;
+import io.revmirror.client.internal.read.SourceView;
+import io.revmirror.protocol.ErrorCode;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Opens every view on a store node, at a revision that a quorum confirms. It is never behind. */
+public final class RemoteBackend implements ReadBackend {
+  private final ClusterConnections cluster;
+  private final ReadRouter router;
+  private final AtomicLong lastViewId = new AtomicLong();
+
+  public RemoteBackend(ClientContext context, ClusterConnections cluster) {
+    this.cluster = cluster;
+    this.router = new ReadRouter(context, cluster);
+  }
+
+  @Override
+  public long getRevisionFloor() {
+    return cluster.getRevisionFloor();
+  }
+
+  @Override
+  public void raiseRevisionFloor(long revision) {
+    cluster.raiseRevisionFloor(revision);
+  }
+
+  @Override
+  public boolean isBehind(long revision) {
+    return false;
+  }
+
+  @Override
+  public CompletableFuture<?> waitForRevision(long revision) {
+    return CompletableFuture.allOf();
+  }
+
+  @Override
+  public CompletableFuture<?> waitUntilFresh() {
+    return CompletableFuture.allOf();
+  }
+
+  @Override
+  public SourceView openView(long minRevision) {
+    return new RemoteView(
+        router, lastViewId.incrementAndGet(), revision -> acceptRevision(revision, minRevision));
+  }
+
+  @Override
+  public boolean hasBlockingViews() {
+    return true;
+  }
+
+  private void acceptRevision(long revision, long minRevision) {
+    if (revision < minRevision) {
+      throw Failures.fromCode(
+          ErrorCode.FUTURE_REVISION,
+          "minRevision " + minRevision + " is above the store's revision " + revision);
+    }
+    raiseRevisionFloor(revision);
+  }
+}

@@ -1,0 +1,174 @@
+package io.revmirror.client.internal.remote;
+
+import io.revmirror.client.internal.Failures;
+import io.revmirror.client.internal.read.RowSource;
+import io.revmirror.client.internal.read.SourceView;
+import io.revmirror.engine.IndexMemberVisitor;
+import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.Limits;
+import io.revmirror.engine.model.StoredRow;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.read.CatalogReply;
+import io.revmirror.protocol.read.CatalogRequest;
+import io.revmirror.protocol.read.CloseView;
+import io.revmirror.protocol.read.CountReply;
+import io.revmirror.protocol.read.CountRequest;
+import io.revmirror.protocol.read.GetReply;
+import io.revmirror.protocol.read.GetRequest;
+import io.revmirror.protocol.read.ScanReply;
+import io.revmirror.protocol.read.ScanRequest;
+import io.revmirror.protocol.read.ScannedRow;
+import io.revmirror.protocol.rpc.RpcConnection;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A view that one store node holds. The first request opens it, so a single read costs one round
+ * trip. Every later reply must carry the same revision, or the view has expired (P4).
+ */
+final class RemoteView implements SourceView {
+  private static final int MAX_PAGE_ROWS = 8192;
+  private static final int MAX_CACHED_BYTES = 2 << 20;
+
+  private final ReadRouter router;
+  private final long viewId;
+  private final LongConsumer openHandler;
+
+  /** The first rows read. A read-modify-write needs them again, to keep unknown JSON members. */
+  private final Map<ByteBuffer, StoredRow> cachedRows = new HashMap<>();
+
+  private long cachedBytes;
+  private @Nullable RpcConnection connection;
+  private @Nullable IndexCatalog catalog;
+  private long revision;
+  private boolean isClosed;
+
+  /** {@code openHandler} receives the revision before any data is returned, and may reject it. */
+  RemoteView(ReadRouter router, long viewId, LongConsumer openHandler) {
+    this.router = router;
+    this.viewId = viewId;
+    this.openHandler = openHandler;
+  }
+
+  @Override
+  public long getRevision() {
+    if (revision == 0) {
+      getCatalog();
+    }
+    return revision;
+  }
+
+  @Override
+  public IndexCatalog getCatalog() {
+    if (catalog == null) {
+      catalog =
+          sendRequest(new CatalogRequest(viewId), CatalogReply.class, CatalogReply::revision)
+              .catalog();
+    }
+    return catalog;
+  }
+
+  @Override
+  public @Nullable StoredRow getRow(byte[] key) {
+    requireOpen();
+    StoredRow cached = cachedRows.get(ByteBuffer.wrap(key));
+    if (cached != null) {
+      return RowSource.copyRow(cached);
+    }
+    if (key.length == 0 || key.length > Limits.MAX_KEY_BYTES) {
+      return null;
+    }
+    StoredRow row =
+        sendRequest(new GetRequest(viewId, key), GetReply.class, GetReply::revision).row();
+    if (row != null) {
+      cacheRow(row);
+    }
+    return row;
+  }
+
+  @Override
+  public void scanMembers(
+      int space, KeyRange range, boolean reverse, long limit, IndexMemberVisitor visitor) {
+    KeyRange remainingRange = range;
+    long remainingCount = limit;
+    while (remainingCount > 0) {
+      int pageLimit = (int) Math.min(remainingCount, MAX_PAGE_ROWS);
+      ScanReply page =
+          sendRequest(
+              new ScanRequest(viewId, space, remainingRange, reverse, pageLimit),
+              ScanReply.class,
+              ScanReply::revision);
+      if (page.hasMore()) {
+        ScannedRow last = page.rows().getLast();
+        remainingRange =
+            range.getRemainingRange(Keys.concat(last.indexKey(), last.row().key()), reverse);
+      }
+      remainingCount = page.hasMore() ? remainingCount - page.rows().size() : 0;
+      for (ScannedRow member : page.rows()) {
+        cacheRow(member.row());
+        if (!visitor.visitMember(member.indexKey(), member.row())) {
+          return;
+        }
+      }
+    }
+  }
+
+  @Override
+  public long countMembers(int space, KeyRange range) {
+    return sendRequest(
+            new CountRequest(viewId, space, range), CountReply.class, CountReply::revision)
+        .count();
+  }
+
+  /** The revision was current at an instant during the call, which makes the read linearizable. */
+  @Override
+  public void checkStaleness() {}
+
+  @Override
+  public void close() {
+    if (!isClosed && connection != null) {
+      connection.push(new CloseView(viewId));
+    }
+    isClosed = true;
+  }
+
+  private <R extends Message> R sendRequest(
+      Message request, Class<R> replyType, ToLongFunction<R> revisionGetter) {
+    requireOpen();
+    if (connection == null) {
+      ReadRouter.OpenedView<R> opened = router.openView(viewId, request, replyType);
+      connection = opened.connection();
+      long openedRevision = revisionGetter.applyAsLong(opened.reply());
+      openHandler.accept(openedRevision);
+      revision = openedRevision;
+      return opened.reply();
+    }
+    R reply = router.continueView(connection, request, replyType);
+    if (revisionGetter.applyAsLong(reply) != revision) {
+      throw Failures.fromCode(
+          ErrorCode.VIEW_EXPIRED, "the node no longer holds the view of revision " + revision);
+    }
+    return reply;
+  }
+
+  private void cacheRow(StoredRow row) {
+    cachedBytes += (long) row.key().length + row.value().length;
+    if (cachedBytes <= MAX_CACHED_BYTES) {
+      StoredRow copy = RowSource.copyRow(row);
+      cachedRows.put(ByteBuffer.wrap(copy.key()), copy);
+    }
+  }
+
+  private void requireOpen() {
+    if (isClosed) {
+      throw new IllegalStateException("the view is closed");
+    }
+  }
+}

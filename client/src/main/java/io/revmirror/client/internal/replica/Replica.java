@@ -1,0 +1,170 @@
+package io.revmirror.client.internal.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import io.revmirror.client.MirrorState;
+import io.revmirror.client.internal.ClientContext;
+import io.revmirror.engine.Engine;
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.protocol.read.ProbeReply;
+import io.revmirror.protocol.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The engine of a mirror, with the proof of how current it is. The event loop is its only writer.
+ *
+ * <p>Readers reach the engine only through a {@link Confirmation}. One is published when the engine
+ * has reached the revision of an answered probe and had the store's digest there. A new engine has
+ * none, so a loading or lagging copy is never read, and a restart never goes back in time (P4, P5).
+ */
+public final class Replica {
+  private static final int MAX_PENDING_PROBES = 1024;
+
+  /** How long a reload waits for open views. An older default read would be refused anyway. */
+  private static final long VIEW_GRACE_NANOS = Confirmation.MAX_STALENESS_NANOS;
+
+  /** Receives the events of a replica on the event loop. */
+  public interface Observer {
+    /** A batch has been applied to an engine that readers can reach. */
+    void onPublished(ChangeBatch batch);
+
+    /** A probe is satisfied; {@code isFirst} for the first one of an engine. */
+    void onConfirmed(boolean isFirst);
+
+    /** The content differs from the store's. The observer must discard the engine. */
+    void onDiverged(ProbeReply expected, ProbeReply actual);
+  }
+
+  private final EventLoop loop;
+  private final Observer observer;
+  private final DigestHistory digestHistory = new DigestHistory();
+  private final Deque<AnsweredProbe> pendingProbes = new ArrayDeque<>();
+  private volatile @Nullable Engine engine;
+  private volatile @Nullable Confirmation confirmation;
+  private volatile long confirmedNanos;
+  private volatile boolean hasServed;
+  private @Nullable Engine retiredEngine;
+
+  public Replica(ClientContext context, Observer observer) {
+    this.loop = context.getLoop();
+    this.observer = observer;
+    this.confirmedNanos = context.getNanoTime();
+  }
+
+  /** Returns the engine, or null while there is no copy. Thread-safe. */
+  public @Nullable Engine getEngine() {
+    return engine;
+  }
+
+  /** Returns the applied revision, or 0 while there is no copy. Thread-safe. */
+  public long getRevision() {
+    Engine current = engine;
+    return current == null ? 0 : current.getRevision();
+  }
+
+  /** Returns when the replica was last known to be current, or was created. Thread-safe. */
+  public long getConfirmedNanos() {
+    return confirmedNanos;
+  }
+
+  /** Thread-safe. */
+  public MirrorState getState(long nowNanos) {
+    Confirmation current = confirmation;
+    if (current == null) {
+      return hasServed ? MirrorState.RELOADING : MirrorState.STARTING;
+    }
+    return current.isFreshAt(nowNanos) ? MirrorState.READY : MirrorState.STALE;
+  }
+
+  public boolean hasServed() {
+    return hasServed;
+  }
+
+  @Nullable Confirmation getConfirmation() {
+    return confirmation;
+  }
+
+  public void installEngine(Engine loaded) {
+    digestHistory.recordState(loaded.getWriterView());
+    engine = loaded;
+  }
+
+  public void applyBatch(ChangeBatch batch) {
+    Engine current = requireNonNull(engine);
+    current.apply(batch);
+    current.publish();
+    digestHistory.recordState(current.getWriterView());
+    if (confirmation != null) {
+      observer.onPublished(batch);
+    }
+    confirmProbes(current);
+  }
+
+  /** Adds a probe whose sequence is above that of all earlier ones. */
+  public void addProbe(AnsweredProbe probe) {
+    Engine current = engine;
+    if (current != null) {
+      if (pendingProbes.size() == MAX_PENDING_PROBES) {
+        pendingProbes.removeLast();
+      }
+      pendingProbes.addLast(probe);
+      confirmProbes(current);
+    }
+  }
+
+  /** Refuses new views at once, and completes when the open ones have ended or expired. */
+  public CompletableFuture<?> retireEngine() {
+    Engine retired = detachEngine();
+    if (retired == null) {
+      return CompletableFuture.allOf();
+    }
+    retiredEngine = retired;
+    CompletableFuture<Void> freed = retired.closeAfterViews();
+    loop.schedule(VIEW_GRACE_NANOS, retired::close);
+    return freed;
+  }
+
+  /** Refuses new views for good, but keeps the engine. */
+  public void stopServing() {
+    confirmation = null;
+    pendingProbes.clear();
+  }
+
+  /** Expires all views and frees the memory now. */
+  public void closeEngine() {
+    Stream.of(detachEngine(), retiredEngine).filter(Objects::nonNull).forEach(Engine::close);
+  }
+
+  private @Nullable Engine detachEngine() {
+    Engine detached = engine;
+    confirmation = null;
+    engine = null;
+    pendingProbes.clear();
+    digestHistory.clear();
+    return detached;
+  }
+
+  private void confirmProbes(Engine current) {
+    while (!pendingProbes.isEmpty()
+        && pendingProbes.getFirst().reply().revision() <= current.getRevision()) {
+      AnsweredProbe probe = pendingProbes.removeFirst();
+      ProbeReply actual = digestHistory.findState(probe.reply().revision());
+      if (probe.reply().equals(actual)) {
+        boolean isFirst = confirmation == null;
+        confirmedNanos = probe.sentNanos();
+        confirmation =
+            new Confirmation(
+                current, probe.reply().revision(), probe.sequence(), probe.sentNanos());
+        hasServed = true;
+        observer.onConfirmed(isFirst);
+      } else if (actual != null) {
+        observer.onDiverged(probe.reply(), actual);
+      }
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package io.revmirror.client.internal.replica;
+
+import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.Failures;
+import io.revmirror.client.internal.cluster.ClusterConnections;
+import io.revmirror.client.internal.read.ReadBackend;
+import io.revmirror.client.internal.read.SourceView;
+import io.revmirror.engine.EngineView;
+import io.revmirror.engine.ViewExpiredException;
+import io.revmirror.protocol.ErrorCode;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The read path of a mirror. It takes no lock, and writes shared memory only when it is the first
+ * in the process to see a revision.
+ *
+ * <p>The reading thread compares the clock with the confirmation itself, before and after the
+ * callback (P8): a flag set by another thread would be wrong right after a pause.
+ */
+public final class ReplicaBackend implements ReadBackend {
+  private final ClientContext context;
+  private final ClusterConnections cluster;
+  private final Replica replica;
+  private final ReplicaWaiters waiters;
+
+  public ReplicaBackend(
+      ClientContext context, ClusterConnections cluster, Replica replica, ReplicaWaiters waiters) {
+    this.context = context;
+    this.cluster = cluster;
+    this.replica = replica;
+    this.waiters = waiters;
+  }
+
+  @Override
+  public long getRevisionFloor() {
+    return cluster.getRevisionFloor();
+  }
+
+  @Override
+  public void raiseRevisionFloor(long revision) {
+    cluster.raiseRevisionFloor(revision);
+  }
+
+  @Override
+  public boolean isBehind(long revision) {
+    return waiters.isBehind(revision);
+  }
+
+  @Override
+  public CompletableFuture<?> waitForRevision(long revision) {
+    return waiters.waitForRevision(revision);
+  }
+
+  @Override
+  public CompletableFuture<?> waitUntilFresh() {
+    return waiters.waitUntilFresh(context.getConfig().readTimeoutNanos());
+  }
+
+  @Override
+  public boolean hasBlockingViews() {
+    return false;
+  }
+
+  @Override
+  public SourceView openView(long minRevision) {
+    // The confirmation is loaded before the view is opened, so the view includes its revision.
+    Confirmation confirmation = replica.getConfirmation();
+    if (confirmation == null || !confirmation.isFreshAt(context.getNanoTime())) {
+      throw waiters.createRefusal();
+    }
+    EngineView view;
+    try {
+      view = confirmation.engine().openView();
+    } catch (ViewExpiredException _) {
+      throw waiters.createRefusal();
+    }
+    long revision = view.getRevision();
+    if (revision < minRevision) {
+      view.close();
+      throw createBehindFailure(revision, minRevision);
+    }
+    cluster.raiseRevisionFloor(revision);
+    return new ReplicaView(this, view, confirmation);
+  }
+
+  void checkStaleness(Confirmation captured, long viewRevision) {
+    long nowNanos = context.getNanoTime();
+    if (!captured.isFreshAt(nowNanos)) {
+      checkNewerConfirmation(captured, viewRevision, nowNanos);
+    }
+  }
+
+  /** A later probe vouches for a view only if the view includes the revision of that probe. */
+  private void checkNewerConfirmation(Confirmation captured, long viewRevision, long nowNanos) {
+    Confirmation latest = replica.getConfirmation();
+    if (latest == null
+        || !latest.engine().equals(captured.engine())
+        || latest.revision() > viewRevision
+        || !latest.isFreshAt(nowNanos)) {
+      throw Failures.fromCode(
+          ErrorCode.STALE,
+          "revision %d could be more than 2 s stale at the end of the read; use pinSnapshot for long reads"
+              .formatted(viewRevision));
+    }
+  }
+
+  private static RevmirrorException createBehindFailure(long revision, long minRevision) {
+    return Failures.fromCode(
+        ErrorCode.STALE,
+        "the mirror is at revision %d, but the read needs %d".formatted(revision, minRevision));
+  }
+}

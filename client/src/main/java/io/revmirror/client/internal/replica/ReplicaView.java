@@ -1,0 +1,83 @@
+package io.revmirror.client.internal.replica;
+
+import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.internal.Failures;
+import io.revmirror.client.internal.read.SourceView;
+import io.revmirror.engine.EngineView;
+import io.revmirror.engine.IndexMemberVisitor;
+import io.revmirror.engine.ViewExpiredException;
+import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.StoredRow;
+import io.revmirror.protocol.ErrorCode;
+import org.jspecify.annotations.Nullable;
+
+/** An engine view, with the time as of which its revision is known to be current. */
+final class ReplicaView implements SourceView {
+  private final ReplicaBackend backend;
+  private final EngineView view;
+  private final Confirmation confirmation;
+
+  ReplicaView(ReplicaBackend backend, EngineView view, Confirmation confirmation) {
+    this.backend = backend;
+    this.view = view;
+    this.confirmation = confirmation;
+  }
+
+  @Override
+  public long getRevision() {
+    return view.getRevision();
+  }
+
+  @Override
+  public IndexCatalog getCatalog() {
+    return view.getCatalog();
+  }
+
+  @Override
+  public @Nullable StoredRow getRow(byte[] key) {
+    try {
+      return view.getRow(key);
+    } catch (ViewExpiredException e) {
+      throw createExpiredFailure(e);
+    }
+  }
+
+  @Override
+  public void scanMembers(
+      int space, KeyRange range, boolean reverse, long limit, IndexMemberVisitor visitor) {
+    try {
+      if (space == Keys.ROW_SPACE) {
+        view.scanRows(range, reverse, limit, row -> visitor.visitMember(NO_INDEX_KEY, row));
+      } else {
+        view.scanIndex(space, range, reverse, limit, visitor);
+      }
+    } catch (ViewExpiredException e) {
+      throw createExpiredFailure(e);
+    }
+  }
+
+  @Override
+  public long countMembers(int space, KeyRange range) {
+    try {
+      return space == Keys.ROW_SPACE ? view.countRows(range) : view.countIndex(space, range);
+    } catch (ViewExpiredException e) {
+      throw createExpiredFailure(e);
+    }
+  }
+
+  @Override
+  public void checkStaleness() {
+    backend.checkStaleness(confirmation, view.getRevision());
+  }
+
+  @Override
+  public void close() {
+    view.close();
+  }
+
+  private static RevmirrorException createExpiredFailure(ViewExpiredException cause) {
+    return Failures.fromCode(ErrorCode.VIEW_EXPIRED, cause.getMessage());
+  }
+}

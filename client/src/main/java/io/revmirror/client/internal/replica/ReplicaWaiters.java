@@ -1,0 +1,146 @@
+package io.revmirror.client.internal.replica;
+
+import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.Failures;
+import io.revmirror.client.internal.cluster.ClusterConnections;
+import io.revmirror.protocol.ErrorCode;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The callers that wait for a replica to reach a revision or to become fresh. The {@code wait} and
+ * query methods are thread-safe; the queues belong to the event loop.
+ */
+public final class ReplicaWaiters {
+
+  /** Waits until a revision, or a probe sequence, has reached {@code target}. */
+  private record Waiter(
+      long target, long deadlineNanos, CompletableFuture<@Nullable Void> future) {}
+
+  private final ClientContext context;
+  private final ClusterConnections cluster;
+  private final Replica replica;
+  private final LongSupplier probeRequester;
+  private final Queue<Waiter> revisionWaiters =
+      new PriorityQueue<>(Comparator.comparingLong(Waiter::target));
+  private final Queue<Waiter> freshnessWaiters = new ArrayDeque<>();
+
+  /** {@code probeRequester} returns the sequence of a probe that has yet to be sent. */
+  public ReplicaWaiters(
+      ClientContext context,
+      ClusterConnections cluster,
+      Replica replica,
+      LongSupplier probeRequester) {
+    this.context = context;
+    this.cluster = cluster;
+    this.replica = replica;
+    this.probeRequester = probeRequester;
+    context.addComponent(this::expireWaiters, this::expireWaiters);
+  }
+
+  /** Completes once a probe sent after this call is satisfied and is not yet stale (P7). */
+  public CompletableFuture<?> waitUntilFresh(long timeoutNanos) {
+    long deadlineNanos = context.getNanoTime() + timeoutNanos;
+    return context.<@Nullable Void>callOnLoop(
+        future ->
+            freshnessWaiters.add(new Waiter(probeRequester.getAsLong(), deadlineNanos, future)));
+  }
+
+  /** Called on the loop when the revision has risen. */
+  public void releaseRevisionWaiters() {
+    releaseWaiters(revisionWaiters, replica.getRevision());
+  }
+
+  /** Called on the loop when a probe is satisfied. */
+  public void releaseFreshnessWaiters() {
+    Confirmation confirmation = replica.getConfirmation();
+    if (confirmation != null && confirmation.isFreshAt(context.getNanoTime())) {
+      releaseWaiters(freshnessWaiters, confirmation.probeSequence());
+    }
+  }
+
+  /** Called on the loop when the store denies this mirror access. */
+  public void failFreshnessWaiters(Supplier<RevmirrorException> failure) {
+    removeWaiters(freshnessWaiters, _ -> true)
+        .forEach(waiter -> waiter.future().completeExceptionally(failure.get()));
+  }
+
+  boolean isBehind(long revision) {
+    Confirmation confirmation = replica.getConfirmation();
+    return confirmation != null
+        && confirmation.engine().getRevision() < revision
+        && confirmation.isFreshAt(context.getNanoTime());
+  }
+
+  CompletableFuture<?> waitForRevision(long revision) {
+    if (!isBehind(revision)) {
+      return CompletableFuture.allOf();
+    }
+    long deadlineNanos = context.getNanoTime() + context.getConfig().readTimeoutNanos();
+    return context
+        .<@Nullable Void>callOnLoop(
+            future -> {
+              revisionWaiters.add(new Waiter(revision, deadlineNanos, future));
+              releaseRevisionWaiters();
+            })
+        .exceptionally(_ -> null);
+  }
+
+  /** Returns why the mirror serves no read now. */
+  RevmirrorException createRefusal() {
+    if (context.isClosed()) {
+      return Failures.createClosedFailure();
+    }
+    long nowNanos = context.getNanoTime();
+    return switch (replica.getState(nowNanos)) {
+      case STARTING ->
+          Failures.fromCode(ErrorCode.NOT_READY, "the mirror has not caught up with the store yet");
+      case RELOADING -> Failures.fromCode(ErrorCode.STALE, "the mirror is reloading its copy");
+      default ->
+          Failures.fromCode(
+              ErrorCode.STALE,
+              "the mirror was last confirmed as current %d ms ago"
+                  .formatted(
+                      TimeUnit.NANOSECONDS.toMillis(nowNanos - replica.getConfirmedNanos())));
+    };
+  }
+
+  private void expireWaiters() {
+    Predicate<Waiter> isExpired =
+        waiter -> context.isClosed() || context.hasPassed(waiter.deadlineNanos());
+    for (Waiter waiter :
+        removeWaiters(revisionWaiters, isExpired.or(waiter -> !isBehind(waiter.target())))) {
+      waiter.future().complete(null);
+    }
+    for (Waiter waiter :
+        removeWaiters(freshnessWaiters, isExpired.or(_ -> cluster.findAccessFailure() != null))) {
+      boolean isLeaderless = !context.isClosed() && cluster.getLeader() == null;
+      waiter
+          .future()
+          .completeExceptionally(isLeaderless ? cluster.createNoQuorumFailure() : createRefusal());
+    }
+  }
+
+  private static void releaseWaiters(Queue<Waiter> waiters, long reachedTarget) {
+    while (!waiters.isEmpty() && waiters.element().target() <= reachedTarget) {
+      waiters.remove().future().complete(null);
+    }
+  }
+
+  private static List<Waiter> removeWaiters(Queue<Waiter> waiters, Predicate<Waiter> condition) {
+    List<Waiter> removed = new ArrayList<>();
+    waiters.removeIf(waiter -> condition.test(waiter) && removed.add(waiter));
+    return removed;
+  }
+}

@@ -1,0 +1,138 @@
+package io.revmirror.client.internal.sync;
+
+import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.cluster.ClusterConnections;
+import io.revmirror.client.internal.peer.PeerServer;
+import io.revmirror.engine.Engine;
+import io.revmirror.engine.snapshot.SnapshotManifest;
+import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.runtime.Environment;
+import io.revmirror.protocol.runtime.WorkerPool;
+import io.revmirror.protocol.snapshot.DownloadOptions;
+import io.revmirror.protocol.snapshot.EngineSink;
+import io.revmirror.protocol.snapshot.SnapshotDownload;
+import io.revmirror.protocol.snapshot.SnapshotSink;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Provides the engines from which a mirror follows the stream. The first one costs the store
+ * nothing: the cached snapshot, or else the empty revision. Every later one is downloaded.
+ * Loop-confined, except for the getters.
+ */
+final class EngineLoader {
+  private static final int WORKER_COUNT = Math.min(8, Runtime.getRuntime().availableProcessors());
+
+  private final ClientContext context;
+  private final ClusterConnections cluster;
+  private final WorkerPool workers;
+  private final @Nullable SnapshotCache cache;
+  private final @Nullable PeerServer peers;
+  private final AtomicLong finishedDownloadBytes = new AtomicLong();
+  private volatile @Nullable SnapshotDownload<Engine> download;
+  private @Nullable CompletableFuture<Engine> initialLoad;
+
+  EngineLoader(ClientContext context, ClusterConnections cluster, LoadOptions options) {
+    this.context = context;
+    this.cluster = cluster;
+    Environment environment = context.getEnvironment();
+    Path cacheDirectory = options.cacheDirectory();
+    Path spoolDirectory =
+        cacheDirectory == null ? Path.of(System.getProperty("java.io.tmpdir")) : cacheDirectory;
+    peers =
+        options.peerEndpoint() == null
+            ? null
+            : PeerServer.start(environment, options.peerEndpoint(), spoolDirectory);
+    workers = environment.createWorkerPool("revmirror-load", WORKER_COUNT);
+    cache =
+        cacheDirectory == null
+            ? null
+            : new SnapshotCache(environment.getDisk(), cacheDirectory, workers, WORKER_COUNT);
+  }
+
+  /** Starts a load, whose future completes on the loop. One load runs at a time. */
+  CompletableFuture<Engine> loadEngine(UUID clusterId) {
+    if (initialLoad != null) {
+      return downloadEngine(clusterId);
+    }
+    CompletableFuture<Optional<Engine>> cached =
+        cache == null
+            ? CompletableFuture.completedFuture(Optional.empty())
+            : cache.readEngine(clusterId);
+    initialLoad =
+        cached.thenApplyAsync(
+            engine -> engine.orElseGet(() -> Engine.createEmpty(StreamFollower.EMPTY_REVISION, 0)),
+            context.getLoop());
+    return initialLoad;
+  }
+
+  /** Returns the compressed bytes of all downloads so far. */
+  long getReceivedBytes() {
+    return finishedDownloadBytes.get() + getLoadedBytes();
+  }
+
+  /** Returns the compressed bytes loaded by the running download. */
+  long getLoadedBytes() {
+    SnapshotDownload<Engine> current = download;
+    return current == null ? 0 : current.getLoadedBytes();
+  }
+
+  /** Returns the compressed size of the running download. */
+  long getTotalBytes() {
+    SnapshotDownload<Engine> current = download;
+    SnapshotManifest manifest = current == null ? null : current.getManifest();
+    return manifest == null ? 0 : manifest.getCompressedBytes();
+  }
+
+  /** Returns whether a download has advanced, or kept its turn in a queue, since {@code nanos}. */
+  boolean hasProgressSince(long nanos) {
+    SnapshotDownload<Engine> current = download;
+    return current != null
+        && current.getManifest() != null
+        && current.getLastProgressNanos() - nanos > 0;
+  }
+
+  /**
+   * Stops loading, and caches {@code engine} if it is given. The engine must outlive the future.
+   */
+  CompletableFuture<?> close(@Nullable Engine engine, @Nullable UUID clusterId) {
+    SnapshotDownload<Engine> current = download;
+    if (current != null) {
+      current.cancel();
+    }
+    if (peers != null) {
+      peers.close();
+    }
+    CompletableFuture<?> pendingWork =
+        Objects.requireNonNullElseGet(initialLoad, CompletableFuture::allOf);
+    if (cache != null && engine != null && clusterId != null) {
+      pendingWork = cache.writeView(engine.openView(), clusterId);
+    }
+    return pendingWork.whenComplete((_, _) -> workers.close());
+  }
+
+  private CompletableFuture<Engine> downloadEngine(UUID clusterId) {
+    Hello hello = Hello.forClient(clusterId, context.getConfig().clientName());
+    DownloadOptions options =
+        new DownloadOptions(
+            cluster.getEndpoints(), hello, 0, 0, peers == null ? 0 : peers.getPort());
+    SnapshotSink.Factory<Engine> sinkFactory =
+        peers == null ? EngineSink::new : peers.shareChunks(EngineSink::new);
+    SnapshotDownload<Engine> started =
+        SnapshotDownload.start(
+            context.getEnvironment(), context.getLoop(), workers, options, sinkFactory);
+    download = started;
+    return started
+        .getResult()
+        .whenComplete(
+            (_, _) -> {
+              download = null;
+              finishedDownloadBytes.addAndGet(started.getLoadedBytes());
+            });
+  }
+}

@@ -1,0 +1,253 @@
+package io.revmirror.client.internal.sync;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.revmirror.client.MirrorState;
+import io.revmirror.client.MirrorStatistics;
+import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.Failures;
+import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.cluster.ClusterConnections;
+import io.revmirror.client.internal.read.ReadBackend;
+import io.revmirror.client.internal.replica.AnsweredProbe;
+import io.revmirror.client.internal.replica.Replica;
+import io.revmirror.client.internal.replica.ReplicaBackend;
+import io.revmirror.client.internal.replica.ReplicaWaiters;
+import io.revmirror.engine.Engine;
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.protocol.read.Probe;
+import io.revmirror.protocol.read.ProbeReply;
+import io.revmirror.protocol.rpc.RpcException;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The life cycle of a mirror's copy. Loop-confined, except where noted.
+ *
+ * <pre>
+ * no copy --load--> catching up --probe satisfied--> serving
+ *    ^                   |                              |
+ *    +-------------------+------------------------------+
+ *      history compacted, content diverged, or cluster replaced
+ * </pre>
+ */
+public final class MirrorSync implements Replica.Observer, StreamFollower.Observer {
+  private static final long LOAD_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
+  private static final Logger LOGGER = LoggerFactory.getLogger(MirrorSync.class);
+
+  private final ClientContext context;
+  private final ClusterConnections cluster;
+  private final Replica replica;
+  private final StreamFollower follower;
+  private final Prober prober;
+  private final ReplicaWaiters waiters;
+  private final EngineLoader loader;
+  private final List<BatchSubscriber> subscribers = new CopyOnWriteArrayList<>();
+  private final AtomicLong reloadCount = new AtomicLong();
+  private final AtomicLong digestMismatchCount = new AtomicLong();
+
+  private @Nullable UUID loadedClusterId;
+
+  /** The last revision of a replaced cluster, below which its successor is not served (P5). */
+  private long minServedRevision;
+
+  private CompletableFuture<?> previousStep = CompletableFuture.allOf();
+  private long nextLoadNanos;
+
+  public MirrorSync(ClientContext context, ClusterConnections cluster, LoadOptions options) {
+    this.context = context;
+    this.cluster = cluster;
+    nextLoadNanos = context.getNanoTime();
+    replica = new Replica(context, this);
+    loader = new EngineLoader(context, cluster, options);
+    follower = new StreamFollower(context, cluster, replica, this);
+    prober = new Prober(context, cluster, follower, this::createProbe, this::onProbeAnswered);
+    waiters = new ReplicaWaiters(context, cluster, replica, prober::requestProbe);
+    context.addComponent(this::onTick, this::onClose);
+    cluster.addChangeHandler(this::reconcileCopy);
+  }
+
+  public ReadBackend createBackend() {
+    return new ReplicaBackend(context, cluster, replica, waiters);
+  }
+
+  /** Thread-safe. */
+  public CompletableFuture<?> waitUntilFresh(long timeoutNanos) {
+    return waiters.waitUntilFresh(timeoutNanos);
+  }
+
+  /** Thread-safe. */
+  public void addSubscriber(BatchSubscriber subscriber) {
+    subscribers.add(subscriber);
+  }
+
+  /** Thread-safe. */
+  public void removeSubscriber(BatchSubscriber subscriber) {
+    subscribers.remove(subscriber);
+  }
+
+  /** Thread-safe. */
+  public MirrorStatistics getStatistics() {
+    Engine engine = replica.getEngine();
+    long confirmedNanos = replica.getConfirmedNanos();
+    long nowNanos = context.getNanoTime();
+    return new MirrorStatistics(
+        context.isClosed() ? MirrorState.CLOSED : replica.getState(nowNanos),
+        replica.getRevision(),
+        Duration.ofNanos(nowNanos - confirmedNanos),
+        follower.getSourceNodeId(),
+        reloadCount.get(),
+        digestMismatchCount.get(),
+        loader.getReceivedBytes(),
+        engine == null ? 0 : engine.getMemoryUsage().reservedBytes());
+  }
+
+  /** Returns a test of whether loading or catching up has advanced since this call. Thread-safe. */
+  public BooleanSupplier trackProgress() {
+    long startNanos = context.getNanoTime();
+    long startRevision = Math.max(replica.getRevision(), StreamFollower.EMPTY_REVISION);
+    return () -> replica.getRevision() > startRevision || loader.hasProgressSince(startNanos);
+  }
+
+  @Override
+  public void onSubscribed() {
+    prober.requestProbe();
+  }
+
+  @Override
+  public void onBatch(ChangeBatch batch) {
+    try {
+      replica.applyBatch(batch);
+    } catch (RuntimeException | OutOfMemoryError e) {
+      LOGGER.error("Reloading the mirror: cannot apply the {}", batch, e);
+      discardCopy();
+    }
+  }
+
+  @Override
+  public void onHistoryUnavailable(RpcException cause) {
+    if (replica.hasServed()) {
+      LOGGER.warn(
+          "Reloading the mirror from revision {}: {}", replica.getRevision(), cause.getMessage());
+    }
+    discardCopy();
+  }
+
+  @Override
+  public void onAccessDenied(RpcException cause) {
+    waiters.failFreshnessWaiters(() -> Failures.fromRpc(cause));
+  }
+
+  @Override
+  public void onPublished(ChangeBatch batch) {
+    waiters.releaseRevisionWaiters();
+    for (BatchSubscriber subscriber : subscribers) {
+      cluster.raiseRevisionFloor(batch.getRevision());
+      subscriber.onBatch(batch);
+    }
+  }
+
+  @Override
+  public void onConfirmed(boolean isFirst) {
+    if (isFirst) {
+      subscribers.forEach(subscriber -> subscriber.onReload(replica.getRevision()));
+    }
+    waiters.releaseFreshnessWaiters();
+  }
+
+  @Override
+  public void onDiverged(ProbeReply expected, ProbeReply actual) {
+    LOGGER.error("Reloading the mirror: the store has {}, but the mirror has {}", expected, actual);
+    digestMismatchCount.incrementAndGet();
+    replica.closeEngine();
+    discardCopy();
+  }
+
+  private Probe createProbe() {
+    return new Probe(
+        replica.getRevision(),
+        replica.getState(context.getNanoTime()).name(),
+        loader.getLoadedBytes(),
+        loader.getTotalBytes());
+  }
+
+  private void onProbeAnswered(AnsweredProbe probe) {
+    if (probe.reply().revision() >= minServedRevision && !context.isClosed()) {
+      replica.addProbe(probe);
+    }
+  }
+
+  private void onTick() {
+    Engine engine = replica.getEngine();
+    if (engine != null) {
+      engine.reclaimMemory();
+    }
+    reconcileCopy();
+  }
+
+  private void onClose() {
+    Engine engine =
+        replica.getRevision() > StreamFollower.EMPTY_REVISION ? replica.getEngine() : null;
+    replica.stopServing();
+    context.deferCloseUntil(
+        loader
+            .close(engine, loadedClusterId)
+            .whenCompleteAsync((_, _) -> replica.closeEngine(), context.getLoop()));
+  }
+
+  /** Discards the copy of a replaced cluster, and starts a load if there is no copy. */
+  private void reconcileCopy() {
+    UUID clusterId = cluster.getClusterId();
+    if (clusterId == null || context.isClosed()) {
+      return;
+    }
+    if (replica.getEngine() != null) {
+      if (!clusterId.equals(loadedClusterId)) {
+        minServedRevision = Math.max(minServedRevision, replica.getRevision());
+        discardCopy();
+      }
+    } else if (previousStep.isDone()
+        && cluster.isDiscoveryComplete()
+        && context.hasPassed(nextLoadNanos)) {
+      CompletableFuture<Engine> load = loader.loadEngine(clusterId);
+      previousStep = load;
+      Futures.handleReply(load, engine -> onLoaded(clusterId, engine), this::onLoadFailed);
+    }
+  }
+
+  private void onLoaded(UUID clusterId, Engine engine) {
+    if (context.isClosed() || !clusterId.equals(cluster.getClusterId())) {
+      engine.close();
+      return;
+    }
+    loadedClusterId = clusterId;
+    replica.installEngine(engine);
+    follower.connectIfNeeded();
+  }
+
+  private void onLoadFailed(RpcException failure) {
+    nextLoadNanos = context.getNanoTime() + LOAD_RETRY_DELAY_NANOS;
+    if (Failures.isAccessDenied(failure.getCode())) {
+      onAccessDenied(failure);
+    } else if (!context.isClosed()) {
+      LOGGER.warn("Cannot load a snapshot, retrying: {}", failure.getMessage());
+    }
+  }
+
+  /** The next load starts only when the memory of this copy is free. */
+  private void discardCopy() {
+    if (replica.hasServed()) {
+      reloadCount.incrementAndGet();
+    }
+    follower.disconnect();
+    previousStep = replica.retireEngine();
+  }
+}

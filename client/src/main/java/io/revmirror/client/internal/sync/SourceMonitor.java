@@ -1,0 +1,42 @@
+package io.revmirror.client.internal.sync;
+
+/**
+ * Decides when the source of the stream is silent or lagging. It blames the source only on evidence
+ * that the cluster is ahead of it, so an election moves no mirror, and it counts ticks instead of
+ * time, so a pause of this process blames nobody.
+ */
+final class SourceMonitor {
+  private static final int MAX_SILENT_TICKS = 5;
+  private static final int MAX_LAG_TICKS = 16;
+
+  /** A mirror that is not serving may be reading history from the disk of a busy node. */
+  private static final int CATCH_UP_TIMEOUT_FACTOR = 8;
+
+  private long storeRevision;
+  private long targetRevision;
+  private boolean isProbeOverdue;
+  private int silentTicks;
+  private int lagTicks;
+
+  void onFrame() {
+    silentTicks = 0;
+  }
+
+  void onProbeAnswered(long revision, boolean isFromSource) {
+    storeRevision = Math.max(storeRevision, revision);
+    isProbeOverdue = !isFromSource;
+  }
+
+  /** Counts one tick, and returns whether the source has failed. */
+  boolean countTick(long appliedRevision, boolean isServing) {
+    if (appliedRevision >= targetRevision) {
+      targetRevision = storeRevision;
+      lagTicks = 0;
+    } else {
+      lagTicks++;
+    }
+    silentTicks = lagTicks > 0 || isProbeOverdue ? silentTicks + 1 : 0;
+    int factor = isServing ? 1 : CATCH_UP_TIMEOUT_FACTOR;
+    return silentTicks > factor * MAX_SILENT_TICKS || lagTicks > factor * MAX_LAG_TICKS;
+  }
+}

@@ -1,0 +1,271 @@
+package io.revmirror.client.internal.sync;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.revmirror.client.MirrorState;
+import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.Failures;
+import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.cluster.ClusterConnections;
+import io.revmirror.client.internal.cluster.NodeLink;
+import io.revmirror.client.internal.replica.Replica;
+import io.revmirror.engine.Engine;
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.rpc.RpcConnection;
+import io.revmirror.protocol.rpc.RpcException;
+import io.revmirror.protocol.rpc.RpcListener;
+import io.revmirror.protocol.stream.BatchFrame;
+import io.revmirror.protocol.stream.Subscribe;
+import io.revmirror.protocol.stream.Subscribed;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds the subscription that feeds a replica, and moves it when its node fails or a better one is
+ * available. The stream has its own connection, so commit replies never queue behind it and closing
+ * it ends the subscription. Loop-confined.
+ */
+final class StreamFollower implements RpcListener {
+  /** The revision of a store without commits. */
+  static final long EMPTY_REVISION = 1;
+
+  private static final long SUBSCRIBE_TIMEOUT_NANOS = SECONDS.toNanos(3);
+
+  /** How long a dial may take before another node is tried as well. */
+  private static final long DIAL_HEDGE_NANOS = MILLISECONDS.toNanos(300);
+
+  /** How long a node must have been up, and the stream in place, before a voluntary move. */
+  private static final long REBALANCE_DELAY_NANOS = SECONDS.toNanos(5);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(StreamFollower.class);
+
+  /** Receives the events of the stream. */
+  interface Observer {
+    void onSubscribed();
+
+    void onBatch(ChangeBatch batch);
+
+    /** No reachable node can continue the history of the replica. */
+    void onHistoryUnavailable(RpcException cause);
+
+    void onAccessDenied(RpcException cause);
+  }
+
+  private record Source(NodeLink link, RpcConnection connection, SourceMonitor monitor) {}
+
+  private final ClientContext context;
+  private final ClusterConnections cluster;
+  private final Replica replica;
+  private final Observer observer;
+  private final long seed;
+  private final List<NodeLink> dialedLinks = new ArrayList<>();
+
+  /** The nodes dialed since the stream last worked. */
+  private final Set<Integer> triedNodeIds = new HashSet<>();
+
+  private volatile int sourceNodeId;
+  private @Nullable Source source;
+  private @Nullable RpcException historyRefusal;
+  private long lastDialNanos;
+
+  StreamFollower(
+      ClientContext context, ClusterConnections cluster, Replica replica, Observer observer) {
+    this.context = context;
+    this.cluster = cluster;
+    this.replica = replica;
+    this.observer = observer;
+    this.seed = context.getEnvironment().getRandom().nextLong();
+    context.addComponent(this::onTick, this::disconnect);
+  }
+
+  /** Thread-safe. */
+  int getSourceNodeId() {
+    return sourceNodeId;
+  }
+
+  @Nullable RpcConnection getConnection() {
+    return source == null ? null : source.connection();
+  }
+
+  /** Returns the seed of this mirror's order of preference among nodes. */
+  long getSeed() {
+    return seed;
+  }
+
+  void onProbeAnswered(long revision, boolean isFromSource) {
+    if (source != null) {
+      source.monitor().onProbeAnswered(revision, isFromSource);
+    }
+  }
+
+  void connectIfNeeded() {
+    if (source != null
+        || replica.getEngine() == null
+        || !cluster.isDiscoveryComplete()
+        || context.isClosed()) {
+      return;
+    }
+    if (dialedLinks.isEmpty() || context.hasPassed(lastDialNanos + DIAL_HEDGE_NANOS)) {
+      dialedLinks.forEach(NodeLink::markSuspected);
+      findUntriedNode().ifPresentOrElse(this::dialNode, this::onAllNodesTried);
+    }
+  }
+
+  void disconnect() {
+    if (source != null) {
+      source.connection().close();
+      source = null;
+      sourceNodeId = 0;
+    }
+  }
+
+  @Override
+  public void onPush(RpcConnection connection, Message message) {
+    if (source == null || !source.connection().equals(connection)) {
+      return;
+    }
+    if (message instanceof BatchFrame frame) {
+      source.monitor().onFrame();
+      resetTriedNodes();
+      observer.onBatch(frame.batch());
+    } else if (message instanceof Failure failure) {
+      onStreamFailed(
+          connection,
+          new RpcException(failure.code(), RpcException.Delivery.ANSWERED, failure.message()));
+    }
+  }
+
+  @Override
+  public void onClose(RpcConnection connection) {
+    if (source != null && source.connection().equals(connection)) {
+      abandonSource(source, "the connection closed");
+      connectIfNeeded();
+    }
+  }
+
+  private void onTick() {
+    if (source != null) {
+      boolean isServing = replica.getState(context.getNanoTime()) == MirrorState.READY;
+      if (isServing && context.hasPassed(lastDialNanos + SUBSCRIBE_TIMEOUT_NANOS)) {
+        resetTriedNodes();
+      }
+      if (source.monitor().countTick(replica.getRevision(), isServing)) {
+        abandonSource(source, "it is silent or lagging");
+      } else if (isServing
+          && dialedLinks.isEmpty()
+          && context.hasPassed(lastDialNanos + REBALANCE_DELAY_NANOS)) {
+        findUntriedNode()
+            .filter(
+                best ->
+                    best.getNodeId() != sourceNodeId
+                        && context.hasPassed(best.getConnectedNanos() + REBALANCE_DELAY_NANOS)
+                        && cluster.isHealthyFollower(best))
+            .ifPresent(this::dialNode);
+      }
+    }
+    connectIfNeeded();
+  }
+
+  private Optional<NodeLink> findUntriedNode() {
+    return cluster.rankNodes(seed).stream()
+        .filter(link -> !dialedLinks.contains(link) && !triedNodeIds.contains(link.getNodeId()))
+        .findFirst();
+  }
+
+  /** The current source, if any, is kept until the new connection is open. */
+  private void dialNode(NodeLink link) {
+    Source replaced = source;
+    dialedLinks.add(link);
+    if (replaced == null) {
+      triedNodeIds.add(link.getNodeId());
+    }
+    lastDialNanos = context.getNanoTime();
+    Futures.addCallback(
+        link.openConnection(cluster.getClusterId(), this),
+        (connection, _) -> {
+          dialedLinks.remove(link);
+          if (connection == null) {
+            link.markSuspected();
+          } else if (source == null || source.equals(replaced)) {
+            subscribe(link, connection);
+          } else {
+            connection.close();
+          }
+        });
+  }
+
+  private void subscribe(NodeLink link, RpcConnection connection) {
+    Engine engine = replica.getEngine();
+    if (engine == null
+        || context.isClosed()
+        || !connection.getWelcome().clusterId().equals(cluster.getClusterId())) {
+      connection.close();
+      return;
+    }
+    disconnect();
+    source = new Source(link, connection, new SourceMonitor());
+    sourceNodeId = link.getNodeId();
+    Subscribe request =
+        new Subscribe(engine.getRevision(), engine.getWriterView().getHistoryHash());
+    Futures.handleReply(
+        connection.call(request, Subscribed.class, SUBSCRIBE_TIMEOUT_NANOS),
+        _ -> observer.onSubscribed(),
+        failure -> onStreamFailed(connection, failure));
+  }
+
+  private void onStreamFailed(RpcConnection connection, RpcException failure) {
+    if (source == null || !source.connection().equals(connection)) {
+      return;
+    }
+    if (failure.getCode() == ErrorCode.COMPACTED
+        || failure.getCode() == ErrorCode.HISTORY_MISMATCH) {
+      onHistoryRefused(failure);
+      return;
+    }
+    abandonSource(source, String.valueOf(failure.getMessage()));
+    if (Failures.isAccessDenied(failure.getCode())) {
+      observer.onAccessDenied(failure);
+    }
+  }
+
+  /** Another node may retain more history, which is worth asking for if there is data to keep. */
+  private void onHistoryRefused(RpcException failure) {
+
+    disconnect();
+    historyRefusal = failure;
+    if (replica.getRevision() > EMPTY_REVISION) {
+      connectIfNeeded();
+    } else {
+      onAllNodesTried();
+    }
+  }
+
+  private void onAllNodesTried() {
+    RpcException refusal = historyRefusal;
+    resetTriedNodes();
+    if (refusal != null) {
+      observer.onHistoryUnavailable(refusal);
+    }
+  }
+
+  private void resetTriedNodes() {
+    triedNodeIds.clear();
+    historyRefusal = null;
+  }
+
+  private void abandonSource(Source failed, String cause) {
+    LOGGER.debug("Leaving the stream of node {}: {}", sourceNodeId, cause);
+    failed.link().markSuspected();
+    disconnect();
+  }
+}

@@ -1,0 +1,153 @@
+package io.revmirror.client.internal.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import io.revmirror.client.internal.Failures;
+import io.revmirror.client.internal.read.RowSource;
+import io.revmirror.engine.extract.IndexKeyExtractor;
+import io.revmirror.engine.extract.InvalidValueException;
+import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.StoredRow;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The effect of an attempt's own writes on one space. It is brought up to date only when a query
+ * needs it, and derives the positions of each write once, so that alternating writes and queries do
+ * not cost their product.
+ */
+final class SpaceOverlay {
+
+  /** A row at one position of the space. */
+  record Member(byte[] indexKey, StoredRow row) {
+    byte[] getPosition() {
+      return Keys.concat(indexKey, row.key());
+    }
+  }
+
+  private final int space;
+  private final KeyRange coveredKeys;
+  private final BiFunction<byte[], byte[], List<byte[]>> indexKeyExtractor;
+  private final RowSource base;
+  private final WrittenRows writtenRows;
+
+  /** The members that written rows contribute, by position. */
+  private final NavigableMap<byte[], Member> addedMembers = new TreeMap<>(Keys.ORDER);
+
+  private final Map<byte[], List<Member>> addedMembersByKey = new TreeMap<>(Keys.ORDER);
+
+  /** The positions that the written keys have in {@code base}. Only counts need them. */
+  private final NavigableSet<byte[]> hiddenPositions = new TreeSet<>(Keys.ORDER);
+
+  private int addedLogIndex;
+  private int hiddenLogIndex;
+
+  SpaceOverlay(int space, RowSource base, WrittenRows writtenRows) {
+    this.space = space;
+    this.base = base;
+    this.writtenRows = writtenRows;
+    if (space == Keys.ROW_SPACE) {
+      coveredKeys = KeyRange.ALL;
+      indexKeyExtractor = (_, _) -> List.of(RowSource.NO_INDEX_KEY);
+    } else {
+      IndexSpec spec = requireNonNull(base.getCatalog().findById(space)).spec();
+      coveredKeys = KeyRange.ofPrefix(spec.keyPrefix());
+      indexKeyExtractor = new IndexKeyExtractor(spec)::extractIndexKeys;
+    }
+  }
+
+  /** Returns the keys whose values decide which members {@code range} has. */
+  KeyRange getRelevantKeys(KeyRange range) {
+    return space == Keys.ROW_SPACE ? range : coveredKeys;
+  }
+
+  /** Merges the members of unwritten rows in {@code base} with those of written rows. */
+  List<Member> findMembers(KeyRange range, boolean reverse, long limit) {
+    Queue<Member> added = copyAddedMembers(range, reverse, limit);
+    Comparator<Member> order =
+        Comparator.comparing(Member::getPosition, reverse ? Keys.ORDER.reversed() : Keys.ORDER);
+    List<Member> result = new ArrayList<>();
+    long baseLimit = Math.min(limit, Long.MAX_VALUE / 2) + writtenRows.getLogSize();
+    base.scanMembers(
+        space,
+        range,
+        reverse,
+        baseLimit,
+        (indexKey, row) -> {
+          Member member = new Member(indexKey, row);
+          while (!added.isEmpty() && order.compare(added.element(), member) <= 0) {
+            result.add(added.remove());
+          }
+          if (!writtenRows.containsKey(row.key())) {
+            result.add(member);
+          }
+          return result.size() < limit;
+        });
+    result.addAll(added);
+    return result.subList(0, (int) Math.min(limit, result.size()));
+  }
+
+  long countMembers(KeyRange range) {
+    updateAddedMembers();
+    for (; hiddenLogIndex < writtenRows.getLogSize(); hiddenLogIndex++) {
+      byte[] key = writtenRows.getLoggedKey(hiddenLogIndex);
+      if (coveredKeys.contains(key)) {
+        deriveMembers(base.getRow(key))
+            .forEach(member -> hiddenPositions.add(member.getPosition()));
+      }
+    }
+    return base.countMembers(space, range)
+        - WrittenRows.selectRange(hiddenPositions, range).size()
+        + WrittenRows.selectRange(addedMembers.navigableKeySet(), range).size();
+  }
+
+  private Queue<Member> copyAddedMembers(KeyRange range, boolean reverse, long limit) {
+    updateAddedMembers();
+    NavigableSet<byte[]> positions = WrittenRows.selectRange(addedMembers.navigableKeySet(), range);
+    Iterator<byte[]> iterator = reverse ? positions.descendingIterator() : positions.iterator();
+    Queue<Member> members = new ArrayDeque<>();
+    while (members.size() < limit && iterator.hasNext()) {
+      Member member = requireNonNull(addedMembers.get(iterator.next()));
+      members.add(new Member(member.indexKey(), RowSource.copyRow(member.row())));
+    }
+    return members;
+  }
+
+  private void updateAddedMembers() {
+    for (; addedLogIndex < writtenRows.getLogSize(); addedLogIndex++) {
+      byte[] key = writtenRows.getLoggedKey(addedLogIndex);
+      List<Member> members = deriveMembers(writtenRows.getRow(key));
+      List<Member> previousMembers = addedMembersByKey.put(key, members);
+      if (previousMembers != null) {
+        previousMembers.forEach(member -> addedMembers.remove(member.getPosition()));
+      }
+      members.forEach(member -> addedMembers.put(member.getPosition(), member));
+    }
+  }
+
+  private List<Member> deriveMembers(@Nullable StoredRow row) {
+    if (row == null) {
+      return List.of();
+    }
+    try {
+      return indexKeyExtractor.apply(row.key(), row.value()).stream()
+          .map(indexKey -> new Member(indexKey, row))
+          .toList();
+    } catch (InvalidValueException e) {
+      throw Failures.fromInvalidValue(e);
+    }
+  }
+}

@@ -1,0 +1,226 @@
+package io.revmirror.client.internal.transaction;
+
+import io.revmirror.client.internal.codec.Utf8Codec;
+import io.revmirror.client.internal.commit.CommitPayload;
+import io.revmirror.client.internal.read.RowSource;
+import io.revmirror.client.internal.read.SourceView;
+import io.revmirror.engine.IndexMemberVisitor;
+import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.Limits;
+import io.revmirror.engine.model.StoredRow;
+import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.commit.Guard;
+import io.revmirror.protocol.commit.ReadRange;
+import io.revmirror.protocol.commit.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a transaction body: it shows the base revision with the body's own writes on top, and
+ * records what the leader must validate (P3).
+ *
+ * <p>Every read is recorded before its result reaches the body. A scan records only the range that
+ * it consumed; an index scan also records the rows it returned, because an index entry does not
+ * change with its rows' values. The base view opens at the first read, so blind writes need none.
+ */
+public final class TransactionBuffer implements SourceView {
+  private final Supplier<SourceView> viewOpener;
+  private final ReadSet readSet = new ReadSet();
+  private final WrittenRows writtenRows = new WrittenRows();
+  private final Map<Integer, SpaceOverlay> overlays = new TreeMap<>();
+  private final List<Guard> guards = new ArrayList<>();
+  private final List<Write> writes = new ArrayList<>();
+  private final RequestLimits limits = new RequestLimits();
+  private @Nullable Consumer<TransactionId> beforeCommitAction;
+  private @Nullable SourceView base;
+  private boolean isClosed;
+
+  TransactionBuffer(Supplier<SourceView> viewOpener) {
+    this.viewOpener = viewOpener;
+  }
+
+  @Override
+  public long getRevision() {
+    return getBase().getRevision();
+  }
+
+  @Override
+  public IndexCatalog getCatalog() {
+    return getBase().getCatalog();
+  }
+
+  @Override
+  public @Nullable StoredRow getRow(byte[] key) {
+    requireOpen();
+    writtenRows.applyIncrements(KeyRange.ofKey(key), this::readBaseRow);
+    if (!writtenRows.containsKey(key)) {
+      return readBaseRow(key);
+    }
+    StoredRow row = writtenRows.getRow(key);
+    return row == null ? null : RowSource.copyRow(row);
+  }
+
+  @Override
+  public void scanMembers(
+      int space, KeyRange range, boolean reverse, long limit, IndexMemberVisitor visitor) {
+    // Members are collected first, so that the visitor's writes cannot change the result.
+    List<SpaceOverlay.Member> members = findMembers(space, range, reverse, limit);
+    boolean isLimitReached = members.size() == limit;
+    readSet.addRange(
+        space,
+        isLimitReached ? range.getConsumedRange(members.getLast().getPosition(), reverse) : range);
+    for (SpaceOverlay.Member member : members) {
+      if (space != Keys.ROW_SPACE && member.row().modRevision() != 0) {
+        readSet.addKey(member.row().key());
+      }
+      if (!visitor.visitMember(member.indexKey(), member.row())) {
+        return;
+      }
+    }
+  }
+
+  @Override
+  public long countMembers(int space, KeyRange range) {
+    readSet.addRange(space, range);
+    return writtenRows.isEmpty()
+        ? getBase().countMembers(space, range)
+        : getOverlay(space, range).countMembers(range);
+  }
+
+  /** Returns the current value at {@code key} if that needs no new read dependency, else null. */
+  public byte @Nullable [] getKnownValue(byte[] key) {
+    StoredRow row = writtenRows.containsKey(key) || readSet.containsRow(key) ? getRow(key) : null;
+    return row == null ? null : row.value();
+  }
+
+  public void putRow(byte[] key, byte[] value) {
+    RequestLimits.checkRow(key, value.length);
+    addWrite(new Write.Put(key, value), key.length + value.length);
+    writtenRows.setValue(key, value);
+  }
+
+  public void deleteRow(byte[] key) {
+    RequestLimits.checkRow(key, 0);
+    addWrite(new Write.Delete(key), key.length);
+    writtenRows.setValue(key, null);
+  }
+
+  public void incrementField(byte[] key, String pointer, long delta) {
+    RequestLimits.checkRow(key, 0);
+    Write.Increment increment = new Write.Increment(key, pointer, delta);
+    addWrite(increment, key.length + Utf8Codec.encodeText(pointer).length);
+    writtenRows.deferIncrement(increment);
+  }
+
+  public void addIndexWrite(Write write, String indexName) {
+    addWrite(write, Utf8Codec.encodeText(indexName).length);
+  }
+
+  public void addGuard(Guard guard, KeyRange range) {
+    addGuard(guard, RequestLimits.getRangeBytes(range));
+  }
+
+  public void addGuard(Guard guard, int keyBytes) {
+    requireOpen();
+    limits.addItem(keyBytes);
+    guards.add(guard);
+  }
+
+  public void addBeforeCommitAction(Consumer<TransactionId> action) {
+    requireOpen();
+    beforeCommitAction = beforeCommitAction == null ? action : beforeCommitAction.andThen(action);
+  }
+
+  @Nullable Consumer<TransactionId> getBeforeCommitAction() {
+    return beforeCommitAction;
+  }
+
+  boolean isReadOnly() {
+    return writes.isEmpty() && guards.isEmpty();
+  }
+
+  CommitPayload buildPayload() {
+    List<byte[]> readKeys = readSet.getKeys();
+    List<ReadRange> readRanges = readSet.getRanges();
+    readKeys.forEach(key -> limits.addItem(key.length));
+    readRanges.forEach(readRange -> limits.addItem(RequestLimits.getRangeBytes(readRange.range())));
+    long readRevision = readKeys.isEmpty() && readRanges.isEmpty() ? 0 : getRevision();
+    return new CommitPayload(
+        readRevision, readKeys, readRanges, guards, writes, limits.getByteCount());
+  }
+
+  @Override
+  public void checkStaleness() {
+    if (base != null) {
+      base.checkStaleness();
+    }
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    if (base != null) {
+      base.close();
+    }
+  }
+
+  private void addWrite(Write write, int byteCount) {
+    requireOpen();
+    limits.addItem(byteCount);
+    writes.add(write);
+  }
+
+  private @Nullable StoredRow readBaseRow(byte[] key) {
+    StoredRow row = getBase().getRow(key);
+    // A key beyond the limit is absent at every revision, so it needs no validation.
+    if (key.length <= Limits.MAX_KEY_BYTES) {
+      readSet.addKey(key);
+    }
+    return row;
+  }
+
+  private List<SpaceOverlay.Member> findMembers(
+      int space, KeyRange range, boolean reverse, long limit) {
+    if (!writtenRows.isEmpty()) {
+      return getOverlay(space, range).findMembers(range, reverse, limit);
+    }
+    List<SpaceOverlay.Member> members = new ArrayList<>();
+    getBase()
+        .scanMembers(
+            space,
+            range,
+            reverse,
+            limit,
+            (indexKey, row) -> members.add(new SpaceOverlay.Member(indexKey, row)));
+    return members;
+  }
+
+  private SpaceOverlay getOverlay(int space, KeyRange range) {
+    SourceView baseView = getBase();
+    SpaceOverlay overlay =
+        overlays.computeIfAbsent(space, _ -> new SpaceOverlay(space, baseView, writtenRows));
+    writtenRows.applyIncrements(overlay.getRelevantKeys(range), this::readBaseRow);
+    return overlay;
+  }
+
+  private SourceView getBase() {
+    requireOpen();
+    if (base == null) {
+      base = viewOpener.get();
+    }
+    return base;
+  }
+
+  private void requireOpen() {
+    if (isClosed) {
+      throw new IllegalStateException("the transaction is used after its body has returned");
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package io.revmirror.client.internal.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import io.revmirror.client.CommitResult;
+import io.revmirror.client.ConflictException;
+import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.UnavailableException;
+import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.commit.AttemptResult;
+import io.revmirror.client.internal.commit.CommitSubmission;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.commit.Conflict;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call of {@code transact}: runs the body until an attempt commits or the deadline passes.
+ *
+ * <p>Steps alternate between {@code executor}, which runs application code and completes the
+ * result, and the event loop. Only one step runs at a time, and each hand-off orders their memory
+ * accesses.
+ */
+final class TransactionRun<T extends @Nullable Object> {
+  private static final int MAX_EXPIRED_VIEW_RERUNS = 3;
+
+  private final TransactionRunner runner;
+  private final Function<TransactionBuffer, T> body;
+  private final Executor executor;
+  private final long startNanos;
+  private final long deadlineNanos;
+  private final CompletableFuture<CommitResult<T>> result = new CompletableFuture<>();
+  private int attemptCount;
+  private int expiredViewCount;
+
+  TransactionRun(TransactionRunner runner, Function<TransactionBuffer, T> body, Executor executor) {
+    this.runner = runner;
+    this.body = body;
+    this.executor = executor;
+    startNanos = runner.context.getNanoTime();
+    deadlineNanos = startNanos + runner.context.getConfig().commitTimeoutNanos();
+  }
+
+  CompletableFuture<CommitResult<T>> start(boolean mayRunInline) {
+    long floor = runner.backend.getRevisionFloor();
+    if (mayRunInline && !runner.backend.isBehind(floor)) {
+      runAttempt(floor);
+    } else {
+      scheduleAttempt(0);
+    }
+    return result;
+  }
+
+  private void scheduleAttempt(long conflictRevision) {
+    long floor = runner.backend.getRevisionFloor();
+    runAfter(
+        runner.backend.waitForRevision(floor), () -> runAttempt(Math.max(floor, conflictRevision)));
+  }
+
+  private void runAttempt(long minRevision) {
+    Runnable nextStep;
+    try (TransactionBuffer buffer =
+        new TransactionBuffer(() -> runner.backend.openView(minRevision))) {
+      nextStep = runBody(buffer);
+    } catch (Throwable failure) {
+      nextStep = () -> onBodyFailed(failure);
+    }
+    nextStep.run();
+  }
+
+  /** Returns the step that follows once the view is closed. */
+  private Runnable runBody(TransactionBuffer buffer) {
+    T value;
+    try {
+      value = body.apply(buffer);
+    } catch (RuntimeException e) {
+      buffer.checkStaleness();
+      throw e;
+    }
+    if (buffer.isReadOnly()) {
+      long revision = buffer.getRevision();
+      buffer.checkStaleness();
+      return () ->
+          result.complete(new CommitResult<>(value, revision, TransactionId.NONE, attemptCount));
+    }
+    Consumer<TransactionId> action = buffer.getBeforeCommitAction();
+    CommitSubmission submission =
+        new CommitSubmission(
+            buffer.buildPayload(),
+            deadlineNanos,
+            action == null
+                ? null
+                : id -> CompletableFuture.runAsync(() -> action.accept(id), executor));
+    return () ->
+        Futures.addCallback(
+            runner.sender.submitAttempt(submission),
+            (outcome, failure) -> onAttemptEnded(value, outcome, failure));
+  }
+
+  private void onBodyFailed(Throwable failure) {
+    if (failure instanceof UnavailableException unavailable
+        && unavailable.getCode() == ErrorCode.VIEW_EXPIRED
+        && ++expiredViewCount <= MAX_EXPIRED_VIEW_RERUNS) {
+      rerunUnlessExpired(0, () -> unavailable);
+    } else {
+      failTransaction(failure);
+    }
+  }
+
+  private void onAttemptEnded(
+      T value, @Nullable AttemptResult outcome, @Nullable Throwable failure) {
+    switch (outcome) {
+      case null -> executor.execute(() -> failTransaction(requireNonNull(failure)));
+      case AttemptResult.Saved saved ->
+          runAfter(runner.makeVisible(saved.revision()), () -> completeTransaction(value, saved));
+      case AttemptResult.Aborted aborted -> rerunUnlessExpired(0, aborted::cause);
+      case AttemptResult.Conflicted(Conflict conflict) -> {
+        runner.conflictCount.increment();
+        Futures.addCallback(
+            RetryPolicy.waitForRetry(runner.backend, conflict),
+            (_, _) ->
+                rerunUnlessExpired(conflict.revision(), () -> createConflictFailure(conflict)));
+      }
+    }
+  }
+
+  /** Starts no attempt in the last tenth of the timeout, where it would likely end as unknown. */
+  private void rerunUnlessExpired(long conflictRevision, Supplier<RevmirrorException> failure) {
+    if (runner.context.hasPassed(deadlineNanos - (deadlineNanos - startNanos) / 10)) {
+      executor.execute(() -> failTransaction(failure.get()));
+    } else {
+      scheduleAttempt(conflictRevision);
+    }
+  }
+
+  private void runAfter(CompletableFuture<?> prerequisite, Runnable step) {
+    Futures.addCallback(prerequisite, (_, _) -> executor.execute(step));
+  }
+
+  private void completeTransaction(T value, AttemptResult.Saved saved) {
+    runner.commitCount.increment();
+    runner.totalCommitNanos.add(runner.context.getNanoTime() - startNanos);
+    result.complete(
+        new CommitResult<>(value, saved.revision(), saved.transactionId(), attemptCount));
+  }
+
+  private void failTransaction(Throwable failure) {
+    if (failure instanceof RevmirrorException) {
+      runner.failureCount.increment();
+    }
+    result.completeExceptionally(failure);
+  }
+
+  private ConflictException createConflictFailure(Conflict conflict) {
+    String subject =
+        conflict.space() == Keys.ROW_SPACE ? "key" : "index " + conflict.space() + " at position";
+    return new ConflictException(
+        "the transaction still conflicts after %d attempts: %s %s changed at revision %d"
+            .formatted(
+                attemptCount, subject, Keys.toDisplayString(conflict.key()), conflict.revision()));
+  }
+}

@@ -1,0 +1,72 @@
+package io.revmirror.client.internal.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import io.revmirror.client.CommitOutcome;
+import io.revmirror.client.CommitResult;
+import io.revmirror.client.CommitStatistics;
+import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.commit.CommitSender;
+import io.revmirror.client.internal.read.ReadBackend;
+import io.revmirror.engine.model.TransactionId;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Starts the transactions and resolutions of one client, and counts them. Thread-safe. */
+public final class TransactionRunner {
+  final ClientContext context;
+  final ReadBackend backend;
+  final CommitSender sender;
+  final LongAdder commitCount = new LongAdder();
+  final LongAdder totalCommitNanos = new LongAdder();
+  final LongAdder conflictCount = new LongAdder();
+  final LongAdder failureCount = new LongAdder();
+
+  public TransactionRunner(ClientContext context, ReadBackend backend, CommitSender sender) {
+    this.context = context;
+    this.backend = backend;
+    this.sender = sender;
+  }
+
+  public <T extends @Nullable Object> CommitResult<T> runBlocking(
+      Function<TransactionBuffer, T> body) {
+    CallerExecutor executor = new CallerExecutor();
+    CompletableFuture<CommitResult<T>> result =
+        new TransactionRun<>(this, body, executor).start(true);
+    executor.runUntilDone(result);
+    return Futures.joinFuture(result);
+  }
+
+  public <T extends @Nullable Object> CompletableFuture<CommitResult<T>> runAsync(
+      Function<TransactionBuffer, T> body) {
+    return new TransactionRun<>(this, body, context.getConfig().executor())
+        .start(!backend.hasBlockingViews());
+  }
+
+  /** Resolves an attempt; if it committed, later reads in this process include it. */
+  public CompletableFuture<CommitOutcome> resolveCommit(TransactionId transactionId) {
+    return sender
+        .resolveCommit(requireNonNull(transactionId, "transactionId"))
+        .thenCompose(outcome -> makeVisible(outcome.revision()).thenApply(_ -> outcome));
+  }
+
+  public CommitStatistics getStatistics() {
+    return new CommitStatistics(
+        commitCount.sum(),
+        Duration.ofNanos(totalCommitNanos.sum()),
+        conflictCount.sum(),
+        failureCount.sum());
+  }
+
+  /**
+   * Establishes P6 for a saved commit. The floor rises only after the wait, so other readers are
+   * held up only if the wait has timed out.
+   */
+  CompletableFuture<?> makeVisible(long revision) {
+    return backend.waitForRevision(revision).thenRun(() -> backend.raiseRevisionFloor(revision));
+  }
+}

@@ -1,0 +1,94 @@
+package io.revmirror.client.internal.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import io.revmirror.client.internal.Failures;
+import io.revmirror.engine.extract.InvalidValueException;
+import io.revmirror.engine.extract.JsonIncrement;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.StoredRow;
+import io.revmirror.protocol.commit.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows as an attempt has written them. An increment stays deferred until its row is read, so
+ * that an increment alone adds nothing to the read set.
+ */
+final class WrittenRows {
+  /** A deleted key maps to empty. */
+  private final Map<byte[], Optional<StoredRow>> rows = new TreeMap<>(Keys.ORDER);
+
+  private final NavigableMap<byte[], List<Write.Increment>> deferredIncrements =
+      new TreeMap<>(Keys.ORDER);
+
+  /** The key of each change to {@code rows}, from which overlays catch up. */
+  private final List<byte[]> log = new ArrayList<>();
+
+  /** Records a put or, if {@code value} is null, a delete. */
+  void setValue(byte[] key, byte @Nullable [] value) {
+    deferredIncrements.remove(key);
+    rows.put(
+        key, value == null ? Optional.empty() : Optional.of(new StoredRow(key, value, 0, 0, 0)));
+    log.add(key);
+  }
+
+  void deferIncrement(Write.Increment increment) {
+    deferredIncrements.computeIfAbsent(increment.key(), _ -> new ArrayList<>()).add(increment);
+  }
+
+  /** Applies the deferred increments in {@code keys}; {@code baseReader} gives unwritten rows. */
+  void applyIncrements(KeyRange keys, Function<byte[], @Nullable StoredRow> baseReader) {
+    if (deferredIncrements.isEmpty()) {
+      return;
+    }
+    for (byte[] key : List.copyOf(selectRange(deferredIncrements.navigableKeySet(), keys))) {
+      StoredRow row = containsKey(key) ? getRow(key) : baseReader.apply(key);
+      byte[] value = row == null ? null : row.value();
+      try {
+        for (Write.Increment increment : requireNonNull(deferredIncrements.get(key))) {
+          value = JsonIncrement.addToField(key, value, increment.pointer(), increment.delta());
+        }
+      } catch (InvalidValueException e) {
+        throw Failures.fromInvalidValue(e);
+      }
+      setValue(key, value);
+    }
+  }
+
+  boolean containsKey(byte[] key) {
+    return rows.containsKey(key);
+  }
+
+  /** Returns the written row, whose arrays the commit shares, or null if there is none. */
+  @Nullable StoredRow getRow(byte[] key) {
+    return rows.getOrDefault(key, Optional.empty()).orElse(null);
+  }
+
+  boolean isEmpty() {
+    return rows.isEmpty() && deferredIncrements.isEmpty();
+  }
+
+  int getLogSize() {
+    return log.size();
+  }
+
+  byte[] getLoggedKey(int logIndex) {
+    return log.get(logIndex);
+  }
+
+  static NavigableSet<byte[]> selectRange(NavigableSet<byte[]> keys, KeyRange range) {
+    byte[] toExclusive = range.isEmpty() ? range.from() : range.toExclusive();
+    return toExclusive == null
+        ? keys.tailSet(range.from(), true)
+        : keys.subSet(range.from(), true, toExclusive, false);
+  }
+}
