@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.DiskTasks;
+import io.revmirror.engine.disk.SnapshotFile;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.runtime.Environment;
@@ -24,6 +25,7 @@ import io.revmirror.server.service.StoreService;
 import io.revmirror.server.storage.NodeStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.BindException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
@@ -83,11 +85,15 @@ public final class StoreNode implements AutoCloseable {
   /**
    * Like {@link #format}, but the new cluster starts with the content of {@code backupFile}.
    *
-   * @param firstRevision above every revision that the old cluster could have reached
+   * @param clusterId from {@link RestoredClusterId#generateId}
+   * @return the first revision of the new cluster
    */
-  public static void restore(
-      NodeConfig config, Disk disk, UUID clusterId, Path backupFile, long firstRevision)
+  public static long restore(NodeConfig config, Disk disk, UUID clusterId, Path backupFile)
       throws IOException {
+    long firstRevision;
+    try (SnapshotFile backup = SnapshotFile.open(disk, backupFile)) {
+      firstRevision = RestoredClusterId.getFirstRevision(clusterId, backup.getManifest());
+    }
     NodeStorage.restore(
         config.storage(),
         disk,
@@ -95,6 +101,7 @@ public final class StoreNode implements AutoCloseable {
         createFoundingMembership(config),
         backupFile,
         firstRevision);
+    return firstRevision;
   }
 
   public static boolean isFormatted(NodeConfig config, Disk disk) throws IOException {
@@ -115,7 +122,7 @@ public final class StoreNode implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       node.coreLoop.execute(() -> node.stop(null));
       if (e instanceof UncheckedIOException bindFailure) {
-        throw new java.net.BindException(bindFailure.getMessage());
+        throw new BindException(bindFailure.getMessage());
       }
       throw e;
     }

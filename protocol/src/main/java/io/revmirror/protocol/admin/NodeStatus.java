@@ -24,6 +24,7 @@ public record NodeStatus(
     String detail,
     Topology topology,
     ReplicaStatus replica,
+    CommitLatency commitLatency,
     List<FollowerProgress> followers,
     List<MirrorStatus> mirrors,
     List<IndexStatus> indexes,
@@ -38,6 +39,7 @@ public record NodeStatus(
         reader.readString(),
         Topology.readFrom(reader),
         ReplicaStatus.readFrom(reader),
+        CommitLatency.readFrom(reader),
         reader.readList(FollowerProgress::readFrom),
         reader.readList(MirrorStatus::readFrom),
         reader.readList(IndexStatus::readFrom),
@@ -53,6 +55,7 @@ public record NodeStatus(
     writer.writeString(detail);
     topology.writeTo(writer);
     replica.writeTo(writer);
+    commitLatency.writeTo(writer);
     writer.writeList(followers, FollowerProgress::writeTo);
     writer.writeList(mirrors, MirrorStatus::writeTo);
     writer.writeList(indexes, IndexStatus::writeTo);

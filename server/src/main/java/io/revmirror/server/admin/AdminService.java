@@ -5,6 +5,7 @@ import io.revmirror.protocol.Success;
 import io.revmirror.protocol.admin.AddMemberRequest;
 import io.revmirror.protocol.admin.AdminRequest;
 import io.revmirror.protocol.admin.CheckpointRequest;
+import io.revmirror.protocol.admin.CommitLatency;
 import io.revmirror.protocol.admin.MirrorStatus;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.admin.RemoveMemberRequest;
@@ -42,6 +43,7 @@ public final class AdminService {
   private final StatusReporter statusReporter;
   private final MembershipOperations membership;
   private final ReplicaVerifier verifier;
+  private volatile Supplier<CommitLatency> latencySupplier = () -> CommitLatency.NONE;
 
   public AdminService(
       RaftDriver driver, Executor worker, Supplier<List<MirrorStatus>> mirrorSupplier) {
@@ -53,7 +55,11 @@ public final class AdminService {
   }
 
   public CompletableFuture<NodeStatus> getStatus() {
-    return CompletableFuture.supplyAsync(statusReporter::createStatus, coreLoop);
+    return CompletableFuture.supplyAsync(this::createStatus, coreLoop);
+  }
+
+  public void setLatencySupplier(Supplier<CommitLatency> supplier) {
+    latencySupplier = supplier;
   }
 
   /** Passes exactly one reply to {@code receiver}, unless the node stops. */
@@ -69,9 +75,13 @@ public final class AdminService {
         });
   }
 
+  private NodeStatus createStatus() {
+    return statusReporter.createStatus(latencySupplier.get());
+  }
+
   private void executeRequest(AdminRequest request, Consumer<Message> receiver) {
     switch (request) {
-      case StatusRequest _ -> receiver.accept(statusReporter.createStatus());
+      case StatusRequest _ -> receiver.accept(createStatus());
       case VerifyRequest _ -> verifier.verifyReplica(receiver);
       case CheckpointRequest checkpoint -> {
         BatchMark mark = checkpoint.compactHistory() ? BatchMark.COMPACTION : BatchMark.CHECKPOINT;

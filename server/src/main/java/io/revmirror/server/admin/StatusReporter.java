@@ -3,6 +3,7 @@ package io.revmirror.server.admin;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.KeyRange;
+import io.revmirror.protocol.admin.CommitLatency;
 import io.revmirror.protocol.admin.FollowerProgress;
 import io.revmirror.protocol.admin.IndexStatus;
 import io.revmirror.protocol.admin.MirrorStatus;
@@ -19,6 +20,9 @@ import java.util.stream.Collectors;
 
 /** Describes a node to operators, including what it waits for. Confined to the core loop. */
 final class StatusReporter {
+  private static final String DAMAGED_MAJORITY_ADVICE =
+      "If most voters have lost their disks, restore a backup, or accept a loss of commits with `revmirror vouch`";
+
   private final RaftDriver driver;
   private final Supplier<List<MirrorStatus>> mirrorSupplier;
 
@@ -31,7 +35,7 @@ final class StatusReporter {
     return "the digest differs from that of nodes " + divergentNodeIds;
   }
 
-  NodeStatus createStatus() {
+  NodeStatus createStatus(CommitLatency commitLatency) {
     RaftStatus raft = driver.getRaft().getStatus();
     EngineView view = driver.getEngine().getWriterView();
     ReplicaStatus replica = createReplicaStatus(view);
@@ -46,6 +50,7 @@ final class StatusReporter {
         isReady ? warning : describeWait(raft),
         driver.getTopology(),
         replica,
+        commitLatency,
         raft.followers().stream()
             .map(
                 follower ->
@@ -102,7 +107,8 @@ final class StatusReporter {
       return "catching up with leader " + raft.leaderId();
     }
     if (membership.findMember(nodeId) == null) {
-      return "has no log and waits for a leader; a new node must be added with `revmirror member add`";
+      return "has no log and waits for a leader; a new node must be added with `revmirror member add`. "
+          + DAMAGED_MAJORITY_ADVICE;
     }
     String absentIds =
         raft.unreachableIds().stream().map(String::valueOf).collect(Collectors.joining(","));
@@ -113,12 +119,12 @@ final class StatusReporter {
     if (!absentIds.isEmpty()) {
       return "cannot prove that its disk is current, so an election needs every member; unreachable nodes: "
           + absentIds
-          + ". Start them. If they are lost for good and the other disks are current, run `revmirror vouch --absent "
+          + ". Start them. If they are permanently lost and the other disks are current, run `revmirror vouch --absent "
           + absentIds
           + "`";
     }
     return raft.diskState() == DiskState.DAMAGED
-        ? "its disk was empty or damaged, and an election needs a majority of intact disks. If there is none, restore a backup, or accept a loss of commits with `revmirror vouch`"
+        ? "its disk was empty or damaged. " + DAMAGED_MAJORITY_ADVICE
         : "cannot prove that its disk is current, and waits for an election among all members";
   }
 }

@@ -4,6 +4,7 @@ import io.revmirror.engine.EngineView;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.admin.CommitLatency;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.commit.Committed;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The operations of a running node, for adapters that serve another protocol in the same process.
@@ -161,8 +163,10 @@ public final class StoreService {
     return forwarder.callLeader(request);
   }
 
-  public void setCommitObserver(CommitObserver observer) {
+  /** Sets who measures commits, and where the status gets the resulting latency. */
+  public void setCommitObserver(CommitObserver observer, Supplier<CommitLatency> latencySupplier) {
     commitObserver = observer;
+    admin.setLatencySupplier(latencySupplier);
   }
 
   void recordCommit(Message reply, long startNanos) {

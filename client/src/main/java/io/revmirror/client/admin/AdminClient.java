@@ -1,0 +1,335 @@
+package io.revmirror.client.admin;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.revmirror.client.internal.Failures;
+import io.revmirror.engine.snapshot.SnapshotManifest;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.Success;
+import io.revmirror.protocol.admin.AddMemberRequest;
+import io.revmirror.protocol.admin.AdminRequest;
+import io.revmirror.protocol.admin.CheckpointRequest;
+import io.revmirror.protocol.admin.FollowerProgress;
+import io.revmirror.protocol.admin.NodeStatus;
+import io.revmirror.protocol.admin.RemoveMemberRequest;
+import io.revmirror.protocol.admin.SafeToStopRequest;
+import io.revmirror.protocol.admin.TransferLeadershipRequest;
+import io.revmirror.protocol.admin.VerifyReply;
+import io.revmirror.protocol.admin.VerifyRequest;
+import io.revmirror.protocol.admin.VouchRequest;
+import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.cluster.Member;
+import io.revmirror.protocol.commit.Committed;
+import io.revmirror.protocol.runtime.Environment;
+import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.runtime.SystemEnvironment;
+import io.revmirror.protocol.runtime.WorkerPool;
+import io.revmirror.protocol.security.TlsConfig;
+import io.revmirror.protocol.snapshot.DownloadOptions;
+import io.revmirror.protocol.snapshot.FileSink;
+import io.revmirror.protocol.snapshot.SnapshotDownload;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Inspects and operates a cluster. Thread-safe; no method blocks.
+ *
+ * <p>Operations with a {@code timeout} are repeated through failovers until it has passed, and then
+ * fail with the {@link RevmirrorException} of the last attempt. They fail after 5 s if there is no
+ * leader to begin with. Unlike a failed commit, such an operation may have partly taken effect; all
+ * are safe to call again. Futures complete on the client's event loop, and those still pending at
+ * {@link #close} may never complete.
+ */
+public final class AdminClient implements AutoCloseable {
+  private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(5);
+  private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Environment environment;
+  private final boolean ownsEnvironment;
+  private final EventLoop loop;
+  private final WorkerPool backupWorker;
+  private final NodeCaller caller;
+  private final StatusQuery statusQuery;
+
+  /** Creates a client in {@code environment}, which the caller closes. */
+  public AdminClient(List<Endpoint> endpoints, Environment environment) {
+    this(endpoints, environment, false);
+  }
+
+  private AdminClient(List<Endpoint> endpoints, Environment environment, boolean ownsEnvironment) {
+    this.environment = environment;
+    this.ownsEnvironment = ownsEnvironment;
+    loop = environment.createEventLoop("revmirror-admin");
+    backupWorker = environment.createWorkerPool("revmirror-backup", 1);
+    caller = new NodeCaller(environment, loop);
+    statusQuery = new StatusQuery(caller, endpoints.stream().distinct().toList());
+  }
+
+  /**
+   * Creates a client that discovers the members through any of {@code endpoints}.
+   *
+   * @param tlsConfig null for nodes on loopback without TLS
+   */
+  public static AdminClient create(List<Endpoint> endpoints, @Nullable TlsConfig tlsConfig) {
+    return new AdminClient(endpoints, SystemEnvironment.create(tlsConfig), true);
+  }
+
+  /** Reports every member. It fails with {@code UNAVAILABLE} only if no node answers. */
+  public CompletableFuture<ClusterStatus> getStatus() {
+    return statusQuery.queryCluster();
+  }
+
+  /** Waits until a node accepts commits. */
+  public CompletableFuture<NodeReport> waitForLeader(Duration timeout) {
+    return caller.retryUntil(caller.getDeadlineNanos(timeout), this::findLeader);
+  }
+
+  /** Waits until there is a leader and every member is ready. */
+  public CompletableFuture<ClusterStatus> waitUntilReady(Duration timeout) {
+    return caller.retryUntil(
+        caller.getDeadlineNanos(timeout),
+        () ->
+            getStatus()
+                .thenApply(
+                    status -> {
+                      requireLeader(status);
+                      if (!status.nodes().stream().allMatch(NodeReport::isReady)) {
+                        throw Failures.fromCode(ErrorCode.NOT_READY, status.describeUnreadyNodes());
+                      }
+                      return status;
+                    }));
+  }
+
+  /**
+   * Drops the history up to the current revision, and yields that revision once every reachable
+   * node has done so. The other nodes do so when they catch up.
+   */
+  public CompletableFuture<Long> compact(Duration timeout) {
+    long deadlineNanos = caller.getDeadlineNanos(timeout);
+    return callLeader(new CheckpointRequest(true), Committed.class, timeout)
+        .thenCompose(
+            mark ->
+                caller.retryUntil(
+                    deadlineNanos,
+                    () ->
+                        getStatus()
+                            .thenApply(status -> requireCompacted(status, mark.revision()))));
+  }
+
+  /**
+   * Adds {@code member} as a learner and, if it is to be a voter, promotes it once it has caught
+   * up.
+   */
+  public CompletableFuture<Success> addMember(Member member, Duration timeout) {
+    return callLeader(new AddMemberRequest(member), Success.class, timeout);
+  }
+
+  /**
+   * Removes a member for good, provided that a healthy majority remains. Stop the node afterward.
+   */
+  public CompletableFuture<Success> removeMember(int nodeId, Duration timeout) {
+    return callLeader(new RemoveMemberRequest(nodeId), Success.class, timeout);
+  }
+
+  /** Adds {@code newMember}, then removes the current member {@code oldNodeId}. */
+  public CompletableFuture<Success> replaceMember(
+      int oldNodeId, Member newMember, Duration timeout) {
+    return getStatus()
+        .thenCompose(
+            status -> {
+              if (oldNodeId == newMember.id()
+                  || status.nodes().stream().noneMatch(node -> node.id() == oldNodeId)) {
+                throw Failures.fromCode(
+                    ErrorCode.PRECONDITION_FAILED,
+                    "the replaced node "
+                        + oldNodeId
+                        + " must be a member other than the new node "
+                        + newMember.id());
+              }
+              return addMember(newMember, timeout);
+            })
+        .thenCompose(_ -> removeMember(oldNodeId, timeout));
+  }
+
+  /** Makes {@code nodeId} the leader, or for 0 the most current follower, and yields its id. */
+  public CompletableFuture<Integer> transferLeadership(int nodeId, Duration timeout) {
+    if (nodeId == 0) {
+      return caller
+          .retryUntil(
+              caller.getDeadlineNanos(timeout),
+              () -> findLeader().thenApply(AdminClient::selectSuccessor))
+          .thenCompose(successorId -> transferLeadership(successorId, timeout));
+    }
+    return callLeader(new TransferLeadershipRequest(nodeId), Success.class, timeout)
+        .thenApply(_ -> nodeId);
+  }
+
+  /**
+   * Waits until a majority of the voters is reachable, verified and caught up without {@code
+   * nodeId}.
+   */
+  public CompletableFuture<Success> waitUntilSafeToStop(int nodeId, Duration timeout) {
+    return callLeader(new SafeToStopRequest(nodeId), Success.class, timeout);
+  }
+
+  /**
+   * Lets the reachable nodes elect a leader without {@code absentIds}, and yields the ids of those
+   * nodes. The caller asserts that the absent nodes are stopped and that the remaining disks hold
+   * every commit; if they do not, commits are lost.
+   */
+  public CompletableFuture<List<Integer>> vouch(List<Integer> absentIds) {
+    return getStatus()
+        .thenCompose(
+            status -> {
+              List<Integer> reachableIds =
+                  status.getReachableNodes().stream().map(NodeReport::id).toList();
+              if (!Collections.disjoint(reachableIds, absentIds)) {
+                throw Failures.fromCode(
+                    ErrorCode.PRECONDITION_FAILED,
+                    "absent nodes "
+                        + absentIds
+                        + " include one of the reachable nodes "
+                        + reachableIds);
+              }
+              return callNodes(
+                      status.getReachableNodes(),
+                      new VouchRequest(absentIds),
+                      Success.class,
+                      CALL_TIMEOUT_NANOS)
+                  .thenApply(_ -> reachableIds);
+            });
+  }
+
+  /** Makes every member recompute its digest and indexes. It fails unless all members do. */
+  public CompletableFuture<List<VerifyReply>> verify(Duration timeout) {
+    return getStatus()
+        .thenCompose(
+            status ->
+                callNodes(
+                    status.nodes(), new VerifyRequest(), VerifyReply.class, timeout.toNanos()));
+  }
+
+  /**
+   * Saves a snapshot with every commit acknowledged before this call. {@code backupFile} is
+   * replaced only once the new content is complete, verified and synced.
+   */
+  public CompletableFuture<SnapshotManifest> backup(Path backupFile, Duration timeout) {
+    long deadlineNanos = caller.getDeadlineNanos(timeout);
+    return callLeader(new CheckpointRequest(false), Committed.class, timeout)
+        .thenCompose(
+            mark ->
+                caller.retryUntil(
+                    deadlineNanos,
+                    () ->
+                        getStatus()
+                            .thenCompose(
+                                status -> downloadSnapshot(status, mark.revision(), backupFile))));
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+    backupWorker.close();
+    if (ownsEnvironment) {
+      environment.close();
+    }
+  }
+
+  private CompletableFuture<NodeReport> findLeader() {
+    return getStatus().thenApply(AdminClient::requireLeader);
+  }
+
+  private <T extends Message> CompletableFuture<T> callLeader(
+      AdminRequest request, Class<T> replyType, Duration timeout) {
+    long deadlineNanos = caller.getDeadlineNanos(timeout);
+    Supplier<CompletableFuture<T>> attempt =
+        () ->
+            findLeader()
+                .thenCompose(
+                    leader ->
+                        caller.callNode(leader.endpoint(), request, replyType, CALL_TIMEOUT_NANOS));
+    return waitForLeader(Collections.min(List.of(timeout, FAILOVER_TIMEOUT)))
+        .thenCompose(_ -> caller.retryUntil(deadlineNanos, attempt));
+  }
+
+  private <T extends Message> CompletableFuture<List<T>> callNodes(
+      List<NodeReport> nodes, AdminRequest request, Class<T> replyType, long timeoutNanos) {
+    return NodeCaller.collectResults(
+        nodes.stream()
+            .map(node -> caller.callNode(node.endpoint(), request, replyType, timeoutNanos))
+            .toList());
+  }
+
+  private CompletableFuture<SnapshotManifest> downloadSnapshot(
+      ClusterStatus status, long minRevision, Path backupFile) {
+    Hello hello =
+        NodeCaller.createHello(requireNonNull(requireLeader(status).status()).clusterId());
+    DownloadOptions options =
+        new DownloadOptions(
+            status.getReachableNodes().stream().map(NodeReport::endpoint).toList(),
+            hello,
+            minRevision,
+            0,
+            0);
+    return NodeCaller.translateFailure(
+        SnapshotDownload.start(
+                environment,
+                loop,
+                backupWorker,
+                options,
+                manifest ->
+                    new FileSink(environment.getDisk(), backupFile.toAbsolutePath(), manifest))
+            .getResult());
+  }
+
+  private static NodeReport requireLeader(ClusterStatus status) {
+    return status
+        .findLeader()
+        .orElseThrow(
+            () ->
+                Failures.fromCode(
+                    ErrorCode.NO_QUORUM,
+                    "the cluster has no leader; " + status.describeUnreadyNodes()));
+  }
+
+  private static long requireCompacted(ClusterStatus status, long revision) {
+    for (NodeReport node : status.nodes()) {
+      NodeStatus nodeStatus = node.status();
+      if (nodeStatus != null
+          && nodeStatus.topology().leaderId() != 0
+          && nodeStatus.replica().oldestRevision() < revision) {
+        throw Failures.fromCode(
+            ErrorCode.NOT_READY,
+            "node " + node.id() + " has not yet compacted its history up to revision " + revision);
+      }
+    }
+    requireLeader(status);
+    return revision;
+  }
+
+  private static int selectSuccessor(NodeReport leader) {
+    NodeStatus status = requireNonNull(leader.status());
+    List<Integer> voterIds =
+        status.topology().members().stream().filter(Member::voter).map(Member::id).toList();
+    return status.followers().stream()
+        .filter(
+            follower ->
+                follower.active() && follower.verified() && voterIds.contains(follower.nodeId()))
+        .min(Comparator.comparingLong(FollowerProgress::lagEntries))
+        .orElseThrow(
+            () ->
+                Failures.fromCode(
+                    voterIds.size() == 1 ? ErrorCode.PRECONDITION_FAILED : ErrorCode.NOT_READY,
+                    "no other voter is reachable and verified"))
+        .nodeId();
+  }
+}

@@ -1,0 +1,35 @@
+package io.revmirror.client.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** The members of a cluster in order of id, including those that did not answer. */
+public record ClusterStatus(List<NodeReport> nodes) {
+  public ClusterStatus {
+    nodes = List.copyOf(nodes);
+  }
+
+  /** Returns the node that accepts commits; if several claim to, the one with the highest term. */
+  public Optional<NodeReport> findLeader() {
+    return nodes.stream()
+        .filter(node -> node.status() != null && node.status().topology().leaderId() == node.id())
+        .max(Comparator.comparingLong(node -> requireNonNull(node.status()).topology().term()));
+  }
+
+  /** Returns the nodes that answered. */
+  public List<NodeReport> getReachableNodes() {
+    return nodes.stream().filter(node -> node.status() != null).toList();
+  }
+
+  /** Returns one clause for each node that is not ready. */
+  String describeUnreadyNodes() {
+    return nodes.stream()
+        .filter(node -> !node.isReady())
+        .map(node -> node.endpoint() + " (" + node.role().getLabel() + "): " + node.detail())
+        .collect(Collectors.joining("; "));
+  }
+}
