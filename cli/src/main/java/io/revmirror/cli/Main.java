@@ -1,0 +1,44 @@
+package io.revmirror.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.revmirror.cli.cluster.ClusterCommand;
+import io.revmirror.cli.command.CommandRunner;
+import io.revmirror.cli.command.Invocation;
+import io.revmirror.cli.demo.DemoCommand;
+import io.revmirror.cli.server.FormatCommand;
+import io.revmirror.cli.server.ServerCommand;
+import io.revmirror.cli.shell.ShellCommand;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The entry point of the {@code revmirror} command. */
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    PrintWriter output = new PrintWriter(System.out, true, UTF_8);
+    PrintWriter errorOutput = new PrintWriter(System.err, true, UTF_8);
+    int exitCode = runCommand(output, errorOutput, arguments);
+    System.exit(exitCode == 0 && output.checkError() ? 1 : exitCode);
+  }
+
+  /** Runs one command line and returns its exit code. */
+  public static int runCommand(PrintWriter output, PrintWriter errorOutput, String... arguments) {
+    try (Invocation invocation = new Invocation()) {
+      return new CommandRunner(invocation, getCommandTypes(), output, errorOutput)
+          .runCommand(arguments);
+    }
+  }
+
+  private static List<Class<?>> getCommandTypes() {
+    List<Class<?>> types = new ArrayList<>(ShellCommand.getClientCommandTypes());
+    types.add(ShellCommand.class);
+    types.add(ClusterCommand.class);
+    types.add(FormatCommand.class);
+    types.add(ServerCommand.class);
+    types.add(DemoCommand.class);
+    return types;
+  }
+}

@@ -1,0 +1,123 @@
+package io.revmirror.cli.cluster;
+
+import com.fasterxml.jackson.annotation.JsonIncludeProperties;
+import io.revmirror.cli.command.CommandException;
+import io.revmirror.cli.command.DocumentReader;
+import io.revmirror.cli.command.Json;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.ErrorCode;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/** The identity and ports of a local cluster, stored as {@code cluster.json} in its directory. */
+@JsonIncludeProperties({"cluster_id", "node_count", "base_port"})
+public record ClusterLayout(UUID clusterId, int nodeCount, int basePort) {
+  public static final int ETCD_PORT_OFFSET = 10;
+  public static final int HTTP_PORT_OFFSET = 20;
+
+  private static final String FILE_NAME = "cluster.json";
+  private static final int MAX_NODE_COUNT = 9;
+  private static final int PORT_BLOCK_SIZE = 30;
+
+  /** Free blocks are chosen below Linux's ephemeral ports, which outbound connections take. */
+  private static final int MIN_FREE_BLOCK = 20_000 / PORT_BLOCK_SIZE;
+
+  private static final int MAX_FREE_BLOCK = 32_000 / PORT_BLOCK_SIZE;
+
+  public ClusterLayout {
+    if (nodeCount < 1 || nodeCount > MAX_NODE_COUNT) {
+      throw new IllegalArgumentException(
+          "node count " + nodeCount + " is outside 1.." + MAX_NODE_COUNT);
+    }
+    if (basePort < 1 || basePort > 65_500) {
+      throw new IllegalArgumentException("base port " + basePort + " is outside 1..65500");
+    }
+  }
+
+  static boolean existsIn(Path directory) {
+    return Files.exists(directory.resolve(FILE_NAME));
+  }
+
+  static ClusterLayout readFrom(Path directory) throws IOException {
+    return DocumentReader.readDocument(
+        directory.resolve(FILE_NAME), Json.MAPPER.reader(), ClusterLayout.class);
+  }
+
+  void writeTo(Path directory) throws IOException {
+    Files.writeString(
+        directory.resolve(FILE_NAME),
+        Json.toLine(this) + "\n",
+        StandardOpenOption.CREATE_NEW,
+        StandardOpenOption.SYNC);
+  }
+
+  /** Returns the first port of a block of 30 loopback ports that are all free now. */
+  public static int findFreeBasePort() {
+    return ThreadLocalRandom.current()
+        .ints(100, MIN_FREE_BLOCK, MAX_FREE_BLOCK)
+        .map(block -> block * PORT_BLOCK_SIZE)
+        .filter(
+            port ->
+                IntStream.range(port, port + PORT_BLOCK_SIZE).allMatch(ClusterLayout::isPortFree))
+        .findFirst()
+        .orElseThrow(
+            () -> new CommandException(ErrorCode.UNAVAILABLE, "found no free block of ports"));
+  }
+
+  void requireFreePorts() {
+    for (int portOffset : List.of(0, ETCD_PORT_OFFSET, HTTP_PORT_OFFSET)) {
+      for (Endpoint endpoint : getEndpointsAtOffset(portOffset)) {
+        if (!isPortFree(endpoint.port())) {
+          throw new CommandException(
+              ErrorCode.UNAVAILABLE, endpoint + " is in use; choose another --base-port");
+        }
+      }
+    }
+  }
+
+  public List<Integer> getNodeIds() {
+    return IntStream.rangeClosed(1, nodeCount).boxed().toList();
+  }
+
+  public Map<Integer, Endpoint> getMembers() {
+    Map<Integer, Endpoint> members = new TreeMap<>();
+    getEndpoints().forEach(endpoint -> members.put(members.size() + 1, endpoint));
+    return members;
+  }
+
+  public List<Endpoint> getEndpoints() {
+    return getEndpointsAtOffset(0);
+  }
+
+  public List<Endpoint> getEtcdEndpoints() {
+    return getEndpointsAtOffset(ETCD_PORT_OFFSET);
+  }
+
+  public List<Endpoint> getHttpEndpoints() {
+    return getEndpointsAtOffset(HTTP_PORT_OFFSET);
+  }
+
+  private List<Endpoint> getEndpointsAtOffset(int portOffset) {
+    return IntStream.range(0, nodeCount)
+        .mapToObj(index -> new Endpoint("127.0.0.1", basePort + portOffset + index))
+        .toList();
+  }
+
+  private static boolean isPortFree(int port) {
+    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return socket.isBound();
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}

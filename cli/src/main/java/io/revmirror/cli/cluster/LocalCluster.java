@@ -1,0 +1,244 @@
+package io.revmirror.cli.cluster;
+
+import io.revmirror.cli.command.CommandException;
+import io.revmirror.cli.command.Polling;
+import io.revmirror.client.admin.AdminClient;
+import io.revmirror.client.admin.NodeReport;
+import io.revmirror.engine.disk.LocalDisk;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.admin.NodeRole;
+import io.revmirror.protocol.admin.NodeStatus;
+import io.revmirror.server.NodeConfig;
+import io.revmirror.server.StoreNode;
+import io.revmirror.server.storage.StorageConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/** A cluster of background processes on loopback, with each node under {@code node-N}. */
+public final class LocalCluster implements AutoCloseable {
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(120);
+
+  private record Link(int fromNodeId, int toNodeId) {}
+
+  private final Path directory;
+  private final ClusterLayout layout;
+  private final Map<Link, Endpoint> peerEndpoints = new HashMap<>();
+  private final List<NodeProcess> processes;
+  private final List<String> serverOptions = new ArrayList<>();
+  private boolean isDetached;
+
+  private LocalCluster(Path directory, ClusterLayout layout) throws IOException {
+    Path realDirectory = directory.toRealPath();
+    this.directory = realDirectory;
+    this.layout = layout;
+    this.processes =
+        layout.getNodeIds().stream()
+            .map(id -> new NodeProcess(realDirectory.resolve("node-" + id)))
+            .toList();
+  }
+
+  /** Formats a new cluster on free ports. */
+  public static LocalCluster create(Path directory, int nodeCount) throws IOException {
+    return create(directory, nodeCount, ClusterLayout.findFreeBasePort());
+  }
+
+  /** Formats a new cluster, in which node N listens on {@code basePort + N - 1}. */
+  public static LocalCluster create(Path directory, int nodeCount, int basePort)
+      throws IOException {
+    ClusterLayout layout = new ClusterLayout(UUID.randomUUID(), nodeCount, basePort);
+    layout.requireFreePorts();
+    LocalCluster cluster = new LocalCluster(Files.createDirectories(directory), layout);
+    for (int nodeId : layout.getNodeIds()) {
+      NodeConfig config =
+          NodeConfig.createDefault(nodeId, layout.getMembers(), cluster.getDataDirectory(nodeId));
+      StorageConfig storage = config.storage().withMarkerDirectory(cluster.getMarkerDirectory());
+      StoreNode.format(config.withStorage(storage), new LocalDisk(), layout.clusterId());
+    }
+    layout.writeTo(directory);
+    return cluster;
+  }
+
+  /** Opens an existing cluster. Data directories that are now empty are never formatted again. */
+  public static LocalCluster open(Path directory) throws IOException {
+    return new LocalCluster(directory, ClusterLayout.readFrom(directory));
+  }
+
+  /** Adds options of the {@code server} command for every node started afterward. */
+  public void addServerOptions(String... options) {
+    serverOptions.addAll(List.of(options));
+  }
+
+  /** Makes one node dial another at {@code endpoint}, such as a proxy, from its next start. */
+  public void setPeerEndpoint(int fromNodeId, int toNodeId, Endpoint endpoint) {
+    peerEndpoints.put(new Link(fromNodeId, toNodeId), endpoint);
+  }
+
+  /** Runs nodes started afterward in their own sessions. */
+  void detachProcesses() {
+    isDetached = true;
+  }
+
+  public ClusterLayout getLayout() {
+    return layout;
+  }
+
+  public List<Endpoint> getEndpoints() {
+    return layout.getEndpoints();
+  }
+
+  public Path getDataDirectory(int nodeId) {
+    return getProcess(nodeId).getDataDirectory();
+  }
+
+  public Path getMarkerDirectory() {
+    return StorageConfig.createDefault(directory)
+        .markerDirectory()
+        .resolve("revmirror-" + layout.clusterId());
+  }
+
+  public boolean isRunning(int nodeId) {
+    return getProcess(nodeId).findProcess().isPresent();
+  }
+
+  public long getPid(int nodeId) {
+    return getProcess(nodeId)
+        .findProcess()
+        .orElseThrow(() -> new IllegalStateException("node " + nodeId + " is not running"))
+        .pid();
+  }
+
+  /** Starts the nodes that are not running, and waits until they answer and there is a leader. */
+  public void startAll() throws IOException {
+    startNodes(layout.getNodeIds());
+    waitForLeader();
+  }
+
+  /** Starts a node unless it is running, and waits until it answers. */
+  public void startNode(int nodeId) throws IOException {
+    startNodes(List.of(nodeId));
+  }
+
+  /** Waits until there is a leader, and returns its id. */
+  public int waitForLeader() {
+    try (AdminClient admin = AdminClient.create(getEndpoints(), null)) {
+      return admin.waitForLeader(START_TIMEOUT).join().id();
+    }
+  }
+
+  /** Waits until every node is verified and has caught up. */
+  public void waitUntilReady() {
+    try (AdminClient admin = AdminClient.create(getEndpoints(), null)) {
+      admin.waitUntilReady(START_TIMEOUT).join();
+    }
+  }
+
+  /** Sends SIGKILL and waits for the exit. */
+  public void killNode(int nodeId) {
+    getProcess(nodeId).kill();
+  }
+
+  /** Sends SIGTERM and waits for the exit. */
+  public void stopNode(int nodeId) {
+    getProcess(nodeId).requestStop();
+    getProcess(nodeId).waitForStop();
+  }
+
+  public void stopAll() {
+    processes.forEach(NodeProcess::requestStop);
+    processes.forEach(NodeProcess::waitForStop);
+  }
+
+  /** Kills all nodes and leaves their files. */
+  @Override
+  public void close() {
+    processes.forEach(NodeProcess::kill);
+  }
+
+  /** Kills all nodes and deletes the cluster's directory and markers. */
+  public void destroy() {
+    close();
+    deleteTree(directory);
+    deleteTree(getMarkerDirectory());
+  }
+
+  private static void deleteTree(Path root) {
+    if (!Files.exists(root)) {
+      return;
+    }
+    try (Stream<Path> paths = Files.walk(root)) {
+      for (Path path : paths.toList().reversed()) {
+        Files.delete(path);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private List<String> getServerOptions(int nodeId) {
+    List<String> options = new ArrayList<>(serverOptions);
+    options.add("--node-id=" + nodeId);
+    options.add("--marker-dir=" + getMarkerDirectory());
+    layout
+        .getMembers()
+        .forEach(
+            (id, endpoint) ->
+                options.add(
+                    "--members="
+                        + id
+                        + "="
+                        + peerEndpoints.getOrDefault(new Link(nodeId, id), endpoint)));
+    return options;
+  }
+
+  private void startNodes(List<Integer> nodeIds) throws IOException {
+    List<Integer> stoppedIds = nodeIds.stream().filter(id -> !isRunning(id)).toList();
+    for (int nodeId : stoppedIds) {
+      getProcess(nodeId).start(getServerOptions(nodeId), isDetached);
+    }
+    stoppedIds.forEach(this::waitUntilAnswering);
+  }
+
+  private void waitUntilAnswering(int nodeId) {
+    try (AdminClient admin = AdminClient.create(List.of(getEndpoints().get(nodeId - 1)), null)) {
+      Polling.requireWithin(
+          START_TIMEOUT,
+          "node " + nodeId + " to answer",
+          () ->
+              !isRunning(nodeId)
+                  || admin.getStatus().join().nodes().stream()
+                      .anyMatch(report -> isAnswerOf(nodeId, report)));
+    }
+    if (!isRunning(nodeId)) {
+      NodeProcess process = getProcess(nodeId);
+      throw new CommandException(
+          ErrorCode.UNAVAILABLE,
+          "node %d exited: %s (see %s)"
+              .formatted(nodeId, process.readLastLogLine(), process.getLogFile()));
+    }
+  }
+
+  /** A starting node may not know its cluster id yet. Any other must not be of another cluster. */
+  private boolean isAnswerOf(int nodeId, NodeReport report) {
+    NodeStatus status = report.status();
+    return report.endpoint().equals(getEndpoints().get(nodeId - 1))
+        && (report.role() == NodeRole.STARTING
+            || (status != null && status.clusterId().equals(layout.clusterId())));
+  }
+
+  private NodeProcess getProcess(int nodeId) {
+    if (nodeId < 1 || nodeId > processes.size()) {
+      throw new IllegalArgumentException("node " + nodeId + " is outside 1.." + processes.size());
+    }
+    return processes.get(nodeId - 1);
+  }
+}

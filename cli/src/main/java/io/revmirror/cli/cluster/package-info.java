@@ -1,0 +1,2 @@
+/** A cluster of background processes on this machine. */
+package io.revmirror.cli.cluster;

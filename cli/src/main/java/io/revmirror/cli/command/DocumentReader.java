@@ -1,0 +1,74 @@
+package io.revmirror.cli.command;
+
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.exc.InvalidFormatException;
+import com.fasterxml.jackson.databind.exc.InvalidTypeIdException;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import io.revmirror.protocol.ErrorCode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/** Binds a UTF-8 file to a record, with errors that name the file, the line and the member. */
+public final class DocumentReader {
+  private static final int MAX_DOCUMENT_BYTES = 64 << 20;
+
+  private DocumentReader() {}
+
+  public static <T> T readDocument(Path file, ObjectReader reader, Class<T> type)
+      throws IOException {
+    try {
+      T document = reader.readValue(readText(file), type);
+      if (document == null) {
+        throw new IllegalArgumentException(file + " holds null instead of an object");
+      }
+      return document;
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException(file + describeLocation(e) + ": " + describeCause(e), e);
+    }
+  }
+
+  private static String readText(Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      byte[] bytes = input.readNBytes(MAX_DOCUMENT_BYTES + 1);
+      if (bytes.length > MAX_DOCUMENT_BYTES) {
+        throw new CommandException(
+            ErrorCode.LIMIT_EXCEEDED, file + " exceeds " + MAX_DOCUMENT_BYTES + " bytes");
+      }
+      return TerminalText.decodeDocument(file.toString(), bytes);
+    }
+  }
+
+  private static String describeLocation(JsonProcessingException exception) {
+    JsonLocation location = exception.getLocation();
+    String line =
+        location != null && location.getLineNr() > 0 ? ", line " + location.getLineNr() : "";
+    if (exception instanceof JsonMappingException mapping && !mapping.getPath().isEmpty()) {
+      return mapping.getPath().stream()
+          .map(
+              step ->
+                  Objects.requireNonNullElse(step.getFieldName(), String.valueOf(step.getIndex())))
+          .collect(Collectors.joining(".", line + ", at ", ""));
+    }
+    return line;
+  }
+
+  private static String describeCause(JsonProcessingException exception) {
+    return switch (exception) {
+      case UnrecognizedPropertyException e ->
+          "unknown name; expected one of "
+              + e.getKnownPropertyIds().stream().map(String::valueOf).sorted().toList();
+      case InvalidTypeIdException e ->
+          e.getTypeId() == null ? "op is missing" : "unknown op '" + e.getTypeId() + "'";
+      case InvalidFormatException e ->
+          "'" + e.getValue() + "' is not a valid " + e.getTargetType().getSimpleName();
+      default -> exception.getOriginalMessage();
+    };
+  }
+}

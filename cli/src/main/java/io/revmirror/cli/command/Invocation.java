@@ -1,0 +1,118 @@
+package io.revmirror.cli.command;
+
+import io.revmirror.client.Client;
+import io.revmirror.client.StoreClient;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.security.TlsConfig;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The root command: the options that every subcommand accepts, and the client they select. */
+@Command(
+    name = "revmirror",
+    description = "A replicated, revisioned key-value store with indexed in-process mirrors.",
+    synopsisSubcommandLabel = "COMMAND")
+public final class Invocation implements AutoCloseable {
+  private static final String LOCAL_ENDPOINTS =
+      "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403,127.0.0.1:7404";
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean isHelpRequested;
+
+  @Option(
+      names = "--json",
+      scope = ScopeType.INHERIT,
+      description = "Print one JSON object on one line.")
+  boolean isJson;
+
+  @Option(
+      names = "--endpoints",
+      paramLabel = "HOST:PORT,...",
+      scope = ScopeType.INHERIT,
+      description = "Store nodes. Default: $REVMIRROR_ENDPOINTS, or the local cluster.")
+  @Nullable String endpoints;
+
+  @Option(
+      names = "--tls-dir",
+      paramLabel = "DIR",
+      scope = ScopeType.INHERIT,
+      description = "Directory with ca.pem, cert.pem and key.pem. Default: $REVMIRROR_TLS_DIR.")
+  @Nullable String tlsDirectory;
+
+  private final @Nullable Invocation shell;
+  private @Nullable Client client;
+
+  /** Creates the invocation of a process, which connects a {@link StoreClient} on first use. */
+  public Invocation() {
+    this.shell = null;
+  }
+
+  /** Creates the invocation for the lines of a shell, which all use {@code client}. */
+  public Invocation(Invocation shell, Client client) {
+    this.shell = shell;
+    this.client = client;
+  }
+
+  public boolean isJson() {
+    return isJson || (shell != null && shell.isJson);
+  }
+
+  public List<Endpoint> getEndpoints() {
+    String text = getConnectionOptions().endpoints;
+    return Endpoint.parseList(
+        text != null ? text : System.getenv().getOrDefault("REVMIRROR_ENDPOINTS", LOCAL_ENDPOINTS));
+  }
+
+  public @Nullable TlsConfig getTlsConfig() {
+    return getTlsConfig(null);
+  }
+
+  /** Uses the first that is set of the option, {@code configuredDirectory} and the variable. */
+  public @Nullable TlsConfig getTlsConfig(@Nullable String configuredDirectory) {
+    return Stream.of(
+            getConnectionOptions().tlsDirectory,
+            configuredDirectory,
+            System.getenv("REVMIRROR_TLS_DIR"))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .map(directory -> TlsConfig.ofDirectory(Path.of(directory)))
+        .orElse(null);
+  }
+
+  /** Returns the client, which this invocation owns and closes. */
+  public Client getClient() {
+    List<Endpoint> storeEndpoints = getEndpoints();
+    if (client == null) {
+      client = StoreClient.builder().endpoints(storeEndpoints).tls(getTlsConfig()).connect();
+    }
+    return client;
+  }
+
+  private Invocation getConnectionOptions() {
+    if (shell == null) {
+      return this;
+    }
+    if (endpoints != null || tlsDirectory != null) {
+      throw new IllegalArgumentException(
+          "pass --endpoints and --tls-dir to the shell, not to a line in it");
+    }
+    return shell;
+  }
+
+  @Override
+  public void close() {
+    if (client != null) {
+      client.close();
+    }
+  }
+}

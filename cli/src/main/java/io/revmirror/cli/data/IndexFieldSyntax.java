@@ -1,0 +1,70 @@
+package io.revmirror.cli.data;
+
+import io.revmirror.engine.model.FieldType;
+import io.revmirror.engine.model.IndexField;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The text form of index fields, such as {@code /owner}, {@code /year:integer} and {@code key:0}.
+ */
+final class IndexFieldSyntax {
+  private static final Pattern FIELD =
+      Pattern.compile("(?:key:(?<segment>\\d{1,4})|(?<pointer>/.*?))(?::(?<type>\\w+))?");
+
+  private IndexFieldSyntax() {}
+
+  static IndexField parseField(String text) {
+    Matcher matcher = FIELD.matcher(text);
+    if (!matcher.matches()) {
+      throw new IllegalArgumentException(
+          "field '"
+              + text
+              + "' is neither a JSON Pointer such as /owner nor a key segment such as key:0");
+    }
+    FieldType type =
+        switch (matcher.group("type")) {
+          case null -> FieldType.STRING;
+          case "string" -> FieldType.STRING;
+          case "integer" -> FieldType.INTEGER;
+          case "boolean" -> FieldType.BOOLEAN;
+          default ->
+              throw new IllegalArgumentException(
+                  "field '" + text + "' must end in :string, :integer or :boolean");
+        };
+    String pointer = matcher.group("pointer");
+    return pointer != null
+        ? IndexField.ofJson(pointer, type)
+        : IndexField.ofKeySegment(Integer.parseInt(matcher.group("segment")), type);
+  }
+
+  static String formatField(IndexField field) {
+    String source =
+        switch (field) {
+          case IndexField.Json json -> json.pointer();
+          case IndexField.KeySegment segment -> "key:" + segment.segmentIndex();
+        };
+    return source + ":" + field.type().name().toLowerCase(Locale.ROOT);
+  }
+
+  static Object parseValue(IndexField field, String text) {
+    String message = "'" + text + "' is not a value of field " + formatField(field);
+    return switch (field.type()) {
+      case STRING -> text;
+      case BOOLEAN -> {
+        if (!text.equals("true") && !text.equals("false")) {
+          throw new IllegalArgumentException(message);
+        }
+        yield Boolean.valueOf(text);
+      }
+      case INTEGER -> {
+        try {
+          yield Long.valueOf(text);
+        } catch (NumberFormatException e) {
+          throw new IllegalArgumentException(message, e);
+        }
+      }
+    };
+  }
+}

@@ -1,0 +1,100 @@
+package io.revmirror.cli.data;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import io.revmirror.cli.command.Json;
+import io.revmirror.cli.command.Subcommand;
+import io.revmirror.cli.command.TerminalText;
+import io.revmirror.client.Row;
+import io.revmirror.client.Snapshot;
+import io.revmirror.client.View;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import picocli.CommandLine.Option;
+
+/** A command that streams rows of one revision to standard output. */
+abstract class ReadCommand extends Subcommand {
+  private static final ObjectWriter ROW_WRITER =
+      Json.MAPPER.writer().without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE);
+
+  @Option(
+      names = "--fresh",
+      description = "Include every commit saved so far. Reads without a mirror always do.")
+  boolean isFresh;
+
+  @Option(
+      names = "--at-least",
+      paramLabel = "REVISION",
+      description = "Read at this revision or a later one.")
+  long minRevision;
+
+  abstract void readRows(View view, Consumer<Row<byte[]>> action);
+
+  @Override
+  protected final void run() throws IOException {
+    // A process never reads below a revision it has seen, so these calls bound the snapshot.
+    if (isFresh) {
+      getClient().readFresh(View::getRevision);
+    }
+    if (minRevision > 0) {
+      getClient().readAtLeast(minRevision, View::getRevision);
+    }
+    try (Snapshot snapshot = getClient().pinSnapshot()) {
+      printView(snapshot);
+    }
+  }
+
+  void printView(View view) throws IOException {
+    if (getInvocation().isJson()) {
+      printJson(view);
+    } else {
+      printText(view);
+    }
+  }
+
+  /** The generator buffers its output, so a query that is rejected prints only its error. */
+  private void printJson(View view) throws IOException {
+    JsonGenerator generator = ROW_WRITER.createGenerator(getOutput());
+    generator.writeStartObject();
+    generator.writeNumberField("revision", view.getRevision());
+    generator.writeArrayFieldStart("rows");
+    readRows(view, row -> writeRow(generator, row));
+    generator.writeEndArray();
+    generator.writeEndObject();
+    generator.flush();
+    getOutput().println();
+  }
+
+  private static void writeRow(JsonGenerator generator, Row<byte[]> row) {
+    try {
+      ROW_WRITER.writeValue(generator, JsonRow.fromRow(row));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void printText(View view) {
+    PrintWriter output = getOutput();
+    AtomicLong rowCount = new AtomicLong();
+    readRows(
+        view,
+        row -> {
+          rowCount.incrementAndGet();
+          output.print(
+              TerminalText.formatBytes(row.rawKey())
+                  + "\t"
+                  + TerminalText.formatBytes(row.value())
+                  + "\n");
+        });
+    output.println(formatSummary(rowCount.get(), view));
+  }
+
+  static String formatSummary(long rowCount, View view) {
+    return "(%d %s at revision %d)"
+        .formatted(rowCount, rowCount == 1 ? "row" : "rows", view.getRevision());
+  }
+}

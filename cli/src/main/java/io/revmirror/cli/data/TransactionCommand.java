@@ -1,0 +1,32 @@
+package io.revmirror.cli.data;
+
+import io.revmirror.client.CommitResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "txn",
+    description = "Commit the guards and writes of a JSON file atomically.",
+    footer = {
+      "",
+      "{\"guards\": [{\"op\": \"mod_revision\", \"key\": \"a\", \"equals\": 7},",
+      "            {\"op\": \"absent\", \"key\": \"b\"},",
+      "            {\"op\": \"count_at_most\", \"index\": \"by_owner\", \"values\": [\"acme\"], \"count\": 500},",
+      "            {\"op\": \"count_at_least\", \"index\": \"by_owner\", \"values\": [\"acme\"], \"count\": 1}],",
+      " \"writes\": [{\"op\": \"put\", \"key\": \"b\", \"value\": {\"owner\": \"acme\"}},",
+      "            {\"op\": \"delete\", \"key\": \"a\"},",
+      "            {\"op\": \"increment\", \"key\": \"totals\", \"field\": \"/moves\", \"by\": 1}]}"
+    })
+final class TransactionCommand extends WriteCommand {
+  @Parameters(paramLabel = "FILE", description = "The transaction, or - for standard input.")
+  String file;
+
+  @Override
+  CommitResult<?> commitWrites() throws IOException {
+    TransactionFile transactionFile =
+        TransactionFile.readFrom(Path.of(file.equals("-") ? "/dev/stdin" : file));
+    return getClient().write(transactionFile::addTo);
+  }
+}

@@ -1,0 +1,2 @@
+/** The guided demonstration. */
+package io.revmirror.cli.demo;

@@ -1,0 +1,2 @@
+/** Commands that format and run one store node. */
+package io.revmirror.cli.server;

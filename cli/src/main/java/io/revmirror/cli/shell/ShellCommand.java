@@ -1,0 +1,88 @@
+package io.revmirror.cli.shell;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.revmirror.cli.command.CommandRunner;
+import io.revmirror.cli.command.Invocation;
+import io.revmirror.cli.command.Subcommand;
+import io.revmirror.cli.command.TerminalText;
+import io.revmirror.cli.data.DataCommands;
+import io.revmirror.client.Client;
+import io.revmirror.client.Mirror;
+import io.revmirror.client.StoreClient;
+import io.revmirror.client.UnavailableException;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs one client command for each input line. A failed line does not end the shell. */
+@Command(name = "shell", description = "Run client commands from standard input, one on each line.")
+public final class ShellCommand extends Subcommand {
+  private static final Duration INITIAL_LOAD_TIMEOUT = Duration.ofSeconds(3);
+
+  @Option(names = "--mirror", description = "Read from and commit through an embedded mirror.")
+  boolean usesMirror;
+
+  /** Returns the commands that work both in the shell and on their own. */
+  public static List<Class<?>> getClientCommandTypes() {
+    return DataCommands.getTypes();
+  }
+
+  @Override
+  protected void run() throws IOException {
+    try (Invocation lineInvocation = new Invocation(getInvocation(), openClient())) {
+      CommandRunner runner =
+          new CommandRunner(lineInvocation, getClientCommandTypes(), getOutput(), getErrorOutput());
+      // ISO 8859-1 preserves bytes, so that a line that is not UTF-8 fails alone.
+      BufferedReader input = new BufferedReader(new InputStreamReader(System.in, ISO_8859_1));
+      for (String line = readLine(input); line != null; line = readLine(input)) {
+        runLine(runner, line.getBytes(ISO_8859_1));
+      }
+    }
+  }
+
+  private Client openClient() {
+    Invocation options = getInvocation();
+    if (!usesMirror) {
+      return StoreClient.builder()
+          .endpoints(options.getEndpoints())
+          .tls(options.getTlsConfig())
+          .connect();
+    }
+    Mirror mirror =
+        Mirror.builder().endpoints(options.getEndpoints()).tls(options.getTlsConfig()).start();
+    try {
+      mirror.waitUntilReady(INITIAL_LOAD_TIMEOUT);
+    } catch (UnavailableException e) {
+      getErrorOutput().println("Reads fail until the mirror has loaded: " + e.getMessage());
+    }
+    return mirror;
+  }
+
+  /** Returns null at the end of input or on {@code exit}. */
+  @SuppressWarnings("SystemConsoleNull") // Since JDK 25, the console is null without a terminal.
+  private @Nullable String readLine(BufferedReader input) throws IOException {
+    if (System.console() != null) {
+      getErrorOutput().printf("revmirror> ");
+    }
+    String line = input.readLine();
+    return line == null || List.of("exit", "quit").contains(line.strip()) ? null : line;
+  }
+
+  private static void runLine(CommandRunner runner, byte[] lineBytes) {
+    try {
+      String line = TerminalText.decodeDocument("the line", lineBytes);
+      List<String> words = ShellWords.splitLine(line);
+      if (!words.isEmpty()) {
+        runner.runCommand(words.toArray(String[]::new));
+      }
+    } catch (IllegalArgumentException e) {
+      runner.reportFailure(e);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The shell, which runs many commands on one client or mirror. */
+package io.revmirror.cli.shell;
