@@ -10,6 +10,7 @@ import java.util.List;
  * @param oldestRevision the lowest revision from which a stream can resume
  * @param dataBytes the total length of all keys and values
  * @param memoryBytes off-heap memory obtained from the operating system
+ * @param servedSnapshotBytes sent to mirrors, nodes and backups since the node started
  * @param divergentNodeIds the peers whose digest differs from this node's at the same log index
  */
 public record ReplicaStatus(
@@ -20,9 +21,11 @@ public record ReplicaStatus(
     long dataBytes,
     long memoryBytes,
     long diskBytes,
+    long servedSnapshotBytes,
     List<Integer> divergentNodeIds) {
   public static ReplicaStatus readFrom(ByteReader reader) {
     return new ReplicaStatus(
+        reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarLong(),
@@ -41,6 +44,7 @@ public record ReplicaStatus(
     writer.writeVarLong(dataBytes);
     writer.writeVarLong(memoryBytes);
     writer.writeVarLong(diskBytes);
+    writer.writeVarLong(servedSnapshotBytes);
     writer.writeList(divergentNodeIds, (element, output) -> output.writeVarInt(element));
   }
 }

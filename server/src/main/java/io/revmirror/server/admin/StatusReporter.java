@@ -76,6 +76,7 @@ final class StatusReporter {
         view.getDataBytes(),
         driver.getEngine().getMemoryUsage().reservedBytes(),
         driver.getStorage().getDiskBytes(),
+        driver.getStorage().getSnapshotService().getServedBytes(),
         driver.getReplica().getDigestMonitor().getDivergentNodeIds());
   }
 

@@ -66,10 +66,6 @@ public final class StoreService {
     return clients.getConnectionCount();
   }
 
-  public long getServedSnapshotBytes() {
-    return driver.getStorage().getSnapshotService().getServedBytes();
-  }
-
   /** Returns false while the node is recovering, when it must not answer clients. */
   public boolean isVerified() {
     return driver.isVerified();

@@ -1,0 +1,72 @@
+package io.revmirror.server.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.raft.message.AppendRequest;
+import io.revmirror.raft.message.AppendResponse;
+import io.revmirror.raft.message.RaftMessage;
+import io.revmirror.raft.message.ReadIndexRequest;
+import io.revmirror.raft.message.ReadIndexResponse;
+import io.revmirror.raft.message.Resignation;
+import io.revmirror.raft.message.TimeoutNow;
+import io.revmirror.raft.message.VoteKind;
+import io.revmirror.raft.message.VoteRequest;
+import io.revmirror.raft.message.VoteResponse;
+import io.revmirror.raft.model.DiskState;
+import io.revmirror.raft.model.EntryType;
+import io.revmirror.raft.model.LogEntry;
+import io.revmirror.raft.model.LogPosition;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RaftMessageCodecTest {
+  private static final LogPosition POSITION = new LogPosition(300, 4);
+  private static final List<RaftMessage> MESSAGES =
+      List.of(
+          new AppendRequest(
+              5,
+              POSITION,
+              List.of(new LogEntry(301, 5, EntryType.MEMBERSHIP, new byte[] {1, 2})),
+              6,
+              7,
+              8,
+              new AppendRequest.Admission(-9, 10)),
+          new AppendRequest(5, POSITION, List.of(), 6, 7, 8, null),
+          new AppendResponse(5, -6, true, 7, 8, 9, new AppendResponse.Rejection(10, POSITION)),
+          new AppendResponse(5, 6, false, 7, 8, 9, null),
+          new VoteRequest(5, VoteKind.COLD_START, -6, POSITION),
+          new VoteResponse(5, -6, true, -7, DiskState.DAMAGED, List.of(1, 300)),
+          new ReadIndexRequest(5, -6, 7),
+          new ReadIndexResponse(5, -6, 7, 8),
+          new TimeoutNow(5),
+          new Resignation(5));
+
+  @Test
+  void everyMessageTypeSurvivesARoundTrip() {
+    assertThat(MESSAGES.stream().<Class<?>>map(Object::getClass))
+        .containsOnly(RaftMessage.class.getPermittedSubclasses());
+    for (RaftMessage message : MESSAGES) {
+      assertThat(RaftMessageCodec.decode(RaftMessageCodec.encode(message)))
+          .hasSameClassAs(message)
+          .usingRecursiveComparison()
+          .isEqualTo(message);
+    }
+  }
+
+  @Test
+  void refusesTruncatedAndExtendedMessages() {
+    for (RaftMessage message : MESSAGES) {
+      byte[] bytes = RaftMessageCodec.encode(message);
+      IntStream.rangeClosed(0, bytes.length + 1)
+          .filter(length -> length != bytes.length)
+          .forEach(
+              length ->
+                  assertThatThrownBy(() -> RaftMessageCodec.decode(Arrays.copyOf(bytes, length)))
+                      .isInstanceOf(MalformedDataException.class));
+    }
+  }
+}
