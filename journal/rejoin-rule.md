@@ -1,0 +1,65 @@
+# The rejoin rule
+
+## Problem
+
+A commit must survive a minority of nodes returning with an old or empty disk. In plain Raft it does not. Nodes 1 and 3
+commit an entry, node 3 is rolled back, and it then elects node 2, which never had the entry. The model finds a violation in
+7 steps. [docs/consensus.md](../docs/consensus.md) states the rule that we use.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A new node id after each data loss, or a random id per directory | Catches an empty disk. A restored image has the old id. |
+| Every start recovers from a majority | Safe, but once a majority of processes has crashed, every member is needed. |
+| The same, except that a memory-backed marker vouches for the disk | Chosen. Only reboots and data loss need recovery. It costs one unsynced write per sync. |
+| Cold start by a majority | Unsafe: the majority may be an old disk and a lagging one. |
+
+## What changed from the first design
+
+1. **The nonce is not in the log.** The plan was an entry that holds the recovering node's nonce. A snapshot can skip that
+   entry, so nonces would have become replicated state. What matters is only that the entry is created after the nonce, so
+   the leader appends an empty entry and sends the pair (incarnation, index) once that entry commits.
+2. **A nonce per election is not enough.** Found on paper; the model also fails without the fix. A starts a cold-start election and B
+   votes. B and C then elect B in a later term and commit. C is rolled back and grants A's delayed request. A has a unanimous
+   vote and lacks the commit, after one data loss. A vote now counts only from the incarnation that granted the pre-vote.
+3. **The candidate's own configuration is not enough.** Found on paper. A cluster grows from three nodes to five while node 3
+   is cut off, and nodes 1 and 2 are rolled back. Node 3 has never restarted, so its log and configuration both list three
+   nodes, and all three vote for it. Each response now adds its sender's configured ids to the electorate.
+4. **An uncommitted removal excused a voter.** Found by seed 46611, the only failure in the first 70,000. Isolated leader 1
+   appends the removal of node 2. Nodes 2 and 3 commit in a later term, and node 3 loses its disk. Node 1 then wins a
+   "unanimous" election with node 3. The commit index is not on disk, so a node cannot tell whether a removal has committed.
+   A removal now takes two entries: the first marks the node as leaving, and the second, appended after the first commits,
+   excuses it. Later changes alter what a seed does, so `ColdStartTest` has the scenario.
+5. **Any node may be the cold-start candidate**, even a learner or a damaged node. It may have the most current log, and would
+   then refuse everyone else. A winner that is not a voter transfers its leadership.
+6. **Damage is persisted.** A wiped node that restarts halfway through catching up would otherwise look intact. A disk that is
+   behind its marker counts as damaged too.
+7. **Formatting writes no marker.** A mistaken second format would otherwise produce a verified, empty voter. The price is that
+   the first election needs every member.
+8. **The marker holds a log position, not a hash**, since an index and a term identify a log. It is lowered before a truncation,
+   or a process crash in the middle of one would cost the node its verification.
+
+## The model
+
+`raft/model/rejoin.pml` has three voters, two entries per term, and any number of reboots and rollbacks, with at most one node
+at a time that has lost data and not recovered. Spin 6.5.2 finds no violation in 2,112,193 states with two terms (35 s with the
+variants), nor in 43,065,362 states with three (`check 3`, 6 minutes). Both times are from a shared machine.
+
+| Part removed | Depth of the shortest counterexample |
+|---|---|
+| A restarted node distrusts its disk | 7 |
+| Admission waits for the barrier | 13 |
+| Admission names an incarnation | 18 |
+| A recovering node's acknowledgements do not count | 13 |
+| A cold start is unanimous | 7 |
+| Cold-start votes are bound to incarnations | 14 |
+| The assumption that only a minority loses data | 9 |
+
+## What remains doubtful
+
+- The model has no membership changes, and the one bug that reached the code was there. Simulation and scenarios are the only
+  evidence for their interaction with the rule, and for five nodes with two lost disks.
+- If a cluster grows, no configuration is updated, and enough founders are rolled back to before the growth, they can elect a
+  leader among themselves. No node involved has any record of the others.
+- A marker left behind on another host can verify a disk that is rolled back to that time.
