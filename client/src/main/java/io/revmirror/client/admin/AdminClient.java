@@ -83,7 +83,7 @@ public final class AdminClient implements AutoCloseable {
     return new AdminClient(endpoints, SystemEnvironment.create(tlsConfig), true);
   }
 
-  /** Reports every member. It fails with {@code UNAVAILABLE} only if no node answers. */
+  /** Reports every member. If no node that answers knows the members, it reports the endpoints. */
   public CompletableFuture<ClusterStatus> getStatus() {
     return statusQuery.queryCluster();
   }
@@ -192,6 +192,9 @@ public final class AdminClient implements AutoCloseable {
             status -> {
               List<Integer> reachableIds =
                   status.getReachableNodes().stream().map(NodeReport::id).toList();
+              if (reachableIds.isEmpty()) {
+                throw Failures.fromCode(ErrorCode.UNAVAILABLE, status.describeUnreadyNodes());
+              }
               if (!Collections.disjoint(reachableIds, absentIds)) {
                 throw Failures.fromCode(
                     ErrorCode.PRECONDITION_FAILED,

@@ -26,7 +26,7 @@ public record ClusterStatus(List<NodeReport> nodes) {
   }
 
   /** Returns one clause for each node that is not ready. */
-  String describeUnreadyNodes() {
+  public String describeUnreadyNodes() {
     return nodes.stream()
         .filter(node -> !node.isReady())
         .map(node -> node.endpoint() + " (" + node.role().getLabel() + "): " + node.detail())

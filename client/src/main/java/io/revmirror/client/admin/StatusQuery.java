@@ -42,11 +42,7 @@ final class StatusQuery {
   }
 
   private CompletableFuture<List<NodeReport>> queryMembers(List<NodeReport> reports) {
-    if (reports.stream().allMatch(report -> report.role() == NodeRole.UNREACHABLE)) {
-      throw Failures.fromCode(
-          ErrorCode.UNAVAILABLE,
-          "no node is reachable: " + new ClusterStatus(reports).describeUnreadyNodes());
-    }
+
     List<NodeStatus> statuses =
         reports.stream().flatMap(report -> Stream.ofNullable(report.status())).toList();
     List<UUID> clusterIds = statuses.stream().map(NodeStatus::clusterId).distinct().toList();

@@ -1,0 +1,64 @@
+# Prometheus alert rules for store nodes. They assume one scrape job per cluster, with a name that
+# starts with "revmirror". docs/monitoring.md describes the metrics.
+groups:
+  - name: revmirror
+    rules:
+      - alert: RevmirrorNoLeader
+        expr: max by (job) (up{job=~"revmirror.*"}) unless max by (job) (revmirror_is_leader == 1)
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.job }} has no leader, so commits and default reads are refused. Run `revmirror status`."
+
+      - alert: RevmirrorReplicasDiverge
+        expr: revmirror_divergent_peers > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The data of {{ $labels.instance }} differs from a peer's. Run `revmirror verify`."
+
+      - alert: RevmirrorNodeDown
+        expr: up{job=~"revmirror.*"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      - alert: RevmirrorNodeNotReady
+        expr: revmirror_ready == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is recovering, lagging or partitioned. /readyz gives the cause."
+
+      - alert: RevmirrorFrequentElections
+        expr: max by (job) (changes(revmirror_term[15m])) > 6
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.job }} had {{ $value }} elections in 15 minutes. Check the disks and the network."
+
+      - alert: RevmirrorSlowCommits
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(revmirror_commit_latency_seconds_bucket[5m]))) > 0.02
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The commit p99 of {{ $labels.job }} exceeds 20 ms."
+
+      - alert: RevmirrorOverloaded
+        expr: sum by (job) (rate(revmirror_commit_failures_total{code="OVERLOADED"}[5m])) > 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.job }} refuses commits as OVERLOADED. `revmirror status` lists the hottest entries."
+
+      - alert: RevmirrorMirrorsNotServing
+        expr: sum by (job) (revmirror_mirrors{state!="READY"}) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} mirrors of {{ $labels.job }} refuse default reads."
+
+      - alert: RevmirrorIndexBuildFailed
+        expr: count by (job, index) (revmirror_index_build_ratio{state="FAILED"}) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The build of index {{ $labels.index }} failed. `revmirror status` names the row."

@@ -1,0 +1,20 @@
+package io.revmirror.cli.admin;
+
+import io.revmirror.client.admin.AdminClient;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "compact",
+    description = "Drop the history up to the current revision on every node.")
+final class CompactCommand extends AdminCommand {
+  @Option(names = "--timeout", paramLabel = "SECONDS", description = "Default: ${DEFAULT-VALUE}.")
+  int timeoutSeconds = 600;
+
+  @Override
+  void runWithClient(AdminClient admin) {
+    long revision = admin.compact(toTimeout(timeoutSeconds)).join();
+    printResult(Map.of("revision", revision), "compacted up to revision " + revision);
+  }
+}

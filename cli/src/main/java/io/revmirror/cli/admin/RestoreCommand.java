@@ -1,0 +1,58 @@
+package io.revmirror.cli.admin;
+
+import io.revmirror.cli.server.NodeCommand;
+import io.revmirror.engine.disk.Disk;
+import io.revmirror.engine.disk.LocalDisk;
+import io.revmirror.engine.disk.SnapshotFile;
+import io.revmirror.engine.snapshot.SnapshotManifest;
+import io.revmirror.server.NodeConfig;
+import io.revmirror.server.RestoredClusterId;
+import io.revmirror.server.StoreNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Formats the data directory of a founding member with the content of a backup. */
+@Command(
+    name = "restore",
+    description = {
+      "Format a data directory for a new cluster that starts from a backup.",
+      "Run it on each founding node with the same file: on the first without --cluster-id, on the others with the id that it printed."
+    })
+public final class RestoreCommand extends NodeCommand {
+  record Result(UUID clusterId, long backupRevision, long revision) {}
+
+  @Parameters(paramLabel = "FILE", description = "A file written by `backup`.")
+  Path backupFile;
+
+  @Option(
+      names = "--cluster-id",
+      paramLabel = "UUID",
+      description =
+          "The id that restoring the first node printed. Never reuse one from an earlier restore.")
+  @Nullable UUID clusterId;
+
+  @Override
+  protected void run() throws IOException {
+    Disk disk = new LocalDisk();
+    SnapshotManifest backup;
+    try (SnapshotFile file = SnapshotFile.open(disk, backupFile)) {
+      backup = file.getManifest();
+    }
+    UUID restoredId =
+        clusterId != null
+            ? clusterId
+            : RestoredClusterId.generateId(backup, System.currentTimeMillis(), new SecureRandom());
+    NodeConfig config = createNodeConfig();
+    long revision = StoreNode.restore(config, disk, restoredId, backupFile);
+    printResult(
+        new Result(restoredId, backup.revision(), revision),
+        "restored revision %d as revision %d on node %d of the new cluster %s"
+            .formatted(backup.revision(), revision, config.nodeId(), restoredId));
+  }
+}

@@ -1,0 +1,90 @@
+package io.revmirror.cli.admin;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.revmirror.client.admin.ClusterStatus;
+import io.revmirror.client.admin.NodeReport;
+import io.revmirror.protocol.admin.CommitLatency;
+import io.revmirror.protocol.admin.HotEntryStatus;
+import io.revmirror.protocol.admin.IndexStatus;
+import io.revmirror.protocol.admin.MirrorStatus;
+import io.revmirror.protocol.admin.NodeStatus;
+import io.revmirror.protocol.admin.ReplicaStatus;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The status of a cluster, as {@code status --json} prints it and the status page reads it.
+ *
+ * @param commitLatency the leader's, over the last seconds
+ */
+public record StatusDocument(
+    @Nullable UUID clusterId,
+    @Nullable Integer leaderId,
+    @Nullable Long revision,
+    CommitLatency commitLatency,
+    List<Node> nodes,
+    List<AttachedMirror> mirrors,
+    List<IndexStatus> indexes,
+    List<HotEntryStatus> hotEntries) {
+  /** One member. The fields of {@code replica} are absent if it did not answer. */
+  public record Node(
+      int id,
+      String endpoint,
+      String role,
+      boolean ready,
+      @Nullable Long revision,
+      @Nullable Long term,
+      @JsonUnwrapped @JsonIgnoreProperties("revision") @Nullable ReplicaStatus replica,
+      String detail) {}
+
+  /** A mirror and the node that it probes. */
+  public record AttachedMirror(int nodeId, @JsonUnwrapped MirrorStatus mirror) {}
+
+  public static StatusDocument fromCluster(ClusterStatus cluster) {
+    List<NodeStatus> statuses =
+        cluster.nodes().stream().flatMap(node -> Stream.ofNullable(node.status())).toList();
+    Optional<NodeStatus> leader = cluster.findLeader().map(NodeReport::status);
+    Optional<NodeStatus> newest =
+        leader.or(
+            () ->
+                statuses.stream()
+                    .max(Comparator.comparingLong(status -> status.replica().revision())));
+    return new StatusDocument(
+        newest.map(NodeStatus::clusterId).orElse(null),
+        leader.map(NodeStatus::nodeId).orElse(null),
+        newest.map(status -> status.replica().revision()).orElse(null),
+        leader.map(NodeStatus::commitLatency).orElse(CommitLatency.NONE),
+        cluster.nodes().stream().map(StatusDocument::toNode).toList(),
+        statuses.stream()
+            .flatMap(
+                status ->
+                    status.mirrors().stream()
+                        .map(mirror -> new AttachedMirror(status.nodeId(), mirror)))
+            .sorted(Comparator.comparing(attached -> attached.mirror().name()))
+            .toList(),
+        newest.map(NodeStatus::indexes).orElse(List.of()),
+        leader.map(NodeStatus::hotEntries).orElse(List.of()));
+  }
+
+  private static Node toNode(NodeReport report) {
+    NodeStatus status = report.status();
+    String endpoint = report.endpoint().toString();
+    String role = report.role().getLabel();
+    return status == null
+        ? new Node(report.id(), endpoint, role, false, null, null, null, report.detail())
+        : new Node(
+            report.id(),
+            endpoint,
+            role,
+            status.ready(),
+            status.replica().revision(),
+            status.topology().term(),
+            status.replica(),
+            report.detail());
+  }
+}

@@ -1,0 +1,128 @@
+package io.revmirror.cli.admin;
+
+import io.revmirror.cli.command.TerminalText;
+import io.revmirror.protocol.admin.MirrorStatus;
+import io.revmirror.protocol.admin.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Formats the status of a cluster as tables for a terminal. */
+final class StatusText {
+  private StatusText() {}
+
+  static String formatStatus(StatusDocument status) {
+    String summary =
+        status.leaderId() == null
+            ? "no leader: the cluster accepts no commits"
+            : "cluster %s, leader %d, revision %d"
+                .formatted(status.clusterId(), status.leaderId(), status.revision());
+    return Stream.of(
+            summary,
+            formatTable(
+                List.of("NODE", "ENDPOINT", "ROLE", "READY", "REVISION", "ROWS", "MEMORY", "DISK"),
+                status.nodes(),
+                StatusText::getNodeCells),
+            status.nodes().stream()
+                .filter(node -> !node.detail().isEmpty())
+                .map(StatusText::formatDetail)
+                .collect(Collectors.joining("\n")),
+            formatTable(
+                List.of("MIRROR", "ADDRESS", "NODE", "STATE", "REVISION", "LAG"),
+                status.mirrors(),
+                StatusText::getMirrorCells),
+            formatTable(
+                List.of("INDEX", "STATE", "ROWS", ""),
+                status.indexes(),
+                index ->
+                    List.of(
+                        index.name(),
+                        index.state(),
+                        index.indexedRowCount() + "/" + index.coveredRowCount(),
+                        index.failure())),
+            formatTable(
+                List.of("HOT ENTRY", "INDEX", "CONFLICTS"),
+                status.hotEntries(),
+                entry -> List.of(entry.key(), entry.indexName(), entry.conflictCount())))
+        .filter(section -> !section.isEmpty())
+        .collect(Collectors.joining("\n\n"));
+  }
+
+  private static String formatDetail(StatusDocument.Node node) {
+    return TerminalText.escapeControlCharacters(
+        (node.id() == 0 ? node.endpoint() : "node " + node.id()) + ": " + node.detail());
+  }
+
+  private static List<?> getNodeCells(StatusDocument.Node node) {
+    List<Object> cells =
+        new ArrayList<>(
+            List.of(
+                node.id() == 0 ? "?" : node.id(),
+                node.endpoint(),
+                node.role(),
+                node.ready() ? "yes" : "no"));
+    ReplicaStatus replica = node.replica();
+    if (replica != null) {
+      Collections.addAll(
+          cells,
+          replica.revision(),
+          replica.rowCount(),
+          formatBytes(replica.memoryBytes()),
+          formatBytes(replica.diskBytes()));
+    }
+    return cells;
+  }
+
+  private static List<?> getMirrorCells(StatusDocument.AttachedMirror attached) {
+    MirrorStatus mirror = attached.mirror();
+    String progress =
+        mirror.totalBytes() == 0
+            ? ""
+            : " " + 100 * mirror.loadedBytes() / mirror.totalBytes() + "%";
+    return List.of(
+        mirror.name(),
+        mirror.address(),
+        attached.nodeId(),
+        mirror.state() + progress,
+        mirror.revision(),
+        mirror.lagRevisions());
+  }
+
+  private static String formatBytes(long byteCount) {
+    return Math.ceilDiv(byteCount, 1 << 20) + " MiB";
+  }
+
+  /** Returns left-aligned columns, or an empty string without {@code items}. */
+  private static <T> String formatTable(
+      List<String> headings, List<T> items, Function<T, List<?>> cellGetter) {
+    if (items.isEmpty()) {
+      return "";
+    }
+    List<List<String>> rows = new ArrayList<>(List.of(headings));
+    for (T item : items) {
+      rows.add(
+          cellGetter.apply(item).stream()
+              .map(cell -> TerminalText.escapeControlCharacters(cell.toString()))
+              .toList());
+    }
+    int[] widths = new int[headings.size()];
+    for (List<String> row : rows) {
+      for (int column = 0; column < row.size(); column++) {
+        widths[column] = Math.max(widths[column], row.get(column).length());
+      }
+    }
+    return rows.stream().map(row -> formatRow(row, widths)).collect(Collectors.joining("\n"));
+  }
+
+  private static String formatRow(List<String> cells, int[] widths) {
+    return IntStream.range(0, cells.size())
+        .mapToObj(
+            column -> cells.get(column) + " ".repeat(widths[column] - cells.get(column).length()))
+        .collect(Collectors.joining("  "))
+        .stripTrailing();
+  }
+}

@@ -1,0 +1,2 @@
+/** Commands that inspect and operate a cluster. */
+package io.revmirror.cli.admin;

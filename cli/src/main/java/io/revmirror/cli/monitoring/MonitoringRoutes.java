@@ -1,0 +1,109 @@
+package io.revmirror.cli.monitoring;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.revmirror.cli.admin.StatusDocument;
+import io.revmirror.cli.command.Json;
+import io.revmirror.client.admin.AdminClient;
+import io.revmirror.protocol.admin.NodeStatus;
+import io.revmirror.protocol.security.Identity;
+import io.revmirror.server.StoreNode;
+import io.revmirror.server.service.StoreService;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Maps each path of the monitoring port to its reply. */
+final class MonitoringRoutes {
+  private final StoreNode node;
+  private final NodeMetrics metrics;
+  private final AdminClient admin;
+  private final CompletableFuture<StoreService> service;
+  private final Map<String, HttpReply> staticFiles =
+      Map.of(
+          "/",
+          loadResource("status.html", "text/html"),
+          "/status.js",
+          loadResource("status.js", "text/javascript"),
+          "/status.css",
+          loadResource("status.css", "text/css"));
+
+  MonitoringRoutes(StoreNode node, NodeMetrics metrics, AdminClient admin) {
+    this.node = node;
+    this.metrics = metrics;
+    this.admin = admin;
+    service = node.getService();
+  }
+
+  /** Any identity may ask for health and readiness. The rest names keys, indexes and clients. */
+  CompletableFuture<HttpReply> handleRequest(String path, Identity identity) {
+    return switch (path) {
+      case "/healthz" ->
+          findLocalStatus().thenApply(_ -> HttpReply.ofText(HttpResponseStatus.OK, "ok"));
+      case "/readyz" -> findLocalStatus().thenApply(MonitoringRoutes::createReadinessReply);
+      default ->
+          identity.canReadAll()
+              ? handleRestrictedRequest(path)
+              : completedFuture(
+                  HttpReply.ofText(
+                      HttpResponseStatus.FORBIDDEN,
+                      "this path needs a certificate without key prefixes"));
+    };
+  }
+
+  private CompletableFuture<HttpReply> handleRestrictedRequest(String path) {
+    return switch (path) {
+      case "/metrics" ->
+          findLocalStatus()
+              .thenApplyAsync(
+                  status -> {
+                    status.ifPresent(metrics::updateStatus);
+                    return HttpReply.ofContent(
+                        "text/plain; version=0.0.4", metrics.formatMetrics());
+                  },
+                  Thread::startVirtualThread); // The status completes on the core loop, which must
+      // not format it.
+      case "/status.json" ->
+          admin
+              .getStatus()
+              .thenApply(
+                  status ->
+                      HttpReply.ofContent(
+                          "application/json", Json.toLine(StatusDocument.fromCluster(status))));
+      default ->
+          completedFuture(
+              staticFiles.getOrDefault(
+                  path, HttpReply.ofText(HttpResponseStatus.NOT_FOUND, "not found")));
+    };
+  }
+
+  /** Yields empty while the node starts, and otherwise waits for the core loop. */
+  private CompletableFuture<Optional<NodeStatus>> findLocalStatus() {
+    return service.isDone()
+        ? node.getStatus().thenApply(Optional::of)
+        : completedFuture(Optional.empty());
+  }
+
+  private static HttpReply createReadinessReply(Optional<NodeStatus> status) {
+    return status.filter(NodeStatus::ready).isPresent()
+        ? HttpReply.ofText(HttpResponseStatus.OK, "ready")
+        : HttpReply.ofText(
+            HttpResponseStatus.SERVICE_UNAVAILABLE,
+            status.map(NodeStatus::detail).orElse("starting"));
+  }
+
+  private static HttpReply loadResource(String name, String contentType) {
+    try (InputStream input =
+        requireNonNull(MonitoringRoutes.class.getResourceAsStream(name), name)) {
+      return HttpReply.ofContent(contentType, new String(input.readAllBytes(), UTF_8));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package io.revmirror.cli.monitoring;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.revmirror.client.admin.AdminClient;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.security.TlsConfig;
+import io.revmirror.server.StoreNode;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves {@link MonitoringRoutes} on a thread of its own, under the access rules of the main port:
+ * mutual TLS, or loopback only.
+ */
+public final class MonitoringServer implements AutoCloseable {
+
+  private static final int MAX_CONNECTION_COUNT = 256;
+
+  private final EventLoopGroup loopGroup =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("monitoring", true), NioIoHandler.newFactory());
+  private final ChannelGroup connections = new DefaultChannelGroup(loopGroup.next());
+  private final @Nullable SslContext sslContext;
+  private final AdminClient admin;
+  private final NodeMetrics metrics;
+  private final MonitoringRoutes routes;
+  private int port;
+
+  private MonitoringServer(StoreNode node, List<Endpoint> members, @Nullable TlsConfig tlsConfig)
+      throws IOException {
+    sslContext = tlsConfig == null ? null : tlsConfig.createServerContextBuilder().build();
+    admin = AdminClient.create(members, tlsConfig);
+    metrics = new NodeMetrics(node);
+    routes = new MonitoringRoutes(node, metrics, admin);
+  }
+
+  /**
+   * Binds {@code listenEndpoint}.
+   *
+   * @param members the nodes that the status page asks first
+   */
+  public static MonitoringServer start(
+      Endpoint listenEndpoint,
+      StoreNode node,
+      List<Endpoint> members,
+      @Nullable TlsConfig tlsConfig)
+      throws IOException {
+    InetAddress address = InetAddress.getAllByName(listenEndpoint.host())[0];
+    if (tlsConfig == null && !address.isLoopbackAddress()) {
+      throw new IllegalArgumentException(
+          listenEndpoint + " is not a loopback address, so it requires TLS");
+    }
+    MonitoringServer server = new MonitoringServer(node, members, tlsConfig);
+    ChannelFuture binding =
+        server.createBootstrap().bind(address, listenEndpoint.port()).awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      server.close();
+      throw new BindException(
+          "cannot listen on " + listenEndpoint + ": " + binding.cause().getMessage());
+    }
+    server.port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
+    return server;
+  }
+
+  public int getPort() {
+    return port;
+  }
+
+  @Override
+  public void close() {
+    var _ = loopGroup.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+    metrics.close();
+    admin.close();
+  }
+
+  private ServerBootstrap createBootstrap() {
+    return new ServerBootstrap()
+        .group(loopGroup)
+        .channel(NioServerSocketChannel.class)
+        .childHandler(
+            new ChannelInitializer<SocketChannel>() {
+              @Override
+              protected void initChannel(SocketChannel channel) {
+                if (connections.size() >= MAX_CONNECTION_COUNT) {
+                  var _ = channel.close();
+                  return;
+                }
+                connections.add(channel);
+                if (sslContext != null) {
+                  channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
+                }
+                channel.pipeline().addLast(new HttpServerCodec(), new HttpRequestHandler(routes));
+              }
+            });
+  }
+}

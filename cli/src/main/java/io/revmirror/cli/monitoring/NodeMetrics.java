@@ -1,0 +1,164 @@
+package io.revmirror.cli.monitoring;
+
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.revmirror.engine.disk.DiskTasks;
+import io.revmirror.protocol.admin.MirrorStatus;
+import io.revmirror.protocol.admin.NodeRole;
+import io.revmirror.protocol.admin.NodeStatus;
+import io.revmirror.server.StoreNode;
+import io.revmirror.server.service.StoreService;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The Prometheus metrics of one node. Most gauges show the status taken for the latest scrape. */
+final class NodeMetrics implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeMetrics.class);
+  private static final String PREFIX = "revmirror.";
+
+  private final PrometheusMeterRegistry registry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final JvmGcMetrics gcMetrics = new JvmGcMetrics();
+  private final MultiGauge followerLag =
+      registerMultiGauge("follower.lag.entries", "Log entries that a follower has yet to sync");
+  private final MultiGauge mirrorCounts =
+      registerMultiGauge("mirrors", "Mirrors that probe this node");
+  private final MultiGauge indexProgress =
+      registerMultiGauge(
+          "index.build.ratio", "Fraction of the covered rows that an index build has passed");
+  private volatile @Nullable NodeStatus latestStatus;
+
+  NodeMetrics(StoreNode node) {
+    List.of(gcMetrics, new JvmMemoryMetrics(), new ProcessorMetrics(), new UptimeMetrics())
+        .forEach(binder -> binder.bindTo(registry));
+    Gauge.builder(PREFIX + "ready", () -> node.isReady() ? 1 : 0)
+        .description("1 if the node is verified and has recently caught up with a majority")
+        .register(registry);
+    registerStatusGauges();
+    FunctionCounter.builder(
+            PREFIX + "snapshot.served.bytes",
+            this,
+            _ -> latestStatus == null ? 0 : (double) latestStatus.replica().servedSnapshotBytes())
+        .description("Snapshot bytes sent to mirrors, nodes and backups")
+        .register(registry);
+    DiskTasks.handleResult(
+        node.getService(),
+        Thread::startVirtualThread,
+        this::bindService,
+        failure -> LOGGER.debug("The node did not start", failure));
+  }
+
+  synchronized void updateStatus(NodeStatus status) {
+    latestStatus = status;
+    setRows(
+        followerLag,
+        status.followers(),
+        follower ->
+            MultiGauge.Row.of(
+                Tags.of("follower", String.valueOf(follower.nodeId())), follower.lagEntries()));
+    setRows(
+        mirrorCounts,
+        status.mirrors().stream()
+            .collect(Collectors.groupingBy(MirrorStatus::state, Collectors.counting()))
+            .entrySet(),
+        count -> MultiGauge.Row.of(Tags.of("state", count.getKey()), count.getValue()));
+    setRows(
+        indexProgress,
+        status.indexes(),
+        index ->
+            MultiGauge.Row.of(
+                Tags.of("index", index.name(), "state", index.state().name()),
+                index.coveredRowCount() == 0
+                    ? 1
+                    : (double) index.indexedRowCount() / index.coveredRowCount()));
+  }
+
+  synchronized String formatMetrics() {
+    return registry.scrape();
+  }
+
+  @Override
+  public void close() {
+    gcMetrics.close();
+    registry.close();
+  }
+
+  private void registerStatusGauges() {
+    registerGauge(
+        "is.leader",
+        "1 if the node is the leader",
+        status -> status.role() == NodeRole.LEADER ? 1 : 0);
+    registerGauge(
+        "is.recovering",
+        "1 until the node has proved that its disk is current",
+        status -> status.role() == NodeRole.RECOVERING ? 1 : 0);
+    registerGauge("term", "Raft term", status -> status.topology().term());
+    registerGauge("revision", "Applied revision", status -> status.replica().revision());
+    registerGauge(
+        "oldest.revision",
+        "Lowest revision from which a stream can resume",
+        status -> status.replica().oldestRevision());
+    registerGauge("rows", "Number of rows", status -> status.replica().rowCount());
+    registerGauge(
+        "data.bytes",
+        "Total length of all keys and values",
+        status -> status.replica().dataBytes());
+    registerGauge(
+        "memory.bytes",
+        "Off-heap memory of rows and indexes",
+        status -> status.replica().memoryBytes());
+    registerGauge(
+        "disk.bytes",
+        "Size of the log and the checkpoints",
+        status -> status.replica().diskBytes());
+    registerGauge(
+        "divergent.peers",
+        "Peers whose digest differs",
+        status -> status.replica().divergentNodeIds().size());
+    registerGauge(
+        "mirrors.max.lag.revisions",
+        "Largest lag that a mirror reported in its last probe",
+        status -> status.mirrors().stream().mapToLong(MirrorStatus::lagRevisions).max().orElse(0));
+  }
+
+  private void bindService(StoreService service) {
+    CommitMetrics commitMetrics = new CommitMetrics(registry);
+    service.setCommitObserver(commitMetrics, commitMetrics::getRecentLatency);
+    Gauge.builder(PREFIX + "connections", service::getConnectionCount)
+        .description("Open client connections")
+        .register(registry);
+  }
+
+  private void registerGauge(
+      String name, String description, ToLongFunction<NodeStatus> valueGetter) {
+    Gauge.builder(
+            PREFIX + name,
+            () ->
+                latestStatus == null ? Double.NaN : (double) valueGetter.applyAsLong(latestStatus))
+        .description(description)
+        .register(registry);
+  }
+
+  private MultiGauge registerMultiGauge(String name, String description) {
+    return MultiGauge.builder(PREFIX + name).description(description).register(registry);
+  }
+
+  private static <T> void setRows(
+      MultiGauge gauge, Collection<T> items, Function<T, MultiGauge.Row<?>> rowFactory) {
+    gauge.register(items.stream().<MultiGauge.Row<?>>map(rowFactory).toList(), true);
+  }
+}
