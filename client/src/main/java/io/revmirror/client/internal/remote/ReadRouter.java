@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Sends read requests, and blocks the calling thread until their replies. */
+@SuppressWarnings("CollectionUndefinedEquality") // Futures are tracked by identity.
 final class ReadRouter {
   /** How long one node may take to open a view before the next is asked as well. */
   private static final long HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(300);

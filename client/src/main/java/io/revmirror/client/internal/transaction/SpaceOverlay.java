@@ -10,15 +10,12 @@ import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.Queue;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
@@ -69,6 +66,14 @@ final class SpaceOverlay {
     }
   }
 
+  static List<Member> collectMembers(
+      RowSource source, int space, KeyRange range, boolean reverse, long limit) {
+    List<Member> members = new ArrayList<>();
+    source.scanMembers(
+        space, range, reverse, limit, (indexKey, row) -> members.add(new Member(indexKey, row)));
+    return members;
+  }
+
   /** Returns the keys whose values decide which members {@code range} has. */
   KeyRange getRelevantKeys(KeyRange range) {
     return space == Keys.ROW_SPACE ? range : coveredKeys;
@@ -76,28 +81,13 @@ final class SpaceOverlay {
 
   /** Merges the members of unwritten rows in {@code base} with those of written rows. */
   List<Member> findMembers(KeyRange range, boolean reverse, long limit) {
-    Queue<Member> added = copyAddedMembers(range, reverse, limit);
-    Comparator<Member> order =
-        Comparator.comparing(Member::getPosition, reverse ? Keys.ORDER.reversed() : Keys.ORDER);
-    List<Member> result = new ArrayList<>();
-    long baseLimit = Math.min(limit, Long.MAX_VALUE / 2) + writtenRows.getLogSize();
-    base.scanMembers(
-        space,
-        range,
-        reverse,
-        baseLimit,
-        (indexKey, row) -> {
-          Member member = new Member(indexKey, row);
-          while (!added.isEmpty() && order.compare(added.element(), member) <= 0) {
-            result.add(added.remove());
-          }
-          if (!writtenRows.containsKey(row.key())) {
-            result.add(member);
-          }
-          return result.size() < limit;
-        });
-    result.addAll(added);
-    return result.subList(0, (int) Math.min(limit, result.size()));
+    NavigableMap<byte[], Member> members =
+        new TreeMap<>(reverse ? Keys.ORDER.reversed() : Keys.ORDER);
+    copyAddedMembers(range, reverse, limit)
+        .forEach(member -> members.put(member.getPosition(), member));
+    findUnwrittenMembers(range, reverse, limit)
+        .forEach(member -> members.put(member.getPosition(), member));
+    return members.values().stream().limit(limit).toList();
   }
 
   long countMembers(KeyRange range) {
@@ -114,11 +104,28 @@ final class SpaceOverlay {
         + WrittenRows.selectRange(addedMembers.navigableKeySet(), range).size();
   }
 
-  private Queue<Member> copyAddedMembers(KeyRange range, boolean reverse, long limit) {
+  /** Scans in growing pages, since one written row can hide any number of members. */
+  private List<Member> findUnwrittenMembers(KeyRange range, boolean reverse, long limit) {
+    List<Member> members = new ArrayList<>();
+    KeyRange remainingRange = range;
+    for (long pageLimit = limit; members.size() < limit; pageLimit *= 2) {
+      List<Member> page = collectMembers(base, space, remainingRange, reverse, pageLimit);
+      page.stream()
+          .filter(member -> !writtenRows.containsKey(member.row().key()))
+          .forEach(members::add);
+      if (page.size() < pageLimit) {
+        break;
+      }
+      remainingRange = range.getRemainingRange(page.getLast().getPosition(), reverse);
+    }
+    return members;
+  }
+
+  private List<Member> copyAddedMembers(KeyRange range, boolean reverse, long limit) {
     updateAddedMembers();
     NavigableSet<byte[]> positions = WrittenRows.selectRange(addedMembers.navigableKeySet(), range);
     Iterator<byte[]> iterator = reverse ? positions.descendingIterator() : positions.iterator();
-    Queue<Member> members = new ArrayDeque<>();
+    List<Member> members = new ArrayList<>();
     while (members.size() < limit && iterator.hasNext()) {
       Member member = requireNonNull(addedMembers.get(iterator.next()));
       members.add(new Member(member.indexKey(), RowSource.copyRow(member.row())));

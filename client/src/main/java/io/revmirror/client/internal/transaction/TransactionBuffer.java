@@ -71,7 +71,10 @@ public final class TransactionBuffer implements SourceView {
   public void scanMembers(
       int space, KeyRange range, boolean reverse, long limit, IndexMemberVisitor visitor) {
     // Members are collected first, so that the visitor's writes cannot change the result.
-    List<SpaceOverlay.Member> members = findMembers(space, range, reverse, limit);
+    List<SpaceOverlay.Member> members =
+        writtenRows.isEmpty()
+            ? SpaceOverlay.collectMembers(getBase(), space, range, reverse, limit)
+            : getOverlay(space, range).findMembers(range, reverse, limit);
     boolean isLimitReached = members.size() == limit;
     readSet.addRange(
         space,
@@ -184,22 +187,6 @@ public final class TransactionBuffer implements SourceView {
       readSet.addKey(key);
     }
     return row;
-  }
-
-  private List<SpaceOverlay.Member> findMembers(
-      int space, KeyRange range, boolean reverse, long limit) {
-    if (!writtenRows.isEmpty()) {
-      return getOverlay(space, range).findMembers(range, reverse, limit);
-    }
-    List<SpaceOverlay.Member> members = new ArrayList<>();
-    getBase()
-        .scanMembers(
-            space,
-            range,
-            reverse,
-            limit,
-            (indexKey, row) -> members.add(new SpaceOverlay.Member(indexKey, row)));
-    return members;
   }
 
   private SpaceOverlay getOverlay(int space, KeyRange range) {

@@ -64,6 +64,7 @@ final class TransactionRun<T extends @Nullable Object> {
   }
 
   private void runAttempt(long minRevision) {
+    attemptCount++;
     Runnable nextStep;
     try (TransactionBuffer buffer =
         new TransactionBuffer(() -> runner.backend.openView(minRevision))) {

@@ -1,0 +1,76 @@
+package io.revmirror.client.internal.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+class JsonCodecTest {
+  record Position(double latitude) {}
+
+  record Grant(String user, String role) {}
+
+  record Device(String owner, Position position, List<Grant> grants) {}
+
+  private static final Grant ANN = new Grant("ann", "reader");
+  private static final Grant BOB = new Grant("bob", "reader");
+  private static final String GRANTS =
+      "{'grants':[{'user':'ann','role':'reader','x':1},{'user':'bob','role':'reader','x':2}]}";
+
+  private final JsonCodec<Device> codec = new JsonCodec<>(Device.class);
+
+  @Test
+  void keepsNestedUnknownMembersAndExactNumbers() throws IOException {
+    String stored =
+        "{'big':123456789012345678901234567890,'owner':'acme','position':{'latitude':0.12345678901234567890123,'height':1.50e+3},'grants':[],'zero':-0.0}";
+
+    assertThat(
+            updateDevice(
+                stored, device -> new Device("globex", device.position(), device.grants())))
+        .isEqualTo(stored.replace("acme", "globex"));
+  }
+
+  @Test
+  void unknownMembersFollowReorderedAndRemainingElements() throws IOException {
+    assertThat(updateGrants(BOB, ANN))
+        .contains("[{'user':'bob','role':'reader','x':2},{'user':'ann','role':'reader','x':1}]");
+    assertThat(updateGrants(BOB)).contains("[{'user':'bob','role':'reader','x':2}]");
+  }
+
+  @Test
+  void editedElementKeepsUnknownMembersAndInsertedElementGetsNone() throws IOException {
+    assertThat(updateGrants(new Grant("eve", "reader"), ANN, new Grant("bob", "admin")))
+        .contains("{'user':'eve','role':'reader'}", "{'user':'bob','role':'admin','x':2}");
+  }
+
+  @Test
+  void replacedObjectLosesItsMembers() throws IOException {
+    assertThat(
+            updateDevice("{'position':{'latitude':1,'x':2}}", _ -> new Device("acme", null, null)))
+        .contains("'position':null");
+  }
+
+  @Test
+  void rejectsLossyOrMalformedValues() {
+    record Counter(long count) {}
+    for (String json : List.of("", "null", "{\"count\":1.5}", "{\"count\":1} {}", "{")) {
+      assertThatThrownBy(() -> new JsonCodec<>(Counter.class).decode(json.getBytes(UTF_8)))
+          .as(json)
+          .isInstanceOf(IOException.class);
+    }
+  }
+
+  private String updateGrants(Grant... grants) throws IOException {
+    return updateDevice(GRANTS, _ -> new Device(null, null, List.of(grants)));
+  }
+
+  private String updateDevice(String stored, UnaryOperator<Device> update) throws IOException {
+    byte[] bytes = stored.replace('\'', '"').getBytes(UTF_8);
+    return new String(codec.encodeUpdate(bytes, update.apply(codec.decode(bytes))), UTF_8)
+        .replace('"', '\'');
+  }
+}

@@ -1,0 +1,98 @@
+package io.revmirror.systemtests.client;
+
+import static io.revmirror.systemtests.client.ClientFixture.DEVICES;
+import static io.revmirror.systemtests.client.ClientFixture.TEXT;
+import static io.revmirror.systemtests.client.ClientFixture.assertFailsWith;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.client.BulkWriter;
+import io.revmirror.client.Row;
+import io.revmirror.client.StoreClient;
+import io.revmirror.client.Table;
+import io.revmirror.engine.model.FieldType;
+import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.protocol.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BulkWriterTest {
+  private static ClientFixture fixture;
+  private static StoreClient client;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    fixture = new ClientFixture(directory, 1);
+    client = fixture.connectStoreClient();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    fixture.close();
+  }
+
+  @Test
+  void lastWriteOfEachKeyWins() {
+    Table<String> table = Table.ofStrings("bulk/");
+    Map<String, String> expected = new TreeMap<>();
+    Random random = new Random(1);
+    try (BulkWriter writer = client.openBulkWriter()) {
+      for (int index = 0; index < 20_000; index++) {
+        String key = "k" + random.nextInt(50_000);
+        if (index % 5 == 0) {
+          writer.delete(table, key);
+          expected.remove(key);
+        } else {
+          writer.put(table, key, "v" + index);
+          expected.put(key, "v" + index);
+        }
+      }
+    }
+
+    List<Row<String>> rows = client.read(view -> view.find(table.selectAll())).value();
+    assertThat(rows.stream().collect(Collectors.toMap(Row::key, Row::value))).isEqualTo(expected);
+  }
+
+  @Test
+  void splitsWhenDerivedIndexChangesExceedTheCommitLimit() {
+    fixture.createIndex(
+        IndexSpec.of("by_number", "wide/", IndexField.ofJson("/numbers", FieldType.INTEGER)));
+    Table<String> table = Table.ofStrings("wide/");
+    String value = "{\"numbers\":" + IntStream.range(0, 500).boxed().toList() + "}";
+    try (BulkWriter writer = client.openBulkWriter()) {
+      IntStream.range(0, 10).forEach(index -> writer.put(table, "k".repeat(1000) + index, value));
+    }
+
+    assertThat(client.read(view -> view.count(table.getIndex("by_number"))).value())
+        .isEqualTo(5000);
+  }
+
+  @Test
+  void savedCountIsTheIndexOfTheRejectedWrite() {
+    try (BulkWriter writer = client.openBulkWriter()) {
+      assertFailsWith(
+          ErrorCode.INVALID_VALUE,
+          () -> {
+            IntStream.range(0, 3000)
+                .forEach(
+                    index ->
+                        writer.put(
+                            TEXT, "devices/%04d".formatted(index), index == 1234 ? "{" : "{}"));
+            writer.flush();
+          });
+      assertThat(writer.getSavedCount()).isEqualTo(1234);
+    }
+    assertThat(client.read(view -> view.count(DEVICES.selectAll().atMost("1234"))).value())
+        .isEqualTo(1234);
+  }
+}

@@ -1,0 +1,156 @@
+package io.revmirror.systemtests.client;
+
+import static io.revmirror.systemtests.client.ClientFixture.TEXT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.client.Client;
+import io.revmirror.client.Cursor;
+import io.revmirror.client.Index;
+import io.revmirror.client.Page;
+import io.revmirror.client.Query;
+import io.revmirror.client.Snapshot;
+import io.revmirror.client.Table;
+import io.revmirror.client.Transaction;
+import io.revmirror.client.View;
+import io.revmirror.engine.model.FieldType;
+import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.systemtests.client.ClientFixture.ClientKind;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Compares random queries, interleaved with a transaction's own writes, with a plain map. */
+class QueryModelTest {
+  record Item(List<String> tags, long rank) {}
+
+  private record Member(String tag, long rank, String key, Item item) {}
+
+  private static final Table<Item> ITEMS = Table.ofJson("items/", Item.class);
+  private static final Index<Item> BY_TAG = ITEMS.getIndex("by_tag_and_rank");
+  private static final List<String> TAGS = List.of("", "a", "a\0", "ab");
+
+  @ParameterizedTest
+  @EnumSource
+  void queriesMatchModel(ClientKind kind, @TempDir Path directory) throws IOException {
+    try (ClientFixture fixture = new ClientFixture(directory, 1)) {
+      fixture.createIndex(
+          IndexSpec.of(
+              BY_TAG.getName(),
+              "items/",
+              IndexField.ofJson("/tags"),
+              IndexField.ofJson("/rank", FieldType.INTEGER)));
+      Client client = fixture.connectClient(kind);
+      client.put(TEXT, "items0", "outside the table");
+      Map<String, Item> model = new TreeMap<>();
+      for (int seed = 0; seed < 40; seed++) {
+        Random random = new Random(seed);
+        String description = "seed " + seed;
+        client.write(
+            transaction -> {
+              for (int step = 0; step < 8; step++) {
+                writeRandomRow(transaction, model, random);
+                checkRandomQuery(transaction, model, random, description);
+              }
+            });
+        try (Snapshot snapshot = client.pinSnapshot()) {
+          checkRandomQuery(snapshot, model, random, description);
+        }
+      }
+    }
+  }
+
+  private static void writeRandomRow(
+      Transaction transaction, Map<String, Item> model, Random random) {
+    String key = "k" + random.nextInt(25);
+    int choice = random.nextInt(5);
+    if (choice == 0) {
+      transaction.delete(ITEMS, key);
+      model.remove(key);
+    } else if (choice == 1 && model.containsKey(key)) {
+      transaction.increment(ITEMS, key, "/rank", -1);
+      model.compute(key, (_, item) -> new Item(item.tags(), item.rank() - 1));
+    } else {
+      Item item =
+          new Item(TAGS.stream().filter(_ -> random.nextBoolean()).toList(), random.nextInt(-3, 4));
+      transaction.put(ITEMS, key, item);
+      model.put(key, item);
+    }
+  }
+
+  private static void checkRandomQuery(
+      View view, Map<String, Item> model, Random random, String description) {
+    String tag = TAGS.get(random.nextInt(TAGS.size()));
+    long low = random.nextInt(-4, 2);
+    long high = random.nextInt(-1, 5);
+    Stream<Member> rows =
+        model.entrySet().stream().map(row -> new Member("", 0, row.getKey(), row.getValue()));
+    Stream<Member> members =
+        model.entrySet().stream()
+            .flatMap(
+                row ->
+                    row.getValue().tags().stream()
+                        .map(
+                            rowTag ->
+                                new Member(
+                                    rowTag, row.getValue().rank(), row.getKey(), row.getValue())))
+            .sorted(
+                Comparator.comparing(Member::tag)
+                    .thenComparingLong(Member::rank)
+                    .thenComparing(Member::key));
+    Map.Entry<Query<Item>, Stream<Member>> testCase =
+        switch (random.nextInt(6)) {
+          case 0 ->
+              Map.entry(ITEMS.selectPrefix("k1"), rows.filter(row -> row.key().startsWith("k1")));
+          case 1 ->
+              Map.entry(
+                  ITEMS.selectAll().greaterThan("k2"),
+                  rows.filter(row -> row.key().compareTo("k2") > 0));
+          case 2 -> Map.entry(BY_TAG.select(), members);
+          case 3 ->
+              Map.entry(
+                  BY_TAG.select().atMost(tag),
+                  members.filter(row -> row.tag().compareTo(tag) <= 0));
+          case 4 ->
+              Map.entry(
+                  BY_TAG.select(tag).atLeast(low).lessThan(high),
+                  members.filter(
+                      row -> row.tag().equals(tag) && row.rank() >= low && row.rank() < high));
+          default ->
+              Map.entry(
+                  BY_TAG.select(tag).greaterThan(low).atMost(high),
+                  members.filter(
+                      row -> row.tag().equals(tag) && row.rank() > low && row.rank() <= high));
+        };
+    boolean reverse = random.nextBoolean();
+    Query<Item> query = reverse ? testCase.getKey().reverse() : testCase.getKey();
+    List<Map.Entry<String, Item>> expected =
+        testCase.getValue().map(row -> Map.entry(row.key(), row.item())).toList();
+
+    assertThat(view.count(query)).as(description).isEqualTo(expected.size());
+    assertThat(readAllPages(view, query.limit(random.nextInt(1, 12))))
+        .as(description)
+        .isEqualTo(reverse ? expected.reversed() : expected);
+  }
+
+  private static List<Map.Entry<String, Item>> readAllPages(View view, Query<Item> query) {
+    List<Map.Entry<String, Item>> rows = new ArrayList<>();
+    Optional<Query<Item>> next = Optional.of(query);
+    while (next.isPresent()) {
+      Page<Item> page = view.findPage(next.get());
+      page.rows().forEach(row -> rows.add(Map.entry(row.key(), row.value())));
+      next = page.nextCursor().map(cursor -> query.after(Cursor.parse(cursor.toString())));
+    }
+    return rows;
+  }
+}

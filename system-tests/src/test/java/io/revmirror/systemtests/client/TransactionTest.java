@@ -1,0 +1,296 @@
+package io.revmirror.systemtests.client;
+
+import static io.revmirror.systemtests.client.ClientFixture.BY_OWNER;
+import static io.revmirror.systemtests.client.ClientFixture.DEVICES;
+import static io.revmirror.systemtests.client.ClientFixture.TEXT;
+import static io.revmirror.systemtests.client.ClientFixture.assertFailsWith;
+import static io.revmirror.systemtests.client.ClientFixture.readText;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.revmirror.client.Client;
+import io.revmirror.client.CommitOutcome;
+import io.revmirror.client.CommitResult;
+import io.revmirror.client.ReadResult;
+import io.revmirror.client.Row;
+import io.revmirror.client.StoreClient;
+import io.revmirror.client.Table;
+import io.revmirror.client.Transaction;
+import io.revmirror.client.View;
+import io.revmirror.engine.model.Limits;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.systemtests.client.ClientFixture.ClientKind;
+import io.revmirror.systemtests.client.ClientFixture.Device;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Serializability (P3), guards and invalid input, on a mirror and on a store client. */
+@ParameterizedClass
+@EnumSource(ClientKind.class)
+class TransactionTest {
+  private static final Device ACME_DEVICE = new Device("acme", 2020);
+  private static ClientFixture fixture;
+  private static StoreClient writer;
+
+  @Parameter ClientKind kind;
+  private Client client;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    fixture = new ClientFixture(directory, 1);
+    writer = fixture.connectStoreClient();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    fixture.close();
+  }
+
+  @BeforeEach
+  void resetRows() {
+    writer.write(
+        txn -> {
+          txn.forEach(Table.RAW.selectAll(), row -> txn.delete(row.rawKey()));
+          txn.put(DEVICES, "b", ACME_DEVICE);
+          txn.put(DEVICES, "d", ACME_DEVICE);
+        });
+    client = fixture.connectClient(kind);
+  }
+
+  @AfterEach
+  void closeClient() {
+    client.close();
+  }
+
+  @Test
+  void transferUnderQuotaIsVisibleAtOnce() {
+    CommitResult<Void> result =
+        client.transact(
+            txn -> {
+              Device device = txn.get(DEVICES, "b").orElseThrow();
+              if (txn.count(BY_OWNER, "globex") < 500) {
+                txn.put(DEVICES, "b", device.withOwner("globex"));
+              }
+              return null;
+            });
+
+    ReadResult<List<Row<Device>>> owned = client.read(view -> view.find(BY_OWNER, "globex"));
+    assertThat(owned.revision()).isEqualTo(result.revision());
+    assertThat(owned.value()).extracting(Row::key).containsExactly("b");
+    assertThat(writer.resolveCommit(result.transactionId()))
+        .isEqualTo(new CommitOutcome(true, result.revision()));
+  }
+
+  @Test
+  void writeSkewIsPrevented() {
+    AtomicBoolean isFirstAttempt = new AtomicBoolean(true);
+    client.write(
+        txn -> {
+          if (txn.get(DEVICES, "b").isPresent()) {
+            txn.delete(DEVICES, "d");
+          }
+          if (isFirstAttempt.getAndSet(false)) {
+            writer.delete(DEVICES, "b");
+          }
+        });
+
+    assertThat(readText(writer, "devices/d")).isPresent();
+  }
+
+  @Test
+  void phantomsConflict() {
+    assertThat(
+            countAttempts(
+                txn -> txn.get(DEVICES, "x"), () -> writer.put(DEVICES, "x", ACME_DEVICE)))
+        .isEqualTo(2);
+    assertThat(
+            countAttempts(
+                txn -> txn.find(DEVICES.selectPrefix("y")),
+                () -> writer.put(DEVICES, "y1", ACME_DEVICE)))
+        .isEqualTo(2);
+    assertThat(
+            countAttempts(
+                txn -> txn.count(BY_OWNER, "new"),
+                () -> writer.put(DEVICES, "z", new Device("new", 1))))
+        .isEqualTo(2);
+  }
+
+  @Test
+  void undoneChangesConflict() {
+    Runnable recreateRow =
+        () -> {
+          writer.delete(DEVICES, "b");
+          writer.put(DEVICES, "b", ACME_DEVICE);
+        };
+    assertThat(countAttempts(txn -> txn.get(DEVICES, "b"), recreateRow)).isEqualTo(2);
+    assertThat(countAttempts(txn -> txn.count(BY_OWNER, "acme"), recreateRow)).isEqualTo(2);
+  }
+
+  @Test
+  void limitedQueryDependsOnlyOnWhatItConsumed() {
+    Consumer<Transaction> readFirst = txn -> txn.find(BY_OWNER.select("acme").limit(1));
+    assertThat(countAttempts(readFirst, () -> writer.put(DEVICES, "c", ACME_DEVICE))).isEqualTo(1);
+    assertThat(countAttempts(readFirst, () -> writer.put(DEVICES, "b", new Device("acme", 1))))
+        .isEqualTo(2);
+    assertThat(countAttempts(readFirst, () -> writer.put(DEVICES, "a", ACME_DEVICE))).isEqualTo(2);
+  }
+
+  @Test
+  void countDoesNotDependOnValues() {
+    assertThat(
+            countAttempts(
+                txn -> txn.count(BY_OWNER, "acme"),
+                () -> writer.put(DEVICES, "b", new Device("acme", 1))))
+        .isEqualTo(1);
+  }
+
+  @Test
+  void incrementConflictsOnlyIfItsRowIsRead() {
+    Consumer<Transaction> increment = txn -> txn.increment(DEVICES, "b", "/year", 1);
+    assertThat(countAttempts(increment, () -> writer.write(increment))).isEqualTo(1);
+    assertThat(
+            countAttempts(
+                increment.andThen(txn -> txn.get(DEVICES, "b")), () -> writer.write(increment)))
+        .isEqualTo(2);
+    assertThat(client.read(view -> view.get(DEVICES, "b")).value())
+        .contains(new Device("acme", 2024));
+  }
+
+  @Test
+  void failedGuardsChangeNothing() {
+    Consumer<Transaction> insert = txn -> txn.put(DEVICES, "x", ACME_DEVICE);
+    List<Consumer<Transaction>> guards =
+        List.of(
+            txn -> txn.requireAbsent(DEVICES, "b"),
+            txn -> txn.requireModRevision(DEVICES, "b", 1),
+            txn -> txn.requireCountAtMost(BY_OWNER.select("acme"), 2),
+            txn -> txn.requireCountAtLeast(BY_OWNER.select("acme"), 4));
+    guards.forEach(
+        guard ->
+            assertFailsWith(ErrorCode.GUARD_FAILED, () -> client.write(insert.andThen(guard))));
+    assertThat(readText(writer, "devices/x")).isEmpty();
+
+    client.write(insert.andThen(txn -> txn.requireCountAtMost(BY_OWNER.select("acme"), 3)));
+    assertThat(readText(writer, "devices/x")).isPresent();
+  }
+
+  @Test
+  void typedUpdateKeepsUnknownMembers() {
+    client.put(TEXT, "devices/b", "{\"price\":1.10,\"owner\":\"acme\",\"year\":1}");
+    client.write(
+        txn ->
+            txn.forEach(
+                BY_OWNER.select("acme"),
+                row -> txn.put(DEVICES, row.key(), row.value().withOwner("globex"))));
+
+    assertThat(readText(client, "devices/b"))
+        .contains("{\"price\":1.10,\"owner\":\"globex\",\"year\":1}");
+  }
+
+  @Test
+  void invalidInputIsNamedAndChangesNothing() {
+    long revision = writer.read(View::getRevision).value();
+    byte[] key = {1};
+    assertFailsWith(ErrorCode.INVALID_KEY, () -> client.put(new byte[0], key));
+    assertFailsWith(
+        ErrorCode.KEY_TOO_LARGE, () -> client.put(new byte[Limits.MAX_KEY_BYTES + 1], key));
+    assertFailsWith(
+        ErrorCode.VALUE_TOO_LARGE, () -> client.put(key, new byte[Limits.MAX_VALUE_BYTES + 1]));
+    assertFailsWith(ErrorCode.INVALID_VALUE, () -> client.put(TEXT, "devices/x", "{\"owner\":"));
+    assertFailsWith(
+        ErrorCode.INVALID_VALUE,
+        () -> client.write(txn -> txn.increment(DEVICES, "b", "/owner", 1)));
+    assertFailsWith(
+        ErrorCode.INDEX_NOT_FOUND,
+        () -> client.read(view -> view.find(DEVICES.getIndex("absent"))));
+    for (int rowCount : new int[] {3, 100}) {
+      assertFailsWith(
+          ErrorCode.COMMIT_TOO_LARGE,
+          () ->
+              client.write(
+                  txn ->
+                      IntStream.range(0, rowCount)
+                          .forEach(
+                              index ->
+                                  txn.put(
+                                      new byte[] {(byte) index},
+                                      new byte[Limits.MAX_VALUE_BYTES]))));
+    }
+    assertThatThrownBy(() -> client.read(view -> view.find(BY_OWNER, 17)))
+        .hasMessageContaining("has type STRING");
+    assertThatThrownBy(() -> client.read(view -> view.find(BY_OWNER, "a", "b")))
+        .hasMessageContaining("uses 2 fields");
+    assertThatThrownBy(() -> client.put(TEXT, "a" + Character.MIN_SURROGATE, ""))
+        .hasMessageContaining("unpaired surrogate");
+    assertThat(writer.read(View::getRevision).value()).isEqualTo(revision);
+  }
+
+  @Test
+  void exceptionBeforeCommitDiscardsWrites() {
+    RuntimeException failure = new IllegalStateException("application failure");
+    assertThatThrownBy(
+            () ->
+                client.write(
+                    txn -> {
+                      txn.put(TEXT, "x", "");
+                      txn.beforeCommit(
+                          _ -> {
+                            throw failure;
+                          });
+                    }))
+        .isSameAs(failure);
+    assertThat(readText(writer, "x")).isEmpty();
+  }
+
+  @Test
+  void resolvingAnUnsentAttemptFencesIt() {
+    assertFailsWith(
+        ErrorCode.TRANSACTION_FENCED,
+        () ->
+            client.write(
+                txn -> {
+                  txn.put(TEXT, "x", "");
+                  txn.beforeCommit(
+                      id -> assertThat(writer.resolveCommit(id).committed()).isFalse());
+                }));
+    assertThat(readText(writer, "x")).isEmpty();
+  }
+
+  @Test
+  void endedViewsAndClosedClientsFail() {
+    View escaped = client.read(view -> view).value();
+    assertThatThrownBy(() -> escaped.get(DEVICES, "b")).isInstanceOf(IllegalStateException.class);
+    client.close();
+    assertFailsWith(ErrorCode.CLOSED, () -> readText(client, "x"));
+    assertFailsWith(ErrorCode.CLOSED, () -> client.put(TEXT, "x", ""));
+  }
+
+  /** Commits {@code concurrentChange} between the first attempt's {@code reads} and its commit. */
+  private int countAttempts(Consumer<Transaction> reads, Runnable concurrentChange) {
+    AtomicBoolean isFirstAttempt = new AtomicBoolean(true);
+    return client
+        .write(
+            txn -> {
+              reads.accept(txn);
+              txn.put(TEXT, "output", "");
+              if (isFirstAttempt.getAndSet(false)) {
+                concurrentChange.run();
+                client.readFresh(View::getRevision);
+              }
+            })
+        .attemptCount();
+  }
+}
