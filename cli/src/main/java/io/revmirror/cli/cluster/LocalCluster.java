@@ -215,8 +215,14 @@ public final class LocalCluster implements AutoCloseable {
           "node " + nodeId + " to answer",
           () ->
               !isRunning(nodeId)
-                  || admin.getStatus().join().nodes().stream()
-                      .anyMatch(report -> isAnswerOf(nodeId, report)));
+                  || admin
+                      .getStatus()
+                      .thenApply(
+                          status ->
+                              status.nodes().stream()
+                                  .anyMatch(report -> isAnswerOf(nodeId, report)))
+                      .exceptionally(_ -> false)
+                      .join());
     }
     if (!isRunning(nodeId)) {
       NodeProcess process = getProcess(nodeId);
