@@ -1,0 +1,217 @@
+package io.revmirror.cli.certs;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.cluster.Topology;
+import io.revmirror.protocol.cluster.Welcome;
+import io.revmirror.protocol.rpc.RpcConnection;
+import io.revmirror.protocol.rpc.RpcException;
+import io.revmirror.protocol.rpc.RpcListener;
+import io.revmirror.protocol.runtime.Connection;
+import io.revmirror.protocol.runtime.ConnectionHandler;
+import io.revmirror.protocol.runtime.Environment;
+import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.runtime.SystemEnvironment;
+import io.revmirror.protocol.security.CertificateIdentity;
+import io.revmirror.protocol.security.Identity;
+import io.revmirror.protocol.security.Role;
+import io.revmirror.protocol.security.TlsConfig;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MutualTlsTest {
+  private static final Identity NODE = new Identity("node-1", Role.NODE, List.of());
+  private static final Identity WRITER = new Identity("job", Role.WRITER, List.of("a b/+%é", "c/"));
+  private static final List<String> LOOPBACK = List.of("127.0.0.1");
+  private static final Duration VALIDITY = Duration.ofDays(1);
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(60);
+
+  @TempDir Path directory;
+  private final List<Environment> environments = new ArrayList<>();
+  private final List<Identity> acceptedIdentities = new CopyOnWriteArrayList<>();
+  private CertificateAuthority authority;
+
+  @BeforeEach
+  void createAuthority() throws Exception {
+    authority = CertificateAuthority.create(directory);
+  }
+
+  @AfterEach
+  void closeEnvironments() {
+    environments.forEach(Environment::close);
+  }
+
+  @Test
+  void carriesTheIdentityAndLargeFrames() throws Exception {
+    Endpoint server = startServer(authority.issueCertificate(NODE, LOOPBACK, VALIDITY));
+    RpcConnection connection = connectTo(server, issueWriter(authority)).join();
+    assertThat(acceptedIdentities).containsExactly(WRITER);
+    Message message = new Failure(ErrorCode.STALE, "x".repeat(3 << 20));
+    assertThat(connection.call(message, TIMEOUT_NANOS).join()).isEqualTo(message);
+  }
+
+  @Test
+  void refusesAServerWithAnotherHostName() throws Exception {
+    Endpoint server =
+        startServer(authority.issueCertificate(NODE, List.of("store.invalid"), VALIDITY));
+    assertThat(getConnectError(server, issueWriter(authority)).getCode())
+        .isEqualTo(ErrorCode.UNAUTHENTICATED);
+  }
+
+  @Test
+  void refusesAServerThatIsNotANode() throws Exception {
+    Identity mirror = new Identity("mirror", Role.READER, List.of());
+    Endpoint server = startServer(authority.issueCertificate(mirror, LOOPBACK, VALIDITY));
+    assertThat(getConnectError(server, issueWriter(authority)))
+        .hasMessageContaining("expected NODE");
+  }
+
+  @Test
+  void connectsToAMirrorWhoseCertificateNamesNoHost() throws Exception {
+    TlsConfig mirror = issueWriter(authority);
+    Hello hello = new Hello(Hello.PROTOCOL_VERSION, Hello.Kind.MIRROR, null, 0, "test");
+    assertThat(connectTo(startServer(mirror), mirror, hello).join().isOpen()).isTrue();
+  }
+
+  @Test
+  void refusesPlaintextExpiredAndMissingCertificates() throws Exception {
+    TlsConfig node = authority.issueCertificate(NODE, LOOPBACK, VALIDITY);
+    Endpoint server = startServer(node);
+    assertThat(getConnectError(server, null)).isNotNull();
+    assertThat(
+            getConnectError(
+                server, authority.issueCertificate(WRITER, List.of(), Duration.ofHours(-1))))
+        .isNotNull();
+    JdkSslContext anonymous =
+        (JdkSslContext)
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(node.caFile().toFile())
+                .build();
+    try (Socket socket =
+        anonymous
+            .context()
+            .getSocketFactory()
+            .createSocket(InetAddress.getLoopbackAddress(), server.port())) {
+      assertThatThrownBy(() -> socket.getInputStream().read()).isInstanceOf(IOException.class);
+    }
+    assertThat(acceptedIdentities).isEmpty();
+  }
+
+  @Test
+  void acceptsAnotherAuthorityOnlyOnceItIsInTheTrustFile() throws Exception {
+    TlsConfig node = authority.issueCertificate(NODE, LOOPBACK, VALIDITY);
+    TlsConfig client = issueWriter(CertificateAuthority.create(directory.resolve("new")));
+    Files.writeString(client.caFile(), Files.readString(node.caFile()), StandardOpenOption.APPEND);
+    assertThat(getConnectError(startServer(node), client)).isNotNull();
+    assertThat(acceptedIdentities).isEmpty();
+
+    Files.writeString(node.caFile(), Files.readString(client.caFile()));
+    assertThat(connectTo(startServer(node), client).join().isOpen()).isTrue();
+  }
+
+  @Test
+  void findsNoIdentityInACertificateWithoutARole() throws Exception {
+    try (InputStream input = Files.newInputStream(directory.resolve("authority/cert.pem"))) {
+      X509Certificate certificate =
+          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+      assertThatThrownBy(() -> CertificateIdentity.fromCertificate(certificate))
+          .hasMessageContaining("found 0");
+    }
+  }
+
+  @Test
+  void protectsExistingKeys() throws Exception {
+    TlsConfig files = issueWriter(authority);
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(files.keyFile())))
+        .isEqualTo("rw-------");
+    assertThatThrownBy(() -> issueWriter(authority)).isInstanceOf(FileAlreadyExistsException.class);
+    assertThatThrownBy(() -> CertificateAuthority.create(directory))
+        .isInstanceOf(FileAlreadyExistsException.class);
+    assertThatThrownBy(
+            () ->
+                authority.issueCertificate(
+                    new Identity("../x", Role.READER, List.of()), List.of(), VALIDITY))
+        .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  private static TlsConfig issueWriter(CertificateAuthority issuer) throws Exception {
+    return issuer.issueCertificate(WRITER, List.of(), VALIDITY);
+  }
+
+  /** Starts a server that moves each connection to a second loop and echoes its requests. */
+  private Endpoint startServer(TlsConfig tls) {
+    Environment environment = createEnvironment(tls);
+    EventLoop echoLoop = environment.createEventLoop("echo");
+    ConnectionHandler helloHandler =
+        (connection, requestId, hello) -> {
+          connection.send(requestId, new Welcome(new UUID(1, 2), 1, new Topology(1, 1, List.of())));
+          connection.moveTo(echoLoop, Connection::send);
+        };
+    return environment
+        .getNetwork()
+        .listen(
+            new Endpoint("127.0.0.1", 0),
+            List.of(environment.createEventLoop("server")),
+            connection -> {
+              acceptedIdentities.add(connection.getIdentity());
+              return helloHandler;
+            })
+        .getEndpoint();
+  }
+
+  private RpcException getConnectError(Endpoint server, TlsConfig tls) {
+    return connectTo(server, tls)
+        .handle((connection, error) -> error == null ? null : RpcException.from(error))
+        .join();
+  }
+
+  private CompletableFuture<RpcConnection> connectTo(Endpoint server, TlsConfig tls) {
+    return connectTo(server, tls, Hello.forClient(null, "test"));
+  }
+
+  private CompletableFuture<RpcConnection> connectTo(Endpoint server, TlsConfig tls, Hello hello) {
+    Environment environment = createEnvironment(tls);
+    return RpcConnection.connect(
+        environment.getNetwork(),
+        environment.createEventLoop("client"),
+        server,
+        hello,
+        TIMEOUT_NANOS,
+        RpcListener.NONE);
+  }
+
+  private Environment createEnvironment(TlsConfig tls) {
+    environments.add(SystemEnvironment.create(tls));
+    return environments.getLast();
+  }
+}
