@@ -19,6 +19,13 @@
       <artifactId>revmirror-cli</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.revmirror</groupId>
+      <artifactId>revmirror-engine</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
       <scope>test</scope>
@@ -30,6 +37,18 @@
       <plugin>
         <groupId>org.apache.maven.plugins</groupId>
         <artifactId>maven-dependency-plugin</artifactId>
+      </plugin>
+      <plugin>
+        <groupId>org.apache.maven.plugins</groupId>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- The simulation schedules virtual threads itself, and abandons those of killed processes. -->
+          <argLine>--enable-native-access=ALL-UNNAMED -Xmx3g -XX:+UseParallelGC --add-opens java.base/java.lang=ALL-UNNAMED -Djdk.trackAllThreads=false</argLine>
+          <systemPropertyVariables>
+            <slf4j.provider>io.revmirror.systemtests.simulation.runtime.SimulationLogProvider</slf4j.provider>
+            <slf4j.internal.verbosity>WARN</slf4j.internal.verbosity>
+          </systemPropertyVariables>
+        </configuration>
       </plugin>
     </plugins>
   </build>

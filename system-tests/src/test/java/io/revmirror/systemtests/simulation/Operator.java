@@ -1,0 +1,116 @@
+package io.revmirror.systemtests.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.admin.AdminClient;
+import io.revmirror.client.internal.Futures;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.admin.VerifyReply;
+import io.revmirror.protocol.cluster.Member;
+import io.revmirror.systemtests.simulation.runtime.ApplicationThread;
+import io.revmirror.systemtests.simulation.runtime.Machine;
+import io.revmirror.systemtests.simulation.runtime.Scheduler;
+import io.revmirror.systemtests.simulation.runtime.SimulatedNetwork;
+import io.revmirror.systemtests.simulation.runtime.SimulatedProcess;
+import io.revmirror.systemtests.simulation.runtime.SimulationLog;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Runs administrative operations from a machine that suffers network faults only. */
+final class Operator {
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
+
+  private final Scheduler scheduler;
+  private final SimulatedCluster cluster;
+  private final SimulatedProcess process;
+  private boolean replacing;
+  private int runningOperationCount;
+
+  Operator(Scheduler scheduler, SimulatedNetwork network, SimulatedCluster cluster) {
+    this.scheduler = scheduler;
+    this.cluster = cluster;
+    process = new Machine("admin", scheduler, network).startProcess();
+  }
+
+  boolean isIdle() {
+    return runningOperationCount == 0;
+  }
+
+  void compactHistory() {
+    startOperation(() -> tryCall("compaction", admin -> admin.compact(TIMEOUT)));
+  }
+
+  void transferLeadership(SimulatedNode target) {
+    startOperation(
+        () ->
+            tryCall("leadership transfer", admin -> admin.transferLeadership(target.id, TIMEOUT)));
+  }
+
+  /** Adds a new voter, removes {@code oldNode}, and stops that node some time later. */
+  void replaceMember(SimulatedNode oldNode) {
+    if (replacing || !cluster.canReplaceMember()) {
+      return;
+    }
+    replacing = true;
+    SimulatedNode newNode = cluster.addMember();
+    newNode.startNode();
+    startOperation(
+        () -> {
+          callUntilSuccess(
+              "member addition",
+              admin ->
+                  admin.addMember(new Member(newNode.id, newNode.getEndpoint(), true), TIMEOUT));
+          callUntilSuccess("member removal", admin -> admin.removeMember(oldNode.id, TIMEOUT));
+          cluster.removeMember(oldNode);
+          scheduler.schedule(scheduler.drawNanos(10, 3000), oldNode::retireNode);
+          replacing = false;
+        });
+  }
+
+  /** Makes every member recompute its digest and derive its indexes again. */
+  void verifyReplicas() {
+    startOperation(
+        () ->
+            callUntilSuccess(
+                "verification",
+                admin ->
+                    admin
+                        .verify(TIMEOUT)
+                        .thenAccept(
+                            replies ->
+                                assertThat(replies).flatMap(VerifyReply::problems).isEmpty())));
+  }
+
+  private void startOperation(Runnable operation) {
+    runningOperationCount++;
+    ApplicationThread.start(
+        process,
+        () -> {
+          operation.run();
+          runningOperationCount--;
+        });
+  }
+
+  private void callUntilSuccess(String name, Function<AdminClient, CompletableFuture<?>> call) {
+    while (!tryCall(name, call)) {
+      ApplicationThread.sleepFor(process, RETRY_DELAY_NANOS);
+    }
+  }
+
+  private boolean tryCall(String name, Function<AdminClient, CompletableFuture<?>> call) {
+    try (AdminClient admin = new AdminClient(cluster.getEndpoints(), process)) {
+      SimulationLog.recordEvent(name, Futures.joinFuture(call.apply(admin)));
+      return true;
+    } catch (RevmirrorException e) {
+      assertThat(e.getCode())
+          .as("%s: %s", name, e.getMessage())
+          .isNotIn(ErrorCode.INTERNAL, ErrorCode.DIGEST_MISMATCH, ErrorCode.CORRUPT_DATA);
+      SimulationLog.recordEvent("failed " + name, e.getMessage());
+      return false;
+    }
+  }
+}

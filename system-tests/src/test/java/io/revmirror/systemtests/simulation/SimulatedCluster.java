@@ -1,0 +1,139 @@
+package io.revmirror.systemtests.simulation;
+
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.raft.RaftConfig;
+import io.revmirror.server.NodeConfig;
+import io.revmirror.server.StoreNode;
+import io.revmirror.server.commit.CommitConfig;
+import io.revmirror.server.storage.StorageConfig;
+import io.revmirror.systemtests.simulation.runtime.Scheduler;
+import io.revmirror.systemtests.simulation.runtime.SimulatedNetwork;
+import io.revmirror.systemtests.simulation.runtime.SimulationLog;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/** The store nodes of a run, and the member list in their configuration files. */
+final class SimulatedCluster {
+  private static final Path DATA_DIRECTORY = Path.of("/data");
+
+  private final Scheduler scheduler;
+  private final SimulatedNetwork network;
+  private final List<SimulatedNode> allNodes = new ArrayList<>();
+  private final List<SimulatedNode> members = new ArrayList<>();
+  private final int voterCount;
+  private final StorageConfig storageConfig;
+  private final CommitConfig commitConfig;
+  private final int maxAppendBytes;
+
+  /** Draws sizes so small that a few hundred commits roll segments, evict caches and compact. */
+  SimulatedCluster(Scheduler scheduler, SimulatedNetwork network) {
+    this.scheduler = scheduler;
+    this.network = network;
+    voterCount = scheduler.drawElement(List.of(1, 3, 3, 3, 3, 5, 5, 5, 5, 5));
+    storageConfig =
+        StorageConfig.createDefault(DATA_DIRECTORY)
+            .withSegmentBytes(scheduler.drawElement(List.of(8 << 10, 64 << 10)))
+            .withMaxHistoryBytes(scheduler.drawElement(List.of(16 << 10, 128 << 10, 8 << 20)))
+            .withFeedBufferBytes(scheduler.drawElement(List.of(1 << 10, 1 << 20)));
+    commitConfig =
+        CommitConfig.DEFAULT
+            .withConflictWindowBytes(1 << 17)
+            .withMinCheckpointIntervalBytes(
+                scheduler.drawElement(List.of(8 << 10, 32 << 10, 8 << 20)));
+    maxAppendBytes = scheduler.drawElement(List.of(1 << 10, 1 << 20));
+  }
+
+  void formatAndStart() throws IOException {
+    UUID clusterId = new UUID(scheduler.getRandom().nextLong(), scheduler.getRandom().nextLong());
+    for (int count = 0; count < voterCount; count++) {
+      addMember();
+    }
+    for (SimulatedNode node : members) {
+      StoreNode.format(createConfig(node.id), node.machine.getDisk(), clusterId);
+      node.startNode();
+    }
+  }
+
+  List<SimulatedNode> getMembers() {
+    return List.copyOf(members);
+  }
+
+  List<Endpoint> getEndpoints() {
+    return members.stream().map(SimulatedNode::getEndpoint).toList();
+  }
+
+  /** Adds a machine with an empty disk to the configuration, without starting it. */
+  SimulatedNode addMember() {
+    SimulatedNode node =
+        new SimulatedNode(allNodes.size() + 1, scheduler, network, this::createConfig);
+    allNodes.add(node);
+    members.add(node);
+    return node;
+  }
+
+  /**
+   * Returns whether a founding member would remain, without which an idle client has no contact.
+   */
+  boolean canReplaceMember() {
+    return allNodes.size() < 2 * voterCount - 1;
+  }
+
+  void removeMember(SimulatedNode node) {
+    members.remove(node);
+  }
+
+  /** Returns a member, which is the leader about half of the time. */
+  SimulatedNode drawMember() {
+    SimulatedNode anyMember = scheduler.drawElement(members);
+    return scheduler.drawBoolean(0.4)
+        ? members.stream().filter(SimulatedNode::isLeader).findFirst().orElse(anyMember)
+        : anyMember;
+  }
+
+  /** Returns whether the damaged disks would remain a minority, which is the premise of P1. */
+  boolean canDamage(SimulatedNode target) {
+    return members.stream().filter(node -> node.equals(target) || node.isDamaged()).count()
+        <= voterCount / 2;
+  }
+
+  /** Fails on any logged exception that no injected disk fault accounts for. */
+  void requireExpectedExceptions(SimulationLog log) {
+    for (SimulationLog.LoggedException entry : log.getExceptions()) {
+      if (allNodes.stream()
+          .noneMatch(
+              node ->
+                  node.machine.getHost().equals(entry.host())
+                      && node.isExpectedFailure(entry.exception()))) {
+        throw new AssertionError(
+            entry.host() + " logged '" + entry.message() + "': " + entry.exception(),
+            entry.exception());
+      }
+    }
+  }
+
+  private NodeConfig createConfig(int nodeId) {
+    Map<Integer, Endpoint> endpoints = new TreeMap<>();
+    members.forEach(node -> endpoints.put(node.id, node.getEndpoint()));
+    endpoints.put(nodeId, allNodes.get(nodeId - 1).getEndpoint());
+    NodeConfig config = NodeConfig.createDefault(nodeId, endpoints, DATA_DIRECTORY);
+    RaftConfig raft = config.raft();
+    return config
+        .withStorage(storageConfig)
+        .withCommit(commitConfig)
+        .withClientLoopCount(2)
+        .withRaft(
+            new RaftConfig(
+                nodeId,
+                raft.configuredIds(),
+                raft.heartbeatIntervalNanos(),
+                raft.electionTimeoutNanos(),
+                maxAppendBytes,
+                4L * maxAppendBytes,
+                8L * maxAppendBytes));
+  }
+}

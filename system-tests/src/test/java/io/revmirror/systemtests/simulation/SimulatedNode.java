@@ -1,0 +1,125 @@
+package io.revmirror.systemtests.simulation;
+
+import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.server.NodeConfig;
+import io.revmirror.server.StoreNode;
+import io.revmirror.systemtests.simulation.runtime.Machine;
+import io.revmirror.systemtests.simulation.runtime.Scheduler;
+import io.revmirror.systemtests.simulation.runtime.SimulatedNetwork;
+import io.revmirror.systemtests.simulation.runtime.SimulatedProcess;
+import io.revmirror.systemtests.simulation.runtime.SimulationLog;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+
+/** A store machine with a supervisor that restarts its node after an exit. */
+final class SimulatedNode {
+  final int id;
+  final Machine machine;
+  private final Scheduler scheduler;
+  private final IntFunction<NodeConfig> configFactory;
+  private StoreNode node;
+  private boolean hasLostData;
+  private boolean hasLatentDamage;
+  private boolean mayFailIo;
+  private boolean retired;
+
+  SimulatedNode(
+      int id,
+      Scheduler scheduler,
+      SimulatedNetwork network,
+      IntFunction<NodeConfig> configFactory) {
+    this.id = id;
+    this.scheduler = scheduler;
+    this.configFactory = configFactory;
+    machine = new Machine("store" + id, scheduler, network);
+  }
+
+  Endpoint getEndpoint() {
+    return new Endpoint(machine.getHost(), Endpoint.DEFAULT_PORT);
+  }
+
+  boolean isLeader() {
+    return machine.isRunning() && node.isLeader();
+  }
+
+  boolean isReady() {
+    return machine.isRunning() && node.isReady();
+  }
+
+  /** Returns whether the disk may lack data that the node has acknowledged. */
+  boolean isDamaged() {
+    hasLostData &= !isReady();
+    return hasLostData || hasLatentDamage;
+  }
+
+  /** Counts the stopped node as damaged until it has caught up. */
+  void markDataLost() {
+    hasLostData = true;
+  }
+
+  /** Counts the node as damaged for good, because it may not notice the damage during the run. */
+  void markLatentDamage() {
+    hasLatentDamage = true;
+    allowIoFailures();
+  }
+
+  void allowIoFailures() {
+    mayFailIo = true;
+  }
+
+  /** Returns whether an injected disk fault accounts for {@code exception}. */
+  boolean isExpectedFailure(Throwable exception) {
+    return mayFailIo
+        && Stream.iterate(exception, Objects::nonNull, Throwable::getCause)
+            .anyMatch(
+                cause -> cause instanceof IOException || cause instanceof MalformedDataException);
+  }
+
+  /** Starts the node, unless it is running. */
+  void startNode() {
+    if (machine.isRunning() || retired) {
+      return;
+    }
+    SimulationLog.recordEvent("node start", this);
+    SimulatedProcess process = machine.startProcess();
+    try {
+      node = StoreNode.start(configFactory.apply(id), process);
+    } catch (IOException e) {
+      if (!mayFailIo) {
+        throw new AssertionError(this + " cannot start: " + e, e);
+      }
+      restartAfterExit(process);
+      return;
+    }
+    // The node logs the cause of its exit, and the simulation checks every logged exception.
+    var _ =
+        node.getTermination()
+            .whenComplete((_, _) -> scheduler.schedule(0, () -> restartAfterExit(process)));
+  }
+
+  void restartGracefully() {
+    if (machine.isRunning()) {
+      var _ = node.closeAsync();
+    }
+  }
+
+  void retireNode() {
+    retired = true;
+    machine.killProcess();
+  }
+
+  private void restartAfterExit(SimulatedProcess process) {
+    if (process.isAlive()) {
+      machine.killProcess();
+      scheduler.schedule(scheduler.drawNanos(20, 1000), this::startNode);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return machine.getHost();
+  }
+}

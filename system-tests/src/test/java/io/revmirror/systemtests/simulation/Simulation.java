@@ -1,0 +1,90 @@
+package io.revmirror.systemtests.simulation;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.revmirror.systemtests.simulation.invariants.Invariant;
+import io.revmirror.systemtests.simulation.model.ClientHistory;
+import io.revmirror.systemtests.simulation.runtime.Scheduler;
+import io.revmirror.systemtests.simulation.runtime.SimulatedNetwork;
+import io.revmirror.systemtests.simulation.runtime.SimulationLog;
+import io.revmirror.systemtests.simulation.workload.Workload;
+import java.io.IOException;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+
+/** One run: a workload under faults, then progress without faults, then the invariants. */
+final class Simulation {
+  private static final long PROGRESS_TIMEOUT_NANOS = SECONDS.toNanos(30);
+  private static final long IDLE_DURATION_NANOS = SECONDS.toNanos(4);
+
+  /**
+   * The outcome of a run.
+   *
+   * @param failure null if the run passed
+   */
+  record Result(long seed, long fingerprint, Map<String, Long> counters, Throwable failure) {}
+
+  private final Scheduler scheduler;
+  private final ClientHistory history = new ClientHistory();
+  private final SimulatedNetwork network;
+  private final SimulatedCluster cluster;
+  private final Workload workload;
+  private final Operator operator;
+
+  private Simulation(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    network = new SimulatedNetwork(scheduler);
+    cluster = new SimulatedCluster(scheduler, network);
+    workload = new Workload(scheduler, history, cluster::getEndpoints);
+    operator = new Operator(scheduler, network, cluster);
+  }
+
+  static Result runSeed(long seed, SimulationLog.Verbosity verbosity) {
+    Scheduler scheduler = new Scheduler(seed);
+    try (SimulationLog log = SimulationLog.open(scheduler, verbosity)) {
+      Throwable failure = null;
+      try {
+        new Simulation(scheduler).runPhases(log);
+      } catch (IOException | RuntimeException | AssertionError | StackOverflowError e) {
+        failure = e;
+      }
+      return new Result(seed, scheduler.getFingerprint(), log.getCounters(), failure);
+    }
+  }
+
+  private void runPhases(SimulationLog log) throws IOException {
+    try {
+      cluster.formatAndStart();
+      workload.startApplications(network);
+      new FaultInjector(scheduler, network, cluster, workload, operator)
+          .runFaultPhase(scheduler.drawNanos(5000, 20_000));
+      workload.stopOperations();
+      requireProgress();
+    } finally {
+      // A logged exception is the likely cause of any other failure, so it takes precedence.
+      cluster.requireExpectedExceptions(log);
+    }
+    Invariant.checkAll(history);
+  }
+
+  private void requireProgress() {
+    waitUntil("every operation has ended", () -> workload.isIdle() && operator.isIdle());
+    workload.startFinalCommits();
+    waitUntil("every client has committed", workload::isIdle);
+    waitUntil(
+        "every member is ready",
+        () -> cluster.getMembers().stream().allMatch(SimulatedNode::isReady));
+    workload.startFinalReads();
+    operator.verifyReplicas();
+    waitUntil("every replica has been read", () -> workload.isIdle() && operator.isIdle());
+    scheduler.runFor(IDLE_DURATION_NANOS);
+    workload.requireServingMirrors();
+  }
+
+  private void waitUntil(String description, BooleanSupplier condition) {
+    SimulationLog.recordEvent("progress check", description);
+    if (!scheduler.runUntil(condition, PROGRESS_TIMEOUT_NANOS)) {
+      throw new AssertionError("Progress: timed out without faults, waiting until " + description);
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package io.revmirror.systemtests.simulation.invariants;
+
+import io.revmirror.systemtests.simulation.model.ClientHistory;
+import io.revmirror.systemtests.simulation.model.StoreModel;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+
+/** A property of every run. */
+public abstract class Invariant {
+  private static final List<Invariant> ALL =
+      List.of(
+          new P1Durable(),
+          new P2Resolvable(),
+          new P9NoQueueing(),
+          new P4OneRevision(),
+          new P3Serializable(),
+          new P5Monotonic(),
+          new P6OwnCommits(),
+          new P7FreshReads(),
+          new P8BoundedStaleness(),
+          new CompleteNotifications());
+
+  /** Throws an {@link AssertionError} that names the first violated invariant. */
+  public static void checkAll(ClientHistory history) {
+    StoreModel model = new StoreModel(history);
+    ALL.forEach(invariant -> invariant.checkHistory(history, model));
+  }
+
+  abstract void checkHistory(ClientHistory history, StoreModel model);
+
+  final void requireEqual(Object expected, Object actual, Object... context) {
+    if (!Objects.equals(expected, actual)) {
+      throw createViolation(
+          "expected " + expected + ", but was " + actual + ": " + Arrays.toString(context));
+    }
+  }
+
+  /** Requires the final content of the store to agree with each of {@code outcomes}. */
+  final void requireOutcomes(List<ClientHistory.Outcome> outcomes, ClientHistory history) {
+    outcomes.forEach(
+        outcome ->
+            requireEqual(
+                outcome.revision(), history.getCommitRevision(outcome.markerKey()), outcome));
+  }
+
+  final AssertionError createViolation(String detail) {
+    return new AssertionError(getClass().getSimpleName() + ": " + detail);
+  }
+}

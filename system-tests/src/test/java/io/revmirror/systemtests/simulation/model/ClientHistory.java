@@ -1,0 +1,53 @@
+package io.revmirror.systemtests.simulation.model;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Everything that the applications of a run sent and got back. */
+public final class ClientHistory {
+  /** The guarantee under which a call returned its revision. */
+  public enum CallKind {
+    READ,
+    FRESH_READ,
+    COMMIT,
+    RESOLUTION
+  }
+
+  /**
+   * A call that succeeded.
+   *
+   * @param freshAtNanos the time at which the revision had to be at most 2 s stale
+   */
+  public record Call(
+      CallKind kind,
+      String host,
+      long startNanos,
+      long freshAtNanos,
+      long endNanos,
+      long revision) {}
+
+  /** A statement to the application that an attempt committed at a revision, or for 0 did not. */
+  public record Outcome(String markerKey, long revision, String detail) {}
+
+  /** One call of a change listener. {@code changes} is null for a reload. */
+  public record Notification(long revision, Map<String, Optional<RowImage>> changes) {}
+
+  public final List<Call> calls = new ArrayList<>();
+  public final List<ViewRecord> views = new ArrayList<>();
+  public final List<Attempt> attempts = new ArrayList<>();
+  public final List<Outcome> acknowledgements = new ArrayList<>();
+  public final List<Outcome> refusals = new ArrayList<>();
+  public final List<Outcome> resolutions = new ArrayList<>();
+  public final List<List<Notification>> notificationsByListener = new ArrayList<>();
+
+  /** The revision of each marker row that the store holds at the end. */
+  public final Map<String, Long> markerRevisions = new HashMap<>();
+
+  /** Returns the revision at which the attempt with {@code markerKey} committed, or 0. */
+  public long getCommitRevision(String markerKey) {
+    return markerRevisions.getOrDefault(markerKey, 0L);
+  }
+}

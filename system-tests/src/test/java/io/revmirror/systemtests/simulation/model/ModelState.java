@@ -1,0 +1,86 @@
+package io.revmirror.systemtests.simulation.model;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** The items at one revision. Immutable. */
+public final class ModelState {
+  static final ModelState EMPTY = new ModelState(new TreeMap<>());
+
+  private record ModelRow(Item item, RowImage image) {}
+
+  private final NavigableMap<String, ModelRow> rows;
+
+  private ModelState(NavigableMap<String, ModelRow> rows) {
+    this.rows = rows;
+  }
+
+  /** Returns the result that {@code query} must have. */
+  public Object evaluateQuery(ItemQuery query) {
+    List<RowImage> matches = findRows(query);
+    return query instanceof ItemQuery.Count ? Long.valueOf(matches.size()) : matches;
+  }
+
+  /** Returns a value that changes exactly when {@code query} must conflict. */
+  public Object getDependencies(ItemQuery query) {
+    List<RowImage> matches = findRows(query);
+    return query instanceof ItemQuery.Count
+        ? matches.stream().map(RowImage::key).toList()
+        : matches;
+  }
+
+  /** Returns the row at {@code key}, or null. */
+  public RowImage findRow(String key) {
+    return rows.containsKey(key) ? rows.get(key).image() : null;
+  }
+
+  /** Returns the next state. No two of {@code writes} change the same key. */
+  ModelState applyWrites(List<ItemWrite> writes, long revision) {
+    NavigableMap<String, ModelRow> next = new TreeMap<>(rows);
+    for (ItemWrite write : writes) {
+      switch (write) {
+        case ItemWrite.Put(String key, Item item) -> next.put(key, createRow(key, item, revision));
+        case ItemWrite.Delete(String key) -> next.remove(key);
+        case ItemWrite.Increment(String key, long delta) -> {
+          Item item = rows.containsKey(key) ? rows.get(key).item() : Item.EMPTY;
+          next.put(key, createRow(key, item.addToCounter(delta), revision));
+        }
+        case ItemWrite.RevisionGuard _, ItemWrite.QuotaGuard _ -> {}
+      }
+    }
+    return new ModelState(next);
+  }
+
+  private ModelRow createRow(String key, Item item, long revision) {
+    RowImage old = findRow(key);
+    return new ModelRow(
+        item,
+        old == null
+            ? new RowImage(key, item.toJson(), revision, revision, 1)
+            : new RowImage(key, item.toJson(), old.createRevision(), revision, old.version() + 1));
+  }
+
+  private List<RowImage> findRows(ItemQuery query) {
+    return switch (query) {
+      case ItemQuery.Get get -> Stream.ofNullable(findRow(get.key())).toList();
+      case ItemQuery.Scan scan ->
+          filterRows(
+              row -> row.image().key().startsWith(scan.keyPrefix()), scan.reverse(), scan.limit());
+      case ItemQuery.Find find ->
+          filterRows(
+              row -> find.index().getValues(row.item()).contains(find.value()),
+              find.reverse(),
+              find.limit());
+      case ItemQuery.Count count ->
+          findRows(new ItemQuery.Find(count.index(), count.value(), false, Integer.MAX_VALUE));
+    };
+  }
+
+  private List<RowImage> filterRows(Predicate<ModelRow> filter, boolean reverse, int limit) {
+    return (reverse ? rows.descendingMap() : rows)
+        .values().stream().filter(filter).limit(limit).map(ModelRow::image).toList();
+  }
+}

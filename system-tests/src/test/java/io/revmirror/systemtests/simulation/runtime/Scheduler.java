@@ -1,0 +1,92 @@
+package io.revmirror.systemtests.simulation.runtime;
+
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+
+/** The clock, event queue and random source of one run. No two events have the same time. */
+public final class Scheduler {
+  /** Far above the events of any healthy run, so that a livelock fails instead of hanging. */
+  private static final long MAX_EVENT_COUNT = 5_000_000;
+
+  private record Event(long timeNanos, long sequence, Runnable action)
+      implements Comparable<Event> {
+    @Override
+    public int compareTo(Event other) {
+      return timeNanos == other.timeNanos
+          ? Long.compare(sequence, other.sequence)
+          : Long.compare(timeNanos, other.timeNanos);
+    }
+  }
+
+  private final Queue<Event> events = new PriorityQueue<>();
+  private final RandomGenerator random;
+  private long nowNanos;
+  private long eventCount;
+  private long fingerprint;
+
+  public Scheduler(long seed) {
+    random = new SplittableRandom(seed);
+  }
+
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  public long getNowNanos() {
+    return nowNanos;
+  }
+
+  /** Returns a hash of every event time and every sent byte so far. */
+  public long getFingerprint() {
+    return fingerprint;
+  }
+
+  public void schedule(long delayNanos, Runnable action) {
+    events.add(
+        new Event(nowNanos + Math.clamp(delayNanos, 0, Long.MAX_VALUE / 2), eventCount++, action));
+  }
+
+  /** Runs events until {@code condition} holds, and returns false if the timeout passes first. */
+  public boolean runUntil(BooleanSupplier condition, long timeoutNanos) {
+    long deadlineNanos = nowNanos + timeoutNanos;
+    while (!condition.getAsBoolean()) {
+      if (events.isEmpty() || events.peek().timeNanos() > deadlineNanos) {
+        nowNanos = Math.max(nowNanos, deadlineNanos) + 1;
+        return false;
+      }
+      if (eventCount > MAX_EVENT_COUNT) {
+        throw new AssertionError("livelock: more than " + MAX_EVENT_COUNT + " events");
+      }
+      Event event = events.remove();
+      nowNanos = Math.max(nowNanos + 1, event.timeNanos());
+      addToFingerprint(nowNanos);
+      event.action().run();
+    }
+    return true;
+  }
+
+  public void runFor(long durationNanos) {
+    runUntil(() -> false, durationNanos);
+  }
+
+  public boolean drawBoolean(double probability) {
+    return random.nextDouble() < probability;
+  }
+
+  public <T> T drawElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+
+  /** Returns a log-uniform duration, so that each order of magnitude is equally likely. */
+  public long drawNanos(double minMillis, double maxMillis) {
+    return (long) (1e6 * minMillis * StrictMath.pow(maxMillis / minMillis, random.nextDouble()));
+  }
+
+  void addToFingerprint(long value) {
+    fingerprint = 31 * fingerprint + value;
+  }
+}

@@ -1,0 +1,106 @@
+package io.revmirror.systemtests.simulation.runtime;
+
+import io.revmirror.engine.disk.Disk;
+import io.revmirror.protocol.runtime.Environment;
+import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.runtime.Network;
+import io.revmirror.protocol.runtime.WorkerPool;
+import java.util.random.RandomGenerator;
+
+/** The environment of one process. Once it has terminated, none of its code runs again. */
+public final class SimulatedProcess implements Environment {
+  final Machine machine;
+  final Scheduler scheduler;
+  final ProcessSockets sockets = new ProcessSockets(this);
+  private boolean alive = true;
+  private long pausedUntilNanos;
+  private long workersStalledUntilNanos;
+  private Runnable afterEachTask = () -> {};
+
+  SimulatedProcess(Machine machine) {
+    this.machine = machine;
+    this.scheduler = machine.scheduler;
+  }
+
+  public boolean isAlive() {
+    return alive;
+  }
+
+  public String getHost() {
+    return machine.getHost();
+  }
+
+  /** Stops every thread while the clock advances, as SIGSTOP or a machine suspend does. */
+  public void pauseFor(long durationNanos) {
+    pausedUntilNanos = scheduler.getNowNanos() + durationNanos;
+  }
+
+  /** Stops the worker threads, as a disk that does not answer does. */
+  public void stallWorkersFor(long durationNanos) {
+    workersStalledUntilNanos = scheduler.getNowNanos() + durationNanos;
+  }
+
+  public void setAfterEachTask(Runnable action) {
+    afterEachTask = action;
+  }
+
+  @Override
+  public long nanoTime() {
+    return machine.getUptimeNanos();
+  }
+
+  @Override
+  public long currentTimeMillis() {
+    return machine.getWallClockMillis();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return scheduler.getRandom();
+  }
+
+  @Override
+  public EventLoop createEventLoop(String name) {
+    return new SimulatedEventLoop(this);
+  }
+
+  @Override
+  public WorkerPool createWorkerPool(String name, int threadCount) {
+    return new SimulatedWorkerPool(this, threadCount);
+  }
+
+  @Override
+  public Network getNetwork() {
+    return sockets;
+  }
+
+  @Override
+  public Disk getDisk() {
+    return machine.getDisk();
+  }
+
+  @Override
+  public void close() {
+    terminate();
+  }
+
+  void terminate() {
+    alive = false;
+    sockets.closeConnections(connection -> true);
+  }
+
+  long getRemainingPauseNanos() {
+    return pausedUntilNanos - scheduler.getNowNanos();
+  }
+
+  long getRemainingWorkerStallNanos() {
+    return Math.max(pausedUntilNanos, workersStalledUntilNanos) - scheduler.getNowNanos();
+  }
+
+  /** Runs {@code task}. An exception from it, which production would only log, fails the run. */
+  void runTask(Runnable task) {
+    SimulationLog.getCurrent().setHost(getHost());
+    task.run();
+    afterEachTask.run();
+  }
+}

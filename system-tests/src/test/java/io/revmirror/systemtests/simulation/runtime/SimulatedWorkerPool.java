@@ -1,0 +1,60 @@
+package io.revmirror.systemtests.simulation.runtime;
+
+import io.revmirror.protocol.runtime.WorkerPool;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/** Starts tasks in order. Each occupies a thread for a random time and takes effect at its end. */
+final class SimulatedWorkerPool implements WorkerPool {
+  private static final double SLOW_TASK_PROBABILITY = 0.02;
+
+  private final SimulatedProcess process;
+  private final Scheduler scheduler;
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private int idleThreadCount;
+  private boolean closed;
+
+  SimulatedWorkerPool(SimulatedProcess process, int threadCount) {
+    this.process = process;
+    this.scheduler = process.scheduler;
+    this.idleThreadCount = threadCount;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (!closed) {
+      tasks.add(task);
+      startNextTask();
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  private void startNextTask() {
+    if (idleThreadCount > 0 && !tasks.isEmpty()) {
+      idleThreadCount--;
+      scheduleTask(0, tasks.remove());
+    }
+  }
+
+  private void scheduleTask(long stallNanos, Runnable task) {
+    double maxMillis = scheduler.drawBoolean(SLOW_TASK_PROBABILITY) ? 100 : 3;
+    scheduler.schedule(stallNanos + scheduler.drawNanos(0.02, maxMillis), () -> finishTask(task));
+  }
+
+  private void finishTask(Runnable task) {
+    if (!process.isAlive()) {
+      return;
+    }
+    if (process.getRemainingWorkerStallNanos() > 0) {
+      scheduleTask(process.getRemainingWorkerStallNanos(), task);
+      return;
+    }
+    process.runTask(task);
+    idleThreadCount++;
+    startNextTask();
+  }
+}

@@ -1,0 +1,108 @@
+package io.revmirror.systemtests.simulation.workload;
+
+import io.revmirror.client.Query;
+import io.revmirror.client.Row;
+import io.revmirror.client.Table;
+import io.revmirror.client.Transaction;
+import io.revmirror.client.View;
+import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.IndexState;
+import io.revmirror.systemtests.simulation.model.ItemIndex;
+import io.revmirror.systemtests.simulation.model.ItemQuery;
+import io.revmirror.systemtests.simulation.model.ItemWrite;
+import io.revmirror.systemtests.simulation.model.RowImage;
+import io.revmirror.systemtests.simulation.model.ViewRecord;
+import io.revmirror.systemtests.simulation.runtime.SimulationLog;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Translates the operations of the model to the public client API. */
+final class Schema {
+  static final String ITEM_PREFIX = "items/";
+  static final Table<String> ITEMS = Table.ofStrings(ITEM_PREFIX);
+  static final Table<String> MARKERS = Table.ofStrings("markers/");
+
+  private Schema() {}
+
+  static IndexSpec createSpec(ItemIndex index) {
+    IndexSpec spec =
+        IndexSpec.of(index.getName(), ITEM_PREFIX, IndexField.ofJson("/" + index.getName()));
+    return index == ItemIndex.SERIAL ? spec.asUnique() : spec;
+  }
+
+  /** Runs {@code queries}, except those on an index that is not ready in {@code view}. */
+  static ViewRecord runQueries(String host, View view, Collection<ItemQuery> queries) {
+    Map<ItemQuery, Object> results = new LinkedHashMap<>();
+    for (ItemQuery query : queries) {
+      Object result = runQuery(view, query);
+      if (result != null) {
+        results.put(query, result);
+      }
+    }
+    return new ViewRecord(host, view.getRevision(), results);
+  }
+
+  static void applyWrite(Transaction transaction, ItemWrite write) {
+    switch (write) {
+      case ItemWrite.Put put -> transaction.put(ITEMS, put.key(), put.item().toJson());
+      case ItemWrite.Delete delete -> transaction.delete(ITEMS, delete.key());
+      case ItemWrite.Increment increment ->
+          transaction.increment(ITEMS, increment.key(), "/counter", increment.delta());
+      case ItemWrite.RevisionGuard guard when guard.modRevision() == 0 ->
+          transaction.requireAbsent(ITEMS, guard.key());
+      case ItemWrite.RevisionGuard guard ->
+          transaction.requireModRevision(ITEMS, guard.key(), guard.modRevision());
+      case ItemWrite.QuotaGuard guard ->
+          transaction.requireCountAtMost(
+              selectEntry(ItemIndex.OWNER, guard.owner()), guard.maxCount());
+    }
+  }
+
+  static RowImage toImage(Row<String> row) {
+    return new RowImage(
+        row.key(), row.value(), row.createRevision(), row.modRevision(), row.version());
+  }
+
+  private static Object runQuery(View view, ItemQuery query) {
+    return switch (query) {
+      case ItemQuery.Get get ->
+          view.getRow(ITEMS, get.key()).stream().map(Schema::toImage).toList();
+      case ItemQuery.Scan scan ->
+          findRows(view, ITEMS.selectPrefix(scan.keyPrefix()), scan.reverse(), scan.limit());
+      case ItemQuery.Find find ->
+          isReady(view, find.index())
+              ? findRows(
+                  view, selectEntry(find.index(), find.value()), find.reverse(), find.limit())
+              : null;
+      case ItemQuery.Count count ->
+          isReady(view, count.index())
+              ? Long.valueOf(view.count(selectEntry(count.index(), count.value())))
+              : null;
+    };
+  }
+
+  private static boolean isReady(View view, ItemIndex index) {
+    boolean isReady =
+        view.listIndexes().stream()
+            .anyMatch(
+                definition ->
+                    definition.spec().name().equals(index.getName())
+                        && definition.state() == IndexState.READY);
+    SimulationLog.recordEvent(isReady ? "index query" : "index not ready", index);
+    return isReady;
+  }
+
+  private static Query<String> selectEntry(ItemIndex index, String value) {
+    return ITEMS.getIndex(index.getName()).select(value);
+  }
+
+  private static List<RowImage> findRows(
+      View view, Query<String> query, boolean reverse, int limit) {
+    return view.find((reverse ? query.reverse() : query).limit(limit)).stream()
+        .map(Schema::toImage)
+        .toList();
+  }
+}

@@ -1,0 +1,199 @@
+package io.revmirror.systemtests.simulation.workload;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.client.Client;
+import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.View;
+import io.revmirror.engine.model.IndexState;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.systemtests.simulation.model.ClientHistory;
+import io.revmirror.systemtests.simulation.model.ItemIndex;
+import io.revmirror.systemtests.simulation.model.ItemQuery;
+import io.revmirror.systemtests.simulation.runtime.ApplicationThread;
+import io.revmirror.systemtests.simulation.runtime.Machine;
+import io.revmirror.systemtests.simulation.runtime.Scheduler;
+import io.revmirror.systemtests.simulation.runtime.SimulatedNetwork;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+
+/** Starts applications, and operations on them at random times. */
+public final class Workload {
+  private static final int MAX_OPERATIONS_PER_APPLICATION = 24;
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
+
+  private final Scheduler scheduler;
+  private final ClientHistory history;
+  private final Supplier<List<Endpoint>> endpoints;
+  private final OperationGenerator generator;
+  private final ReadOperations reads;
+  private final WriteOperations writes;
+  private final Map<Machine, Application> applications = new LinkedHashMap<>();
+  private final long meanGapNanos;
+  private boolean stopped;
+
+  public Workload(Scheduler scheduler, ClientHistory history, Supplier<List<Endpoint>> endpoints) {
+    this.scheduler = scheduler;
+    this.history = history;
+    this.endpoints = endpoints;
+    generator = new OperationGenerator(scheduler);
+    reads = new ReadOperations(scheduler, history, generator);
+    writes = new WriteOperations(scheduler, history, generator);
+    meanGapNanos = scheduler.drawNanos(15, 80);
+  }
+
+  /** Starts two to four applications, which create the indexes and run random operations. */
+  public void startApplications(SimulatedNetwork network) {
+    for (int number = scheduler.getRandom().nextInt(2, 5); number > 0; number--) {
+      startApplication(new Machine("app" + number, scheduler, network));
+    }
+    for (ItemIndex index : ItemIndex.values()) {
+      Application application = drawApplication();
+      application.startOperation(
+          () -> application.directClient.createIndex(Schema.createSpec(index)));
+    }
+    scheduleOperations();
+  }
+
+  public List<Machine> getMachines() {
+    return List.copyOf(applications.keySet());
+  }
+
+  /** Starts the application of {@code machine}, unless it is running. */
+  public void startApplication(Machine machine) {
+    if (!machine.isRunning()) {
+      applications.put(machine, new Application(machine.startProcess(), endpoints.get(), history));
+    }
+  }
+
+  /** Closes the clients on {@code machine} and starts a new process, as a deploy does. */
+  public void redeployApplication(Machine machine) {
+    if (applications.get(machine).isRunning()) {
+      applications
+          .get(machine)
+          .closeClients(
+              () -> {
+                machine.killProcess();
+                startApplication(machine);
+              });
+    }
+  }
+
+  public void stopOperations() {
+    stopped = true;
+  }
+
+  public boolean isIdle() {
+    for (Application application : applications.values()) {
+      if (application.getRunningOperationCount() > 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Makes every client commit once. */
+  public void startFinalCommits() {
+    startOnEveryClient(writes::runTransaction);
+  }
+
+  /**
+   * Makes every client read all items. Also resolves the unknown outcomes and reads the markers.
+   */
+  public void startFinalReads() {
+    List<ItemQuery> queries = new ArrayList<>(generator.drawQueries(3));
+    queries.add(new ItemQuery.Scan("", false, Integer.MAX_VALUE));
+    startOnEveryClient((application, client) -> reads.readFresh(application, client, queries));
+    Application application = drawApplication();
+    startWithRetries(
+        application,
+        () -> {
+          writes.resolveUnknownIds(application, application.directClient);
+          reads.readMarkers(application.directClient);
+        });
+  }
+
+  /** Requires every mirror to serve a default read, in which no index is still building. */
+  public void requireServingMirrors() {
+    for (Application application : applications.values()) {
+      assertThat(application.mirror.read(View::listIndexes).value())
+          .noneMatch(index -> index.state() == IndexState.BUILDING);
+    }
+  }
+
+  private void scheduleOperations() {
+    long gapNanos =
+        scheduler.drawBoolean(0.002)
+            ? scheduler.drawNanos(500, 3000)
+            : scheduler.getRandom().nextLong(2 * meanGapNanos);
+    scheduler.schedule(
+        gapNanos,
+        () -> {
+          if (!stopped) {
+            for (int count = scheduler.drawBoolean(0.05) ? 12 : 1; count > 0; count--) {
+              startRandomOperation(drawApplication());
+            }
+            scheduleOperations();
+          }
+        });
+  }
+
+  private void startRandomOperation(Application application) {
+    if (application.isRunning()
+        && application.getRunningOperationCount() < MAX_OPERATIONS_PER_APPLICATION) {
+      Client client = scheduler.drawBoolean(0.7) ? application.mirror : application.directClient;
+      application.startOperation(
+          () -> {
+            runRandomOperation(application, client);
+            // A read directly after another call is the hardest case of P5 and P6.
+            reads.readDefault(application, application.mirror);
+          });
+    }
+  }
+
+  private void runRandomOperation(Application application, Client client) {
+    if (scheduler.drawBoolean(0.001)) {
+      BulkJob.runJob(client, scheduler.getRandom());
+    } else if (scheduler.drawBoolean(0.015)) {
+      writes.changeRandomIndex(client);
+    } else {
+      switch (scheduler.getRandom().nextInt(16)) {
+        case 0 -> writes.resolveRandomId(application, client);
+        case 1 -> reads.readAtLeast(application, client);
+        case 2 -> reads.readPinnedSnapshot(application, client);
+        case 3, 4 -> reads.readFresh(application, client, generator.drawQueries(1));
+        case 5, 6 -> reads.readDefault(application, client);
+        default -> writes.runTransaction(application, client);
+      }
+    }
+  }
+
+  private void startOnEveryClient(BiConsumer<Application, Client> operation) {
+    for (Application application : applications.values()) {
+      startWithRetries(application, () -> operation.accept(application, application.mirror));
+      startWithRetries(application, () -> operation.accept(application, application.directClient));
+    }
+  }
+
+  private static void startWithRetries(Application application, Runnable operation) {
+    application.startOperation(
+        () -> {
+          try {
+            operation.run();
+          } catch (RevmirrorException e) {
+            ApplicationThread.sleepFor(application.process, RETRY_DELAY_NANOS);
+            startWithRetries(application, operation);
+            throw e;
+          }
+        });
+  }
+
+  private Application drawApplication() {
+    return applications.get(scheduler.drawElement(getMachines()));
+  }
+}

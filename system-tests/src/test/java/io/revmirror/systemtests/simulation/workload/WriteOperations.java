@@ -1,0 +1,168 @@
+package io.revmirror.systemtests.simulation.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.client.Client;
+import io.revmirror.client.CommitResult;
+import io.revmirror.client.Mirror;
+import io.revmirror.client.OutcomeUnknownException;
+import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.Transaction;
+import io.revmirror.client.internal.Futures;
+import io.revmirror.engine.model.TransactionId;
+import io.revmirror.systemtests.simulation.model.Attempt;
+import io.revmirror.systemtests.simulation.model.ClientHistory;
+import io.revmirror.systemtests.simulation.model.ClientHistory.Call;
+import io.revmirror.systemtests.simulation.model.ClientHistory.CallKind;
+import io.revmirror.systemtests.simulation.model.ClientHistory.Outcome;
+import io.revmirror.systemtests.simulation.model.ItemIndex;
+import io.revmirror.systemtests.simulation.model.ItemQuery;
+import io.revmirror.systemtests.simulation.model.ItemWrite;
+import io.revmirror.systemtests.simulation.model.ViewRecord;
+import io.revmirror.systemtests.simulation.runtime.Scheduler;
+import io.revmirror.systemtests.simulation.runtime.SimulationLog;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+
+/** The transactions and resolutions of the workload. Each method runs on an application thread. */
+final class WriteOperations {
+  private final Scheduler scheduler;
+  private final ClientHistory history;
+  private final OperationGenerator generator;
+  private final List<TransactionId> announcedIds = new ArrayList<>();
+  private final Map<TransactionId, String> markerKeys = new HashMap<>();
+  private final Set<TransactionId> unknownIds = new LinkedHashSet<>();
+  private final Map<String, Long> knownRevisions = new HashMap<>();
+
+  WriteOperations(Scheduler scheduler, ClientHistory history, OperationGenerator generator) {
+    this.scheduler = scheduler;
+    this.history = history;
+    this.generator = generator;
+  }
+
+  void runTransaction(Application application, Client client) {
+    long startNanos = scheduler.getNowNanos();
+    List<ItemQuery> queries = generator.drawQueries(0);
+    List<ItemWrite> writes = generator.drawWrites(knownRevisions);
+    List<Attempt> attempts = new ArrayList<>();
+    Function<Transaction, Attempt> body =
+        transaction -> {
+          recordRefusal(attempts, "the body ran again");
+          attempts.add(runBody(application, transaction, queries, writes));
+          return attempts.getLast();
+        };
+    try {
+      boolean isAsync = client instanceof Mirror && scheduler.drawBoolean(0.3);
+      CommitResult<Attempt> result =
+          isAsync ? Futures.joinFuture(client.transactAsync(body)) : client.transact(body);
+      recordCommit(result);
+      recordCall(CallKind.COMMIT, application, startNanos, result.revision());
+    } catch (OutcomeUnknownException e) {
+      markerKeys.put(e.getTransactionId(), attempts.getLast().markerKey());
+      unknownIds.add(e.getTransactionId());
+      throw e;
+    } catch (RevmirrorException e) {
+      recordRefusal(attempts, e.toString());
+      throw e;
+    }
+  }
+
+  /** Resolves the id of any process, often one whose commit is still in flight. */
+  void resolveRandomId(Application application, Client client) {
+    if (!announcedIds.isEmpty()) {
+      resolveId(
+          application,
+          client,
+          scheduler.drawBoolean(0.5)
+              ? announcedIds.getLast()
+              : scheduler.drawElement(announcedIds));
+    }
+  }
+
+  /** Resolves every id whose outcome was reported as unknown. */
+  void resolveUnknownIds(Application application, Client client) {
+    unknownIds.forEach(id -> resolveId(application, client, id));
+  }
+
+  void changeRandomIndex(Client client) {
+    ItemIndex index = generator.drawIndex();
+    if (scheduler.drawBoolean(0.5)) {
+      client.dropIndex(index.getName());
+    }
+    SimulationLog.recordEvent("index creation", client.createIndex(Schema.createSpec(index)));
+  }
+
+  private Attempt runBody(
+      Application application,
+      Transaction transaction,
+      List<ItemQuery> queries,
+      List<ItemWrite> writes) {
+    ViewRecord reads = null;
+    if (!queries.isEmpty()) {
+      reads = Schema.runQueries(application.process.getHost(), transaction, queries);
+      history.views.add(reads);
+    }
+    writes.forEach(write -> Schema.applyWrite(transaction, write));
+    Attempt attempt = new Attempt(Integer.toString(history.attempts.size()), reads, writes);
+    history.attempts.add(attempt);
+    transaction.put(Schema.MARKERS, attempt.markerKey(), "");
+    if (scheduler.drawBoolean(0.5)) {
+      transaction.beforeCommit(
+          id -> {
+            announcedIds.add(id);
+            markerKeys.put(id, attempt.markerKey());
+          });
+    }
+    return attempt;
+  }
+
+  private void resolveId(Application application, Client client, TransactionId id) {
+    long startNanos = scheduler.getNowNanos();
+    try {
+      long revision = client.resolveCommit(id).revision();
+      history.resolutions.add(new Outcome(markerKeys.get(id), revision, id.toString()));
+      recordCall(CallKind.RESOLUTION, application, startNanos, revision);
+    } catch (OutcomeUnknownException e) {
+      // The store may forget an outcome that it told the client, but not one that was unknown.
+      assertThat(unknownIds).as("P2Resolvable: %s", e.getMessage()).doesNotContain(id);
+    }
+  }
+
+  private void recordCommit(CommitResult<Attempt> result) {
+    history.acknowledgements.add(
+        new Outcome(
+            result.value().markerKey(), result.revision(), result.transactionId().toString()));
+    for (ItemWrite write : result.value().writes()) {
+      if (write instanceof ItemWrite.Put put) {
+        knownRevisions.put(put.key(), result.revision());
+      } else if (write instanceof ItemWrite.Delete delete) {
+        knownRevisions.remove(delete.key());
+      }
+    }
+  }
+
+  private void recordRefusal(List<Attempt> attempts, String detail) {
+    if (!attempts.isEmpty()) {
+      history.refusals.add(new Outcome(attempts.getLast().markerKey(), 0, detail));
+      SimulationLog.recordEvent("uncommitted attempt", history.refusals.getLast());
+    }
+  }
+
+  private void recordCall(CallKind kind, Application application, long startNanos, long revision) {
+    history.calls.add(
+        new Call(
+            kind,
+            application.process.getHost(),
+            startNanos,
+            startNanos,
+            scheduler.getNowNanos(),
+            revision));
+    SimulationLog.recordEvent(
+        kind == CallKind.COMMIT ? "commit" : "resolution", history.calls.getLast());
+  }
+}
