@@ -1,0 +1,73 @@
+package io.revmirror.bench;
+
+import io.revmirror.bench.failover.FailoverCommand;
+import io.revmirror.bench.fleet.FleetCommand;
+import io.revmirror.bench.plot.PlotCommand;
+import io.revmirror.bench.reload.ReloadCommand;
+import io.revmirror.bench.report.Report;
+import io.revmirror.bench.system.Tasks;
+import io.revmirror.client.RevmirrorException;
+import io.revmirror.protocol.ErrorCode;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeoutException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The entry point of {@code revmirror bench}. Each scenario is a subcommand. */
+@Command(
+    name = "revmirror bench",
+    description = "Run a benchmark and check its answers.",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    scope = CommandLine.ScopeType.INHERIT,
+    subcommands = {
+      FleetCommand.class,
+      FailoverCommand.class,
+      ReloadCommand.class,
+      WorkerCommand.class,
+      PlotCommand.class,
+    })
+public final class BenchMain {
+  private BenchMain() {}
+
+  public static void main(String[] arguments) {
+    System.exit(runCommand(arguments));
+  }
+
+  /** Runs the subcommand in {@code arguments} and returns its exit code. */
+  public static int runCommand(String... arguments) {
+    boolean json = List.of(arguments).contains("--json");
+    return new CommandLine(new BenchMain())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler((failure, _) -> reportFailure(failure, json))
+        .setExecutionExceptionHandler(
+            (failure, _, _) -> reportFailure(Tasks.unwrapFailure(failure), json))
+        .execute(arguments);
+  }
+
+  private static int reportFailure(Throwable failure, boolean json) throws IOException {
+    ErrorCode code =
+        switch (failure) {
+          case RevmirrorException storeFailure -> storeFailure.getCode();
+          case CommandLine.ParameterException _, IllegalArgumentException _ ->
+              ErrorCode.INVALID_REQUEST;
+          case TimeoutException _ -> ErrorCode.TIMEOUT;
+          default -> ErrorCode.INTERNAL;
+        };
+    String message = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+    if (code == ErrorCode.INTERNAL) {
+      failure.printStackTrace();
+    }
+    if (json) {
+      Report report = new Report();
+      report.putValue("error", code.name());
+      report.putValue("message", message);
+      System.out.println(report.formatJson());
+    } else {
+      System.err.println(code + ": " + message);
+    }
+    return 1;
+  }
+}

@@ -1,0 +1,149 @@
+package io.revmirror.bench.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.revmirror.bench.check.HistoryChecker;
+import io.revmirror.bench.check.Violations;
+import io.revmirror.bench.data.Mixer;
+import io.revmirror.bench.report.Progress;
+import io.revmirror.bench.system.Tasks;
+import io.revmirror.bench.worker.Phase;
+import io.revmirror.bench.worker.WorkerMessage;
+import io.revmirror.bench.worker.WorkerResult;
+import io.revmirror.bench.worker.WorkerRole;
+import io.revmirror.bench.worker.Workload;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * Runs phases on all workers. Workers keep their records until the load has ended, so the transfer
+ * and the check do not disturb the measurement.
+ */
+public final class Coordinator {
+  /** The time for the workers to receive a phase and create its tasks. */
+  private static final Duration START_DELAY = Duration.ofMillis(500);
+
+  /** The warm-up of every phase but the first, in which queues reach their steady state. */
+  private static final Duration LATER_WARM_UP = Duration.ofSeconds(3);
+
+  /** How long after the end of a phase a worker may take to finish it, or to send its records. */
+  private static final Duration FINISH_TIMEOUT = Duration.ofMinutes(20);
+
+  private static final int CLOCK_THREAD_COUNT = 4;
+  private static final int COLLECT_THREAD_COUNT = 8;
+
+  /** What the coordinator does during a phase, such as injecting a fault. */
+  @FunctionalInterface
+  public interface PhaseAction {
+    void runDuring(Phase phase) throws Exception;
+  }
+
+  private final ScenarioOptions options;
+  private final LoadedStore store;
+  private final WorkerPool workers;
+  private final HistoryChecker checker;
+  private Duration nextWarmUp;
+
+  Coordinator(
+      ScenarioOptions options, LoadedStore store, WorkerPool workers, HistoryChecker checker) {
+    this.options = options;
+    this.store = store;
+    this.workers = workers;
+    this.checker = checker;
+    nextWarmUp = Duration.ofSeconds(options.getWarmUpSeconds());
+  }
+
+  public LoadedStore getStore() {
+    return store;
+  }
+
+  public HistoryChecker getChecker() {
+    return checker;
+  }
+
+  /** Returns the worker processes with {@code role} that run on this machine. */
+  public List<ProcessHandle> getLocalProcesses(WorkerRole role) {
+    return workers.getLocalProcesses(role);
+  }
+
+  /**
+   * Runs {@code workloads} together for a warm-up and {@code --seconds}, then checks the answers.
+   */
+  public PhaseResult runPhase(List<Workload> workloads) throws Exception {
+    return runPhase(workloads, _ -> {});
+  }
+
+  /**
+   * Like {@link #runPhase(List)}, and runs {@code action} on this machine from the phase's start.
+   */
+  public PhaseResult runPhase(List<Workload> workloads, PhaseAction action) throws Exception {
+    Duration measured = Duration.ofSeconds(options.measuredSeconds);
+    Progress.printLine(
+        "running %s for %d + %d s"
+            .formatted(workloads, nextWarmUp.toSeconds(), measured.toSeconds()));
+    List<WorkerLink.ClockEstimate> clocks = estimateClocks();
+    Phase phase = schedulePhase(measured);
+    AtomicReference<StoreUsage> storeUsage = new AtomicReference<>();
+    Duration timeout = FINISH_TIMEOUT.plusNanos(phase.durationNanos());
+    Tasks.runAll(
+        List.of(
+            () ->
+                workers.callWorkers(
+                    workers.getWorkerCount(),
+                    (index, link) ->
+                        link.sendRequest(
+                            new WorkerMessage.RunPhase(
+                                phase.shiftClock(clocks.get(index).offsetNanos()), workloads),
+                            timeout)),
+            () -> storeUsage.set(StoreUsage.measureUsage(store.cluster(), phase)),
+            () -> action.runDuring(phase)));
+    ClockAccuracy clockAccuracy = ClockAccuracy.compareEstimates(clocks, estimateClocks());
+
+    long storeRevision = store.writer().readStoreRevision();
+    List<WorkerResult> results =
+        workers.callWorkers(
+            COLLECT_THREAD_COUNT,
+            (_, link) ->
+                (WorkerResult)
+                    link.sendRequest(
+                        new WorkerMessage.CollectResult(storeRevision), FINISH_TIMEOUT));
+    return new PhaseResult(
+        phase,
+        results,
+        checkAnswers(results, storeRevision),
+        requireNonNull(storeUsage.get()),
+        clockAccuracy);
+  }
+
+  private List<WorkerLink.ClockEstimate> estimateClocks() throws InterruptedException {
+    return workers.callWorkers(CLOCK_THREAD_COUNT, (_, link) -> link.estimateClock());
+  }
+
+  /** The seed includes the store's revision, so that no phase on a store repeats an earlier one. */
+  private Phase schedulePhase(Duration measured) {
+    long seed = Mixer.deriveSeed(options.seed, store.writer().readStoreRevision());
+    Phase phase =
+        new Phase(
+            seed,
+            System.nanoTime() + START_DELAY.toNanos(),
+            nextWarmUp.toNanos(),
+            nextWarmUp.plus(measured).toNanos());
+    nextWarmUp = Collections.min(List.of(nextWarmUp, LATER_WARM_UP));
+    return phase;
+  }
+
+  private HistoryChecker.CheckedCounts checkAnswers(List<WorkerResult> results, long storeRevision)
+      throws WrongAnswerException {
+    Violations violations = new Violations();
+    List<byte[]> chunks =
+        results.stream().flatMap(result -> result.historyChunks().stream()).toList();
+    HistoryChecker.CheckedCounts counts = checker.checkPhase(chunks, storeRevision, violations);
+    results.forEach(result -> violations.addSummary(result.violations()));
+    if (violations.getSummary().count() > 0) {
+      throw new WrongAnswerException(violations.getSummary());
+    }
+    return counts;
+  }
+}

@@ -1,0 +1,100 @@
+package io.revmirror.bench.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.revmirror.bench.check.HistoryChecker;
+import io.revmirror.bench.data.DataProfile;
+import io.revmirror.bench.data.Dataset;
+import io.revmirror.bench.driver.TargetCluster;
+import io.revmirror.bench.driver.TargetWriter;
+import io.revmirror.bench.report.Progress;
+import io.revmirror.bench.report.Report;
+import io.revmirror.bench.system.ResourceStack;
+import io.revmirror.bench.system.SyncTimer;
+import io.revmirror.bench.system.TemporaryDirectory;
+import io.revmirror.bench.system.Timing;
+import io.revmirror.bench.worker.WorkerRole;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+
+/** Starts the store and the workers of one run, loads the data, and reports those conditions. */
+final class RunSetup {
+  private final ScenarioCommand scenario;
+  private final ScenarioOptions options;
+  private final ResourceStack resources;
+  private final Report report;
+
+  RunSetup(ScenarioCommand scenario, ResourceStack resources, Report report) {
+    this.scenario = scenario;
+    this.resources = resources;
+    this.report = report;
+    options = scenario.getOptions();
+  }
+
+  Coordinator startCoordinator() throws Exception {
+    Dataset dataset = new Dataset(options.seed, options.recordCount);
+    Path directory =
+        options.directory != null
+            ? Files.createDirectories(options.directory)
+            : resources.addResource(new TemporaryDirectory()).getPath();
+    reportConditions(dataset, directory);
+    TargetCluster cluster = options.endpoints == null ? startCluster(directory) : null;
+    String endpoints = cluster != null ? cluster.getEndpoints() : requireNonNull(options.endpoints);
+    TargetWriter writer =
+        resources.addResource(
+            options.target.createSystem().openWriter(endpoints, options.workerOptions.getTls()));
+    WorkerPool workers = resources.addResource(new WorkerPool(options, countWorkers()));
+
+    long loadStartNanos = System.nanoTime();
+    HistoryChecker checker = new DatasetLoader(dataset, writer).prepareStore();
+    report.putNumber("load_seconds", Timing.getSecondsSince(loadStartNanos));
+
+    long mirrorStartNanos = System.nanoTime();
+    workers.setUpWorkers(options.target, endpoints, dataset);
+    report.putNumber("mirror_start_seconds", Timing.getSecondsSince(mirrorStartNanos));
+    return new Coordinator(
+        options,
+        new LoadedStore(
+            dataset,
+            endpoints,
+            options.workerOptions.getTls(),
+            writer,
+            Optional.ofNullable(cluster)),
+        workers,
+        checker);
+  }
+
+  private TargetCluster startCluster(Path directory) throws Exception {
+    Progress.printLine("starting " + TargetCluster.NODE_COUNT + " store nodes in " + directory);
+    TargetCluster cluster = resources.addResource(scenario.createCluster(directory, resources));
+    cluster.startNodes();
+    return cluster;
+  }
+
+  private Map<WorkerRole, Integer> countWorkers() {
+    Map<WorkerRole, Integer> counts =
+        new EnumMap<>(Map.of(WorkerRole.DIRECT_WRITER, 1, WorkerRole.MIRROR, options.mirrorCount));
+    scenario
+        .getAdditionalWorkerCounts()
+        .forEach((role, count) -> counts.merge(role, count, Integer::sum));
+    return counts;
+  }
+
+  private void reportConditions(Dataset dataset, Path directory) throws IOException {
+    DataProfile profile = DataProfile.measureDataset(dataset);
+    report.putValue("target", options.target.name().toLowerCase(Locale.ROOT));
+    report.putValue("mirrors", options.mirrorCount);
+    report.putValue("records", options.recordCount);
+    report.putValue("seed", options.seed);
+    report.putValue("tls", options.workerOptions.getTls() != null);
+    report.putValue("coordinator_cores", Runtime.getRuntime().availableProcessors());
+    report.putNumber("mean_record_bytes", profile.meanRecordBytes());
+    report.putNumber("compression_ratio", profile.compressionRatio());
+    report.putNumber("sync_ms", Timing.toMillis(SyncTimer.measureSyncNanos(directory)));
+  }
+}

@@ -1,0 +1,2 @@
+/** The seeded data set of the benchmarks and the distributions that select from it. */
+package io.revmirror.bench.data;

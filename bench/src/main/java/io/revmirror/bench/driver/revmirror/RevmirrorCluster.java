@@ -1,0 +1,43 @@
+package io.revmirror.bench.driver.revmirror;
+
+import io.revmirror.bench.driver.TargetCluster;
+import io.revmirror.cli.cluster.LocalCluster;
+import io.revmirror.protocol.Endpoint;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** A {@link LocalCluster} on free ports as a {@link TargetCluster}. */
+public final class RevmirrorCluster implements TargetCluster {
+  private final LocalCluster cluster;
+
+  public RevmirrorCluster(Path directory) throws IOException {
+    cluster = LocalCluster.create(directory, NODE_COUNT);
+  }
+
+  public LocalCluster getLocalCluster() {
+    return cluster;
+  }
+
+  @Override
+  public void startNodes() throws IOException {
+    cluster.startAll();
+    cluster.waitUntilReady();
+  }
+
+  @Override
+  public String getEndpoints() {
+    return cluster.getEndpoints().stream().map(Endpoint::toString).collect(Collectors.joining(","));
+  }
+
+  @Override
+  public Optional<ProcessHandle> findProcess(int nodeId) {
+    return cluster.isRunning(nodeId) ? ProcessHandle.of(cluster.getPid(nodeId)) : Optional.empty();
+  }
+
+  @Override
+  public int findLeaderId() {
+    return cluster.waitForLeader();
+  }
+}

@@ -1,0 +1,85 @@
+package io.revmirror.bench.fleet;
+
+import io.revmirror.bench.coordinator.Coordinator;
+import io.revmirror.bench.coordinator.ScenarioCommand;
+import io.revmirror.bench.coordinator.ScenarioOptions;
+import io.revmirror.bench.report.Progress;
+import io.revmirror.bench.report.Report;
+import io.revmirror.bench.worker.WorkerRole;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs the main job at one rate, or at several rates in turn for a capacity search. */
+@Command(
+    name = "fleet",
+    description = "Mirrors read and commit while a direct writer changes the same data.")
+public final class FleetCommand extends ScenarioCommand {
+  @Option(
+      names = "--rate",
+      split = ",",
+      paramLabel = "R",
+      defaultValue = "6000",
+      description =
+          "Transactions a second in the fleet. A list runs one phase for each rate and reports the capacity.")
+  private List<Integer> rates = List.of();
+
+  @Option(
+      names = "--passive-mirrors",
+      paramLabel = "M",
+      description = "Additional mirrors without load, which show the cost of following the stream.")
+  private int passiveMirrorCount;
+
+  @Override
+  protected void validateOptions() {
+    rates.forEach(rate -> ScenarioOptions.requireAtLeast("--rate", rate, 1));
+    ScenarioOptions.requireAtLeast("--passive-mirrors", passiveMirrorCount, 0);
+  }
+
+  @Override
+  protected boolean supportsPeerSystems() {
+    return true;
+  }
+
+  @Override
+  protected Map<WorkerRole, Integer> getAdditionalWorkerCounts() {
+    return Map.of(WorkerRole.PASSIVE_MIRROR, passiveMirrorCount);
+  }
+
+  @Override
+  protected Report runScenario(Coordinator coordinator) throws Exception {
+    List<Report> phases = new ArrayList<>();
+    for (int rate : rates) {
+      FleetWorkload workload = new FleetWorkload(rate, getOptions().getReadRate());
+      Report phase = FleetReport.createReport(workload, coordinator.runPhase(List.of(workload)));
+      phase.putValue("within_capacity", FleetReport.isWithinCapacity(phase));
+      Progress.printLine(
+          phase.formatFields(
+              "rate",
+              "committed_per_second",
+              "p50_ms",
+              "p99_ms",
+              "propagation_p99_ms",
+              "refused_reads"));
+      phases.add(phase);
+    }
+    return phases.size() == 1 ? phases.getFirst() : summarizePhases(phases);
+  }
+
+  /** Reports the phase with the highest rate within capacity, or else the first, and lists all. */
+  private static Report summarizePhases(List<Report> phases) {
+    Optional<Report> capacityPhase =
+        phases.stream()
+            .filter(FleetReport::isWithinCapacity)
+            .max(Comparator.comparingDouble(phase -> phase.getNumber("rate")));
+    Report summary = new Report();
+    summary.putNumber(
+        "capacity_per_second", capacityPhase.map(phase -> phase.getNumber("rate")).orElse(0.0));
+    summary.putAll(Report.combinePhases(capacityPhase.orElse(phases.getFirst()), phases));
+    return summary;
+  }
+}

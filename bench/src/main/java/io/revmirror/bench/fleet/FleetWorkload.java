@@ -1,0 +1,37 @@
+package io.revmirror.bench.fleet;
+
+import io.revmirror.bench.system.Tasks;
+import io.revmirror.bench.worker.PhaseRecorder;
+import io.revmirror.bench.worker.Worker;
+import io.revmirror.bench.worker.Workload;
+import java.util.List;
+
+/**
+ * The load of the main job; other scenarios run it as their background.
+ *
+ * @param transactionRate transactions a second in the whole fleet
+ * @param readRate reads a second in each mirror
+ */
+public record FleetWorkload(int transactionRate, int readRate) implements Workload {
+  public static final String TRANSACTION_SERIES = "transactions";
+  static final String DIRECT_WRITE_SERIES = "directWrites";
+
+  @Override
+  public List<Tasks.Task> createTasks(Worker worker, PhaseRecorder recorder) {
+    return switch (worker.getSetup().role()) {
+      case MIRROR -> {
+        ReadLoad reads = new ReadLoad(worker, recorder, readRate);
+        TransactionLoad transactions = new TransactionLoad(worker, recorder, transactionRate);
+        yield List.of(
+            reads::issueReads,
+            transactions::submitTransactions,
+            transactions::submitRacedTransactions);
+      }
+      case DIRECT_WRITER -> {
+        DirectWriteLoad writes = new DirectWriteLoad(worker, recorder, transactionRate);
+        yield List.of(writes::submitWrites, writes::submitRacingWrites);
+      }
+      case PASSIVE_MIRROR, PAUSED_MIRROR, COLD_MIRROR -> List.of();
+    };
+  }
+}

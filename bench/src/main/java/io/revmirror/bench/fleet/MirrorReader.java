@@ -1,0 +1,140 @@
+package io.revmirror.bench.fleet;
+
+import io.revmirror.bench.data.Dataset;
+import io.revmirror.bench.data.TableLayout;
+import io.revmirror.bench.data.ZipfRanks;
+import io.revmirror.bench.driver.TargetMirror;
+import io.revmirror.bench.driver.TargetView;
+import io.revmirror.bench.worker.Phase;
+import io.revmirror.bench.worker.PhaseRecorder;
+import io.revmirror.bench.worker.RecordingView;
+import io.revmirror.bench.worker.Worker;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Issues default reads, each through its own view: 80% point reads and 20% index lookups of up to
+ * 10 rows. A row is drawn with Zipf 0.99, and a lookup reads the entry that the row was loaded
+ * into.
+ *
+ * <p>Every read is checked for P5 and P6. One in 256 is recorded for the checker, and another one
+ * in 256 is timed. Not thread-safe.
+ */
+final class MirrorReader {
+  static final int SAMPLE_INTERVAL = 256;
+
+  private static final int READS_PER_LOOKUP = 5;
+  private static final int LOOKUP_LIMIT = 10;
+
+  private final Dataset dataset;
+  private final TargetMirror mirror;
+  private final PhaseRecorder recorder;
+  private final ZipfRanks ranks;
+  private final LongArrayList pointReadNanos = new LongArrayList();
+  private final LongArrayList lookupNanos = new LongArrayList();
+  private final BiConsumer<byte[], byte[]> rowConsumer = (_, value) -> consumeValue(value);
+  private long readCount;
+  private long lastRevision;
+  private long valueChecksum;
+
+  MirrorReader(Worker worker, PhaseRecorder recorder) {
+    this.recorder = recorder;
+    dataset = worker.getDataset();
+    mirror = worker.getMirror();
+    ranks = new ZipfRanks(recorder.createRandom("reads"), dataset.getRecordCount(), 1);
+  }
+
+  /** Issues the next read; returns false if the mirror refused it. */
+  boolean issueRead() {
+    int rowId = dataset.getRowIdByRank(ranks.sampleRank());
+    boolean isLookup = readCount % READS_PER_LOOKUP == 0;
+    long samplePosition = readCount++ % SAMPLE_INTERVAL;
+    if (samplePosition == 0) {
+      return issueRecordedRead(rowId, isLookup);
+    }
+    Consumer<TargetView> reader = isLookup ? createLookup(rowId) : createPointRead(rowId);
+    return samplePosition == SAMPLE_INTERVAL / 2
+        ? issueTimedRead(reader, isLookup ? lookupNanos : pointReadNanos)
+        : readView(reader);
+  }
+
+  /** Issues a read of no rows and returns the highest revision that this reader has seen. */
+  long pollRevision() {
+    readView(_ -> {});
+    return lastRevision;
+  }
+
+  private Consumer<TargetView> createPointRead(int rowId) {
+    byte[] key = dataset.createKey(rowId);
+    return view -> consumeValue(view.getValue(key));
+  }
+
+  private Consumer<TargetView> createLookup(int rowId) {
+    TableLayout table = dataset.getTableOfRow(rowId);
+    String entryName = table.getEntryName(table.getInitialEntryId(rowId));
+    return view -> view.findRows(table.getType(), entryName, LOOKUP_LIMIT, rowConsumer);
+  }
+
+  /** Uses the content of {@code value}, so that the compiler cannot remove the read. */
+  private void consumeValue(byte @Nullable [] value) {
+    valueChecksum += value == null ? 0 : value[value.length / 2];
+  }
+
+  private boolean issueRecordedRead(int rowId, boolean isLookup) {
+    List<RecordingView> recordings = new ArrayList<>();
+    boolean answered =
+        readView(
+            view -> {
+              recordings.add(new RecordingView(dataset, view));
+              if (isLookup) {
+                recordings
+                    .getLast()
+                    .findRows(dataset.getTableOfRow(rowId).getInitialEntryId(rowId), LOOKUP_LIMIT);
+              } else {
+                recordings.getLast().getValue(rowId);
+              }
+            });
+    if (answered) {
+      recorder.recordRead(recordings.getLast());
+    }
+    return answered;
+  }
+
+  private boolean issueTimedRead(Consumer<TargetView> reader, LongArrayList samples) {
+    Phase phase = recorder.getPhase();
+    long startNanos = phase.getElapsedNanos();
+    boolean answered = readView(reader);
+    if (phase.isMeasured(startNanos)) {
+      samples.add(phase.getElapsedNanos() - startNanos);
+    }
+    return answered;
+  }
+
+  private boolean readView(Consumer<TargetView> reader) {
+    long minRevision = Math.max(lastRevision, recorder.getLastCommitRevision());
+    long revision = mirror.readView(reader);
+    if (revision == TargetMirror.REFUSED) {
+      return false;
+    }
+    if (revision < minRevision) {
+      recorder
+          .getViolations()
+          .addViolation(
+              "a read has revision %d, but its process had read or committed %d"
+                  .formatted(revision, minRevision));
+    }
+    lastRevision = Math.max(lastRevision, revision);
+    return true;
+  }
+
+  /** Passes the timed samples to the recorder. */
+  void publishSamples() {
+    recorder.putValues(ReadLoad.POINT_READ_NANOS, pointReadNanos.toLongArray());
+    recorder.putValues(ReadLoad.LOOKUP_NANOS, lookupNanos.toLongArray());
+    recorder.putValues("valueChecksum", valueChecksum);
+  }
+}

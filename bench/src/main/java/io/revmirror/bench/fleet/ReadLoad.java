@@ -1,0 +1,88 @@
+package io.revmirror.bench.fleet;
+
+import io.revmirror.bench.system.Timing;
+import io.revmirror.bench.worker.Phase;
+import io.revmirror.bench.worker.PhaseRecorder;
+import io.revmirror.bench.worker.Worker;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/**
+ * Paces one mirror's reads on one thread. Every millisecond it notes the revision that a default
+ * read shows, which gives propagation, then issues the reads that are due and sleeps.
+ */
+public final class ReadLoad {
+  static final String ANSWERED_COUNT = "answeredReadCount";
+  static final String REFUSED_COUNT = "refusedReadCount";
+  static final String POINT_READ_NANOS = "pointReadNanos";
+  static final String LOOKUP_NANOS = "lookupNanos";
+  static final String VISIBLE_REVISIONS = "visibleRevisions";
+  static final String VISIBLE_SINCE_NANOS = "visibleSinceNanos";
+
+  private static final long TICK_NANOS = Timing.NANOS_PER_MILLISECOND;
+
+  /** Reads that are overdue by more than this are skipped, which lowers the reported rate. */
+  private static final long MAX_BACKLOG_NANOS = 100 * TICK_NANOS;
+
+  private final Worker worker;
+  private final PhaseRecorder recorder;
+  private final Phase phase;
+  private final MirrorReader reader;
+  private final double readsPerTick;
+  private final LongArrayList visibleRevisions = new LongArrayList();
+  private final LongArrayList visibleSinceNanos = new LongArrayList();
+  private long visibleRevision;
+  private double dueReadCount;
+  private long answeredCount;
+  private long refusedCount;
+
+  public ReadLoad(Worker worker, PhaseRecorder recorder, double readsPerSecond) {
+    this.worker = worker;
+    this.recorder = recorder;
+    phase = recorder.getPhase();
+    reader = new MirrorReader(worker, recorder);
+    readsPerTick = readsPerSecond * TICK_NANOS / Timing.NANOS_PER_SECOND;
+  }
+
+  /** Reads until the phase ends, then waits for one fresh read. */
+  public void issueReads() throws Exception {
+    // The mirrors' ticks are spread over the millisecond, as independent servers' would be.
+    long tickNanos = TICK_NANOS * worker.getSetup().roleIndex() / worker.getSetup().roleCount();
+    while (tickNanos < phase.durationNanos()) {
+      phase.sleepUntil(tickNanos);
+      runTick();
+      tickNanos = Math.max(tickNanos + TICK_NANOS, phase.getElapsedNanos() - MAX_BACKLOG_NANOS);
+    }
+    phase.sleepUntil(phase.durationNanos());
+    recordVisibleRevision(worker.waitForFreshRevision());
+    reader.publishSamples();
+    recorder.putValues(ANSWERED_COUNT, answeredCount);
+    recorder.putValues(REFUSED_COUNT, refusedCount);
+    recorder.putValues(VISIBLE_REVISIONS, visibleRevisions.toLongArray());
+    recorder.putValues(VISIBLE_SINCE_NANOS, visibleSinceNanos.toLongArray());
+  }
+
+  private void runTick() {
+    recordVisibleRevision(reader.pollRevision());
+    boolean isMeasured = phase.isMeasured(phase.getElapsedNanos());
+    dueReadCount += readsPerTick;
+    long readCount = (long) dueReadCount;
+    dueReadCount -= (double) readCount;
+    // A refusal may follow a wait, so it ends the tick, and the rest of the tick counts as refused.
+    long tickAnsweredCount = 0;
+    while (tickAnsweredCount < readCount && reader.issueRead()) {
+      tickAnsweredCount++;
+    }
+    if (isMeasured) {
+      answeredCount += tickAnsweredCount;
+      refusedCount += readCount - tickAnsweredCount;
+    }
+  }
+
+  private void recordVisibleRevision(long revision) {
+    if (revision > visibleRevision) {
+      visibleRevision = revision;
+      visibleRevisions.add(revision);
+      visibleSinceNanos.add(phase.getElapsedNanos());
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The main job while further mirrors start or reload. */
+package io.revmirror.bench.reload;

@@ -1,0 +1,34 @@
+package io.revmirror.bench.report;
+
+import io.revmirror.bench.system.Timing;
+import java.time.Duration;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.PackedHistogram;
+
+/** A latency distribution with three significant digits, in which a failure is infinitely slow. */
+public final class Latencies {
+  private static final long FAILURE_NANOS = Duration.ofDays(1).toNanos();
+
+  private final Histogram histogram = new PackedHistogram(FAILURE_NANOS, 3);
+
+  public void recordNanos(long latencyNanos) {
+    histogram.recordValue(latencyNanos);
+  }
+
+  public void recordFailure() {
+    histogram.recordValue(FAILURE_NANOS);
+  }
+
+  public void addAll(Latencies other) {
+    histogram.add(other.histogram);
+  }
+
+  /** Returns the value at {@code percentile} (0 to 100), or NaN without samples. */
+  public double getPercentileMillis(double percentile) {
+    if (histogram.getTotalCount() == 0) {
+      return Double.NaN;
+    }
+    long nanos = histogram.getValueAtPercentile(percentile);
+    return nanos >= FAILURE_NANOS ? Double.POSITIVE_INFINITY : Timing.toMillis(nanos);
+  }
+}

@@ -1,0 +1,45 @@
+package io.revmirror.bench.worker;
+
+import io.revmirror.bench.system.Timing;
+
+/**
+ * The timing of one period of load: a warm-up, which is checked but not measured, then the measured
+ * part. Recorded times are offsets from the start, so they compare across machines.
+ *
+ * @param seed the seed of all random choices, equal in all workers
+ * @param startNanos the start on the {@link System#nanoTime} clock of the process that holds this
+ * @param warmUpNanos the offset at which measurement starts
+ * @param durationNanos the offset at which the load ends
+ */
+public record Phase(long seed, long startNanos, long warmUpNanos, long durationNanos) {
+  /** Returns this phase for a clock that is {@code clockOffsetNanos} ahead. */
+  public Phase shiftClock(long clockOffsetNanos) {
+    return new Phase(seed, startNanos + clockOffsetNanos, warmUpNanos, durationNanos);
+  }
+
+  public long getElapsedNanos() {
+    return System.nanoTime() - startNanos;
+  }
+
+  public void sleepUntil(long offsetNanos) throws InterruptedException {
+    Timing.sleepUntil(startNanos + offsetNanos);
+  }
+
+  public boolean isMeasured(long offsetNanos) {
+    return offsetNanos >= warmUpNanos && offsetNanos < durationNanos;
+  }
+
+  /** Converts CPU time that was spent in the measured part to a number of busy cores. */
+  public double toCores(long cpuNanos) {
+    return (double) cpuNanos / (double) (durationNanos - warmUpNanos);
+  }
+
+  /** Returns the zero-based second of the measured part that contains {@code offsetNanos}. */
+  public int toMeasuredSecond(long offsetNanos) {
+    return (int) ((offsetNanos - warmUpNanos) / Timing.NANOS_PER_SECOND);
+  }
+
+  public double getMeasuredSeconds() {
+    return (double) (durationNanos - warmUpNanos) / Timing.NANOS_PER_SECOND;
+  }
+}

@@ -1,0 +1,29 @@
+package io.revmirror.bench.worker;
+
+import io.revmirror.bench.system.Timing;
+import java.util.random.RandomGenerator;
+
+/** The arrival times of an open-loop load: they do not depend on how fast requests complete. */
+public final class PoissonArrivals {
+  private final RandomGenerator random;
+  private final double meanIntervalNanos;
+  private final long durationNanos;
+  private double offsetNanos;
+
+  /** Creates arrivals that last for {@code phase}; a {@code ratePerSecond} of 0 gives none. */
+  public PoissonArrivals(RandomGenerator random, double ratePerSecond, Phase phase) {
+    this.random = random;
+    meanIntervalNanos = Timing.NANOS_PER_SECOND / ratePerSecond;
+    durationNanos = phase.durationNanos();
+  }
+
+  /** Moves to the next arrival, without waiting; returns false if it is past the phase. */
+  public boolean moveToNext() {
+    offsetNanos += random.nextExponential() * meanIntervalNanos;
+    return offsetNanos < durationNanos;
+  }
+
+  public long getOffsetNanos() {
+    return (long) offsetNanos;
+  }
+}

@@ -1,0 +1,54 @@
+package io.revmirror.bench.worker;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+
+/**
+ * The messages between the coordinator and a worker. The worker sends {@link Hello}, then answers
+ * each request with one reply or with {@link Failed}. Messages hold parameters and results only: no
+ * command, path or class name.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface WorkerMessage
+    permits WorkerMessage.Hello,
+        WorkerMessage.Setup,
+        WorkerMessage.ClockTime,
+        WorkerMessage.RunPhase,
+        WorkerMessage.CollectResult,
+        WorkerMessage.Done,
+        WorkerMessage.Failed,
+        WorkerResult {
+  /** Identifies a worker; {@code launchId} is common to those that one process started. */
+  record Hello(long pid, long launchId) implements WorkerMessage {}
+
+  /**
+   * Assigns a role and opens its client; answered by {@link Done}.
+   *
+   * @param roleIndex the zero-based index of the worker among those of its role
+   * @param roleCount the number of workers of its role
+   */
+  record Setup(
+      WorkerRole role,
+      int roleIndex,
+      int roleCount,
+      TargetName target,
+      String endpoints,
+      long seed,
+      int recordCount)
+      implements WorkerMessage {}
+
+  /** Carries the sender's {@link System#nanoTime}; answered by the same message type. */
+  record ClockTime(long nanoTime) implements WorkerMessage {}
+
+  /** Runs a phase; answered by {@link Done} when every commit has an outcome. */
+  record RunPhase(Phase phase, List<Workload> workloads) implements WorkerMessage {}
+
+  /** Answered by a {@link WorkerResult} once the worker's mirror has {@code storeRevision}. */
+  record CollectResult(long storeRevision) implements WorkerMessage {}
+
+  /** Acknowledges a request. */
+  record Done() implements WorkerMessage {}
+
+  /** Reports why a request failed. */
+  record Failed(String description) implements WorkerMessage {}
+}

@@ -1,0 +1,87 @@
+package io.revmirror.bench.worker;
+
+import io.revmirror.bench.system.TemporaryDirectory;
+import io.revmirror.cli.cluster.JavaProcess;
+import io.revmirror.protocol.Endpoint;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+
+/** The worker JVMs that this process started. Closing ends them and deletes their files. */
+public final class WorkerProcesses implements AutoCloseable {
+  /** Few threads and a small young generation, because hundreds of these may share a machine. */
+  private static final List<String> JVM_OPTIONS =
+      List.of(
+          "-XX:+UseSerialGC",
+          "-Xms96m",
+          "-Xmn64m",
+          "-XX:CICompilerCount=2",
+          "-XX:+PerfDisableSharedMem",
+          "-XX:+ExitOnOutOfMemoryError",
+          "-Djdk.virtualThreadScheduler.parallelism=2",
+          "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn");
+
+  private final long launchId = UUID.randomUUID().getLeastSignificantBits();
+  private final TemporaryDirectory temporaryDirectory;
+  private final List<Process> processes = new ArrayList<>();
+
+  /** Starts {@code processCount} workers that connect to {@code coordinator}. */
+  public WorkerProcesses(Endpoint coordinator, int processCount, WorkerOptions options)
+      throws IOException {
+    temporaryDirectory = new TemporaryDirectory();
+    List<String> jvmOptions = new ArrayList<>(JVM_OPTIONS);
+    jvmOptions.add("-Djava.io.tmpdir=" + temporaryDirectory.getPath());
+    jvmOptions.addAll(options.jvmOptions);
+    List<String> arguments =
+        new ArrayList<>(List.of(coordinator.toString(), Long.toString(launchId)));
+    if (options.tlsDirectory != null) {
+      arguments.add(options.tlsDirectory.toString());
+    }
+    ProcessBuilder builder =
+        JavaProcess.createBuilder(jvmOptions, WorkerMain.class.getName(), arguments)
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .redirectError(ProcessBuilder.Redirect.INHERIT);
+    for (int index = 0; index < processCount; index++) {
+      processes.add(builder.start());
+    }
+  }
+
+  /** Returns the random number by which these workers identify their parent. */
+  public long getLaunchId() {
+    return launchId;
+  }
+
+  public Optional<ProcessHandle> findProcess(long pid) {
+    return processes.stream()
+        .filter(process -> process.pid() == pid)
+        .map(Process::toHandle)
+        .findAny();
+  }
+
+  public void requireAllRunning() throws IOException {
+    for (Process process : processes) {
+      if (!process.isAlive()) {
+        throw new IOException(
+            "worker process %d exited with code %d".formatted(process.pid(), process.exitValue()));
+      }
+    }
+  }
+
+  /** Waits for all workers and returns the highest exit code. */
+  public int waitForExit() throws InterruptedException {
+    int exitCode = 0;
+    for (Process process : processes) {
+      exitCode = Math.max(exitCode, process.waitFor());
+    }
+    return exitCode;
+  }
+
+  @Override
+  public void close() throws IOException {
+    processes.forEach(Process::destroyForcibly);
+    processes.forEach(process -> process.onExit().join());
+    temporaryDirectory.close();
+  }
+}

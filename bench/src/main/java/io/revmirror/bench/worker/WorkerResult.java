@@ -1,0 +1,25 @@
+package io.revmirror.bench.worker;
+
+import io.revmirror.bench.check.Violations;
+import io.revmirror.bench.system.Processes;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What one worker recorded in one phase.
+ *
+ * @param commits the samples of each {@link CommitSeries}, by name
+ * @param values the measurements of {@link PhaseRecorder#putValues}, by name
+ * @param violations the wrong answers that the worker detected by itself
+ * @param cpuNanos the CPU time of the process in the measured part of the phase
+ */
+public record WorkerResult(
+    WorkerRole role,
+    Map<String, CommitSamples> commits,
+    Map<String, long[]> values,
+    List<byte[]> historyChunks,
+    Violations.Summary violations,
+    long reloadCount,
+    long cpuNanos,
+    Processes.ResidentMemory memory)
+    implements WorkerMessage {}

@@ -1,0 +1,2 @@
+/** One load-generating process: its client, the tasks of a phase and what it records. */
+package io.revmirror.bench.worker;
