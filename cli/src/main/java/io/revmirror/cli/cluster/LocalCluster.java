@@ -215,14 +215,8 @@ public final class LocalCluster implements AutoCloseable {
           "node " + nodeId + " to answer",
           () ->
               !isRunning(nodeId)
-                  || admin
-                      .getStatus()
-                      .thenApply(
-                          status ->
-                              status.nodes().stream()
-                                  .anyMatch(report -> isAnswerOf(nodeId, report)))
-                      .exceptionally(_ -> false)
-                      .join());
+                  || admin.getStatus().join().nodes().stream()
+                      .anyMatch(report -> isAnswerOf(nodeId, report)));
     }
     if (!isRunning(nodeId)) {
       NodeProcess process = getProcess(nodeId);

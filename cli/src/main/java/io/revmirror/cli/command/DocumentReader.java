@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.exc.InvalidFormatException;
 import com.fasterxml.jackson.databind.exc.InvalidTypeIdException;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import io.revmirror.protocol.ErrorCode;
 import java.io.IOException;
@@ -68,6 +69,7 @@ public final class DocumentReader {
           e.getTypeId() == null ? "op is missing" : "unknown op '" + e.getTypeId() + "'";
       case InvalidFormatException e ->
           "'" + e.getValue() + "' is not a valid " + e.getTargetType().getSimpleName();
+      case MismatchedInputException _ -> "a value is missing, extra or of the wrong type";
       default -> exception.getOriginalMessage();
     };
   }
