@@ -59,7 +59,7 @@ public final class ClusterConnections {
   public ClusterConnections(ClientContext context) {
     this.context = context;
     configuredLinks = context.getConfig().endpoints().stream().map(this::createLink).toList();
-    context.addComponent(this::onTick, () -> streamLinks().forEach(NodeLink::close));
+    context.addComponent(this::onTick, this::onClose);
   }
 
   /** Calls {@code handler} after any change of connections, leader or cluster id. */
@@ -144,6 +144,12 @@ public final class ClusterConnections {
   private void onTick() {
     leaderlessTicks = leader == null ? leaderlessTicks + 1 : 0;
     streamLinks().forEach(NodeLink::dialIfDue);
+  }
+
+  private void onClose() {
+    connectedLinks = List.of();
+    leader = null;
+    streamLinks().forEach(NodeLink::close);
   }
 
   private void onLinkChanged() {
