@@ -17,8 +17,9 @@ public final class RowHistory {
 
   RowHistory() {}
 
-  public void setRetentionNanos(long retentionNanos) {
+  public void startRetention(Engine engine, long retentionNanos) {
     this.retentionNanos = retentionNanos;
+    discardHistory(engine);
   }
 
   void advanceFloor(Engine engine, long nowNanos) {
@@ -27,7 +28,12 @@ public final class RowHistory {
             && nowNanos - samples.getLast().timeNanos() < SAMPLE_INTERVAL_NANOS)) {
       return;
     }
-    samples.addLast(new Sample(nowNanos, engine.getRevision()));
+    samples.addLast(
+        new Sample(
+            nowNanos,
+            samples.isEmpty()
+                ? engine.getWriterView().getOldestRowRevision()
+                : engine.getRevision()));
     while (nowNanos - samples.getFirst().timeNanos() > retentionNanos) {
       samples.removeFirst();
     }

@@ -112,7 +112,12 @@ public final class StoreService {
     driver
         .getContext()
         .coreLoop()
-        .execute(() -> driver.getReplica().getRowHistory().setRetentionNanos(retention.toNanos()));
+        .execute(
+            () ->
+                driver
+                    .getReplica()
+                    .getRowHistory()
+                    .startRetention(driver.getEngine(), retention.toNanos()));
   }
 
   /**

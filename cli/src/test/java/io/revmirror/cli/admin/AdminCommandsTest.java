@@ -1,0 +1,131 @@
+package io.revmirror.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.revmirror.cli.Main;
+import io.revmirror.cli.command.Json;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.server.embedded.EmbeddedCluster;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AdminCommandsTest {
+  @TempDir Path directory;
+  private EmbeddedCluster cluster;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = EmbeddedCluster.start(directory.resolve("original"), 3);
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void statusListsRolesAndUnreachableNodes() throws IOException {
+    long revision = runForJson("put key value").get("revision").asLong();
+    assertThat(runForJson("compact").get("revision").asLong()).isEqualTo(revision);
+    assertThat(runForJson("verify").findValuesAsText("row_count")).containsExactly("1", "1", "1");
+    cluster.stopNode(3);
+    cluster.waitUntilReady();
+
+    JsonNode nodes = runForJson("status").get("nodes");
+    assertThat(nodes.findValuesAsText("id")).containsExactly("1", "2", "3");
+    assertThat(nodes.findValuesAsText("role"))
+        .containsExactlyInAnyOrder("leader", "follower", "unreachable")
+        .endsWith("unreachable");
+    assertThat(nodes.get(0).get("revision").asLong()).isEqualTo(revision);
+    assertThat(runCommand(0, "status")).containsPattern("\n3 +127.0.0.1:\\d+ +unreachable +no\n");
+    assertThat(runForError("safe-to-stop 1")).isEqualTo("NOT_READY");
+    assertThat(runForError("ready --timeout 0")).isEqualTo("NOT_READY");
+    assertThat(runForError("vouch --absent 3")).isEqualTo("PRECONDITION_FAILED");
+
+    cluster.close();
+    assertThat(runForError("status")).isEqualTo("UNAVAILABLE");
+  }
+
+  @Test
+  void changesMembersAndTheLeader() throws IOException {
+    Endpoint endpoint = cluster.startNode(4).getEndpoint();
+    assertThat(runForError("member replace 9 4 " + endpoint)).isEqualTo("PRECONDITION_FAILED");
+    assertThat(runForError("member remove 0")).isEqualTo("INVALID_REQUEST");
+    runForJson("member add 4 --learner " + endpoint);
+    runForJson("ready");
+    assertThat(runForJson("status").at("/nodes/3/role").asText()).isEqualTo("learner");
+
+    runForJson("member replace 1 4 " + endpoint);
+    runForJson("transfer-leadership 4");
+    runForJson("member remove 2");
+    JsonNode status = runForJson("status");
+    assertThat(status.get("leader_id").asInt()).isEqualTo(4);
+    assertThat(status.get("nodes").findValuesAsText("id")).containsExactly("3", "4");
+  }
+
+  @Test
+  void restoresABackupToANewCluster() throws IOException {
+    runForJson("put key saved");
+    String backupFile = directory.resolve("backup").toString();
+    JsonNode backup = runForJson("backup", backupFile);
+    long lastRevision = runForJson("put key later").get("revision").asLong();
+    assertThat(runForError("backup", backupFile)).isEqualTo("PRECONDITION_FAILED");
+    cluster.close();
+
+    assertThat(
+            runForError(
+                "restore --cluster-id " + backup.get("cluster_id").asText(),
+                getRestoreArguments(1)))
+        .isEqualTo("INVALID_REQUEST");
+    String clusterId = runForJson("restore", getRestoreArguments(1)).get("cluster_id").asText();
+    runForJson("restore --cluster-id " + clusterId, getRestoreArguments(2));
+    cluster = EmbeddedCluster.start(directory.resolve("restored"), 2);
+
+    JsonNode result = runForJson("get key");
+    assertThat(result.at("/rows/0/value").asText()).isEqualTo("saved");
+    assertThat(result.get("revision").asLong()).isGreaterThan(lastRevision);
+    assertThat(runForJson("status").get("cluster_id").asText()).isEqualTo(clusterId);
+  }
+
+  private String[] getRestoreArguments(int nodeId) {
+    return new String[] {
+      directory.resolve("backup").toString(),
+      "--node-id=" + nodeId,
+      "--members=1=127.0.0.1:7400,2=127.0.0.1:7401",
+      "--data-dir=" + directory.resolve("restored/node-" + nodeId + "/data"),
+      "--marker-dir=" + directory.resolve("restored/markers")
+    };
+  }
+
+  private JsonNode runForJson(String words, String... arguments) throws IOException {
+    return Json.MAPPER.readTree(runCommand(0, words + " --json", arguments));
+  }
+
+  private String runForError(String words, String... arguments) throws IOException {
+    return Json.MAPPER.readTree(runCommand(1, words + " --json", arguments)).get("error").asText();
+  }
+
+  private String runCommand(int expectedExitCode, String words, String... arguments) {
+    String endpoints =
+        cluster.getEndpoints().stream().map(Endpoint::toString).collect(Collectors.joining(","));
+    String[] commandLine =
+        Stream.concat(
+                Stream.of((words + " --endpoints " + endpoints).split(" ")), Stream.of(arguments))
+            .toArray(String[]::new);
+    StringWriter output = new StringWriter();
+    StringWriter errorOutput = new StringWriter();
+    int exitCode =
+        Main.runCommand(new PrintWriter(output), new PrintWriter(errorOutput), commandLine);
+    assertThat(exitCode).as("%s: %s%s", words, output, errorOutput).isEqualTo(expectedExitCode);
+    return output.toString();
+  }
+}
