@@ -10,6 +10,7 @@ import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.Topology;
+import io.revmirror.protocol.read.CloseView;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
 import java.util.ArrayList;
@@ -39,6 +40,11 @@ public final class ClusterConnections {
   public static final long MAX_FAILOVER_NANOS = SECONDS.toNanos(2);
 
   private static final long DISCOVERY_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
+  private static final int KEEPALIVE_INTERVAL_TICKS = 10;
+
+  /** No view has id 0, so nodes ignore this message. */
+  private static final CloseView KEEPALIVE = new CloseView(0);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterConnections.class);
 
   private final ClientContext context;
@@ -144,6 +150,10 @@ public final class ClusterConnections {
   private void onTick() {
     leaderlessTicks = leader == null ? leaderlessTicks + 1 : 0;
     streamLinks().forEach(NodeLink::dialIfDue);
+    if (leaderlessTicks > 0 && leaderlessTicks % KEEPALIVE_INTERVAL_TICKS == 0) {
+      // A node that lost power has left a half-open connection, which only a write reveals.
+      connectedLinks.forEach(link -> link.getConnection().push(KEEPALIVE));
+    }
   }
 
   private void onClose() {
