@@ -18,6 +18,16 @@
       <groupId>io.revmirror</groupId>
       <artifactId>revmirror-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.revmirror</groupId>
+      <artifactId>revmirror-server</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
