@@ -2,6 +2,7 @@ package io.revmirror.bench;
 
 import io.revmirror.bench.failover.FailoverCommand;
 import io.revmirror.bench.fleet.FleetCommand;
+import io.revmirror.bench.operations.OperationsCommand;
 import io.revmirror.bench.plot.PlotCommand;
 import io.revmirror.bench.reload.ReloadCommand;
 import io.revmirror.bench.report.Report;
@@ -26,6 +27,7 @@ import picocli.CommandLine.Command;
       FleetCommand.class,
       FailoverCommand.class,
       ReloadCommand.class,
+      OperationsCommand.class,
       WorkerCommand.class,
       PlotCommand.class,
     })
