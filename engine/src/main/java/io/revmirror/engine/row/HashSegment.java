@@ -59,12 +59,21 @@ final class HashSegment {
       if (entry == EMPTY) {
         return NULL;
       }
-      if (((entry ^ hash) & TAG_MASK) == 0 && entry != REMOVED) {
+      if (hasTag(entry, hash)) {
         long version = getVersion(entry);
         RowVersion.prefetchVersion(version);
         if (RowVersion.compareKey(version, buffer, offset, length) == 0) {
           return version;
         }
+      }
+    }
+  }
+
+  static long findCandidateVersion(long segment, long hash) {
+    for (int index = getFirstIndex(hash); ; index++) {
+      long entry = getLong(getSlotAddress(segment, index));
+      if (entry == EMPTY || hasTag(entry, hash)) {
+        return getVersion(entry);
       }
     }
   }
@@ -139,6 +148,10 @@ final class HashSegment {
 
   static long getVersion(long entry) {
     return (entry & ~TAG_MASK) << ALIGNMENT_BITS;
+  }
+
+  private static boolean hasTag(long slotValue, long hash) {
+    return ((slotValue ^ hash) & TAG_MASK) == 0 && slotValue != REMOVED;
   }
 
   private static boolean isEntry(long slotValue) {

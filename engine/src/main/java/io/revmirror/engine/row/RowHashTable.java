@@ -54,6 +54,11 @@ public final class RowHashTable {
     return HashSegment.findVersion(getSegment(hash), hash, buffer, offset, length);
   }
 
+  /** Returns the version that a key with {@code hash} most likely has, unread, or NULL. */
+  public long findCandidateVersion(long hash) {
+    return HashSegment.findCandidateVersion(getSegment(hash), hash);
+  }
+
   public void prefetchSlot(long hash) {
     HashSegment.prefetchSlot(getSegment(hash), hash);
   }

@@ -35,6 +35,10 @@ public final class RowIdTable {
     return version;
   }
 
+  public void prefetchEntry(int rowId) {
+    NativeMemory.prefetchLine(getEntryAddress(rowId));
+  }
+
   public void setNewestVersion(int rowId, long version) {
     NativeMemory.putLongRelease(getEntryAddress(rowId), version);
   }

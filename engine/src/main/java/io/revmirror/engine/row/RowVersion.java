@@ -87,6 +87,12 @@ public final class RowVersion {
     NativeMemory.prefetchLine(version + 3 * CACHE_LINE_BYTES - Long.BYTES);
   }
 
+  /** Starts loading the length and the first bytes of the key. */
+  public static void prefetchKey(long version) {
+    NativeMemory.prefetchLine(version + LINK_OFFSET);
+    NativeMemory.prefetchLine(version + KEY_OFFSET + 2 * Long.BYTES);
+  }
+
   public static long getModRevision(long version) {
     return getLong(version);
   }

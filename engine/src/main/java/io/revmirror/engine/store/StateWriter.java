@@ -6,7 +6,6 @@ import io.revmirror.engine.batch.ChangeType;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.reclaim.GarbageKind;
-import io.revmirror.engine.row.RowHashTable;
 import io.revmirror.engine.row.RowSlice;
 import io.revmirror.engine.row.RowVersion;
 import io.revmirror.engine.tree.TreeNode;
@@ -18,6 +17,7 @@ final class StateWriter {
   private final EngineMemory memory;
   private final RowWriter rows;
   private final IndexWriter indexes;
+  private final ChangePrefetcher prefetcher;
   private long revision;
   private long historyHash;
 
@@ -26,6 +26,7 @@ final class StateWriter {
     this.memory = memory;
     this.rows = rows;
     this.indexes = indexes;
+    this.prefetcher = new ChangePrefetcher(memory);
     this.revision = revision;
     this.historyHash = historyHash;
   }
@@ -40,9 +41,10 @@ final class StateWriter {
 
   void applyBatch(ChangeBatch batch) {
     ChangeCursor cursor = batch.openCursor();
+    ChangeCursor lookahead = batch.openCursor();
     while (cursor.nextCommit()) {
       while (cursor.nextChange()) {
-        applyChange(cursor);
+        applyChange(cursor, lookahead);
       }
     }
     if (cursor.getRevision() != batch.getRevision()) {
@@ -85,21 +87,21 @@ final class StateWriter {
     memory.allocator().freeBlock(block);
   }
 
-  private void applyChange(ChangeCursor change) {
+  private void applyChange(ChangeCursor change, ChangeCursor lookahead) {
     switch (change.getType()) {
       case PUT_INDEX ->
           indexes.replaceCatalog(indexes.getCatalog().withIndex(change.getIndexDefinition()));
       case DROP_INDEX ->
           indexes.replaceCatalog(indexes.getCatalog().withoutIndex(change.getIndexId()));
-      case PUT_ROW, DELETE_ROW, ADD_INDEX_MEMBER, REMOVE_INDEX_MEMBER -> applyKeyedChange(change);
+      case PUT_ROW, DELETE_ROW, ADD_INDEX_MEMBER, REMOVE_INDEX_MEMBER ->
+          applyKeyedChange(change, prefetcher.nextKeyHash(lookahead));
     }
   }
 
-  private void applyKeyedChange(ChangeCursor change) {
+  private void applyKeyedChange(ChangeCursor change, long hash) {
     byte[] buffer = change.getBuffer();
     int keyOffset = change.getKeyOffset();
     int keyLength = change.getKeyLength();
-    long hash = RowHashTable.hashKey(buffer, keyOffset, keyLength);
     long newest = memory.hashTable().findNewestVersion(hash, buffer, keyOffset, keyLength);
     ChangeType type = change.getType();
     if (type == ChangeType.PUT_ROW) {

@@ -14,6 +14,9 @@ import java.util.Arrays;
 final class TreeSearch {
   static final int NOT_FOUND = -1;
 
+  /** Two rounds of this many pivots search a full leaf. */
+  private static final int MAX_PIVOTS = 11;
+
   private TreeSearch() {}
 
   /** Returns the number of members below {@code position} in the subtree of {@code root}. */
@@ -30,7 +33,7 @@ final class TreeSearch {
 
   static long loadChild(long branch, int entry) {
     long child = TreeNode.getChild(branch, entry);
-    TreeNode.prefetchNode(child);
+    TreeNode.prefetchNode(child, TreeNode.getHeight(branch) - 1);
     return child;
   }
 
@@ -59,13 +62,21 @@ final class TreeSearch {
     int keyLength = position.length() - indexKeyLength;
     int low = TreeNode.getFirstRank(leaf, run);
     int high = keyLength == 0 ? low : TreeNode.getFirstRank(leaf, run + 1);
+    // Each round narrows the range to one gap between evenly spaced pivots.
     while (low < high) {
-      int middle = (low + high) >>> 1;
-      long version = rowIds.getNewestVersion(TreeNode.getRowId(leaf, middle));
-      if (RowVersion.compareKey(version, position.buffer(), keyOffset, keyLength) < 0) {
-        low = middle + 1;
-      } else {
-        high = middle;
+      int stride = Math.ceilDiv(high - low + 1, MAX_PIVOTS + 1);
+      prefetchPivots(leaf, low + stride - 1, high, stride, rowIds);
+      for (int pivotCount = (high - low) / stride; pivotCount > 0; ) {
+        int lowerCount = pivotCount >>> 1;
+        int rank = low + (lowerCount + 1) * stride - 1;
+        long version = rowIds.getNewestVersion(TreeNode.getRowId(leaf, rank));
+        if (RowVersion.compareKey(version, position.buffer(), keyOffset, keyLength) < 0) {
+          low = rank + 1;
+          pivotCount -= lowerCount + 1;
+        } else {
+          high = rank;
+          pivotCount = lowerCount;
+        }
       }
     }
     return low;
@@ -97,6 +108,19 @@ final class TreeSearch {
           "position " + Keys.toDisplayString(first) + " is not above its predecessor");
     }
     return Arrays.copyOf(first, Arrays.mismatch(last, first) + 1);
+  }
+
+  /** Overlaps the pivots' cache misses: first their id table entries, then their keys. */
+  private static void prefetchPivots(
+      long leaf, int firstRank, int endRank, int stride, RowIdTable rowIds) {
+    long payload = TreeNode.getPayloadAddress(leaf);
+    for (long rank = firstRank; rank < endRank; rank += stride) {
+      rowIds.prefetchEntry(NativeMemory.getInt(payload + rank * Integer.BYTES));
+    }
+    for (long rank = firstRank; rank < endRank; rank += stride) {
+      int rowId = NativeMemory.getInt(payload + rank * Integer.BYTES);
+      RowVersion.prefetchKey(rowIds.getNewestVersion(rowId));
+    }
   }
 
   private static byte[] copyPosition(long leaf, int rank, RowIdTable rowIds) {

@@ -1,0 +1,76 @@
+package io.revmirror.engine.store;
+
+import static io.revmirror.engine.memory.NativeMemory.NULL;
+
+import io.revmirror.engine.batch.ChangeCursor;
+import io.revmirror.engine.batch.ChangeType;
+import io.revmirror.engine.row.RowHashTable;
+import io.revmirror.engine.row.RowVersion;
+
+/**
+ * Reads ahead of the writer in a batch and hashes the keys. A change costs three dependent cache
+ * misses: hash slot, newest version and id table entry. Taking each step for a window of changes in
+ * a tight loop makes the whole window cost little more than one change.
+ */
+final class ChangePrefetcher {
+  private static final int WINDOW_SIZE = 64;
+
+  private final EngineMemory memory;
+  private final long[] hashes = new long[WINDOW_SIZE];
+  private final long[] versions = new long[WINDOW_SIZE];
+  private int hashCount;
+  private int nextIndex;
+
+  ChangePrefetcher(EngineMemory memory) {
+    this.memory = memory;
+  }
+
+  /**
+   * Returns the key hash of the next change that has a key.
+   *
+   * @param lookahead a cursor over the current batch that only this class advances
+   */
+  long nextKeyHash(ChangeCursor lookahead) {
+    if (nextIndex == hashCount) {
+      hashWindow(lookahead);
+      prefetchWindow();
+    }
+    return hashes[nextIndex++];
+  }
+
+  private void hashWindow(ChangeCursor cursor) {
+    hashCount = 0;
+    nextIndex = 0;
+    while (hashCount < WINDOW_SIZE) {
+      if (cursor.nextChange()) {
+        if (cursor.getType() != ChangeType.PUT_INDEX && cursor.getType() != ChangeType.DROP_INDEX) {
+          hashes[hashCount++] =
+              RowHashTable.hashKey(
+                  cursor.getBuffer(), cursor.getKeyOffset(), cursor.getKeyLength());
+        }
+      } else if (!cursor.nextCommit()) {
+        return;
+      }
+    }
+  }
+
+  private void prefetchWindow() {
+    RowHashTable hashTable = memory.hashTable();
+    for (int index = 0; index < hashCount; index++) {
+      hashTable.prefetchSlot(hashes[index]);
+    }
+    int versionCount = 0;
+    for (int index = 0; index < hashCount; index++) {
+      long version = hashTable.findCandidateVersion(hashes[index]);
+      if (version != NULL) {
+        versions[versionCount++] = version;
+      }
+    }
+    for (int index = 0; index < versionCount; index++) {
+      RowVersion.prefetchVersion(versions[index]);
+    }
+    for (int index = 0; index < versionCount; index++) {
+      memory.rowIds().prefetchEntry(RowVersion.getRowId(versions[index]));
+    }
+  }
+}
