@@ -4,6 +4,7 @@ import io.revmirror.bench.failover.FailoverCommand;
 import io.revmirror.bench.fleet.FleetCommand;
 import io.revmirror.bench.operations.OperationsCommand;
 import io.revmirror.bench.plot.PlotCommand;
+import io.revmirror.bench.reads.ReadsCommand;
 import io.revmirror.bench.reload.ReloadCommand;
 import io.revmirror.bench.report.Report;
 import io.revmirror.bench.system.Tasks;
@@ -25,6 +26,7 @@ import picocli.CommandLine.Command;
     scope = CommandLine.ScopeType.INHERIT,
     subcommands = {
       FleetCommand.class,
+      ReadsCommand.class,
       FailoverCommand.class,
       ReloadCommand.class,
       OperationsCommand.class,

@@ -1,0 +1,98 @@
+package io.revmirror.bench.reads;
+
+import io.revmirror.bench.reads.Queries.KeyQuery;
+import io.revmirror.bench.reads.Queries.OwnerQuery;
+import io.revmirror.engine.model.Keys;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Collects a target's operations. Each runs one of the {@link Queries} and checks the answer. */
+final class Operations {
+  static final int LOOKUP_LIMIT = 10;
+  static final String POINT_READ = "get_uniform";
+  static final String LOOKUP = "find_10";
+
+  private static final int OWNER_OFFSET = "{\"owner\":\"".length();
+
+  /**
+   * One timed operation.
+   *
+   * @param isMultiThreaded whether it is also timed on several threads
+   * @param action takes a query's index and returns whether the answer was right
+   */
+  record Operation(String name, boolean isMultiThreaded, IntPredicate action) {}
+
+  /** Returns the value of a key, or null. */
+  interface PointReader {
+    byte @Nullable [] getValue(byte[] key);
+  }
+
+  private final Queries queries;
+  private final List<Operation> operations = new ArrayList<>();
+
+  Operations(Queries queries) {
+    this.queries = queries;
+  }
+
+  DeviceRows getRows() {
+    return queries.rows();
+  }
+
+  List<Operation> toList() {
+    return List.copyOf(operations);
+  }
+
+  void addPointReads(PointReader reader) {
+    Predicate<KeyQuery> action =
+        query -> Queries.hashBytes(reader.getValue(query.key())) == query.valueHash();
+    addOperation(POINT_READ, true, queries.uniformKeys(), action);
+    addOperation("get_zipf", false, queries.zipfKeys(), action);
+    addKeyOperation("get_absent", query -> reader.getValue(Keys.getSuccessor(query.key())) == null);
+  }
+
+  /** Adds the lookup of up to {@link #LOOKUP_LIMIT} rows, checking their count and their owners. */
+  <T> void addLookup(Function<String, Iterable<T>> findRows, Function<T, byte[]> getValue) {
+    if (getRows().hasJsonValues()) {
+      addOperation(
+          LOOKUP,
+          true,
+          queries.owners(),
+          query -> checkLookup(query, findRows.apply(query.ownerName()).iterator(), getValue));
+    }
+  }
+
+  void addKeyOperation(String name, Predicate<KeyQuery> action) {
+    addOperation(name, false, queries.uniformKeys(), action);
+  }
+
+  void addOwnerOperation(String name, Predicate<OwnerQuery> action) {
+    if (getRows().hasJsonValues()) {
+      addOperation(name, false, queries.owners(), action);
+    }
+  }
+
+  private <Q> void addOperation(
+      String name, boolean isMultiThreaded, Q[] inputs, Predicate<Q> action) {
+    operations.add(new Operation(name, isMultiThreaded, index -> action.test(inputs[index])));
+  }
+
+  private static <T> boolean checkLookup(
+      OwnerQuery query, Iterator<T> rows, Function<T, byte[]> getValue) {
+    byte[] owner = Keys.fromString(query.ownerName());
+    int rowCount = 0;
+    for (; rowCount < LOOKUP_LIMIT && rows.hasNext(); rowCount++) {
+      byte[] value = getValue.apply(rows.next());
+      if (!Arrays.equals(
+          value, OWNER_OFFSET, OWNER_OFFSET + owner.length, owner, 0, owner.length)) {
+        return false;
+      }
+    }
+    return rowCount == Math.min(LOOKUP_LIMIT, query.memberCount());
+  }
+}

@@ -1,0 +1,61 @@
+package io.revmirror.bench.reads;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.revmirror.bench.data.ZipfRanks;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Inputs and their expected answers, generated before timing, from the seed alone. */
+record Queries(DeviceRows rows, KeyQuery[] uniformKeys, KeyQuery[] zipfKeys, OwnerQuery[] owners) {
+  /** The length of each array. The rows of this many queries exceed any processor cache. */
+  static final int QUERY_COUNT = 1 << 21;
+
+  private static final Hasher64 HASHER = Hashing.komihash5_0();
+
+  record KeyQuery(int row, byte[] key, long valueHash) {}
+
+  record OwnerQuery(String ownerName, int memberCount) {}
+
+  static Queries generateQueries(DeviceRows rows) {
+    SplittableRandom random = new SplittableRandom(rows.getSeed());
+    int rowCount = rows.getRowCount();
+    long[] valueHashes = new long[rowCount];
+    Arrays.parallelSetAll(valueHashes, row -> hashBytes(rows.createValue(row)));
+    return new Queries(
+        rows,
+        sampleKeys(rows, valueHashes, () -> random.nextInt(rowCount)),
+        sampleKeys(rows, valueHashes, new ZipfRanks(random, rowCount, 1)::sampleRank),
+        sampleOwners(rows, random));
+  }
+
+  /** Returns 0 for null, which stands for an absent row. */
+  static long hashBytes(byte @Nullable [] bytes) {
+    return bytes == null ? 0 : HASHER.hashBytesToLong(bytes);
+  }
+
+  private static KeyQuery[] sampleKeys(DeviceRows rows, long[] valueHashes, IntSupplier sampler) {
+    return IntStream.generate(sampler)
+        .limit(QUERY_COUNT)
+        .mapToObj(row -> new KeyQuery(row, rows.createKey(row), valueHashes[row]))
+        .toArray(KeyQuery[]::new);
+  }
+
+  /** Samples uniformly among the owners that have rows. */
+  private static OwnerQuery[] sampleOwners(DeviceRows rows, SplittableRandom random) {
+    int[] memberCounts = new int[rows.getRowCount()];
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      memberCounts[rows.getOwner(row)]++;
+    }
+    int[] owners =
+        IntStream.range(0, memberCounts.length).filter(owner -> memberCounts[owner] > 0).toArray();
+    return random
+        .ints(QUERY_COUNT, 0, owners.length)
+        .map(index -> owners[index])
+        .mapToObj(owner -> new OwnerQuery(rows.getOwnerName(owner), memberCounts[owner]))
+        .toArray(OwnerQuery[]::new);
+  }
+}
