@@ -85,7 +85,7 @@ final class ChunkFetcher {
               new FetchedChunk(chunkIndex, chunk.bytes(), () -> nodes.excludeNode(node)));
       case ChunkRedirect redirect ->
           peers.requestChunk(
-              redirect.peers().iterator(),
+              redirect.peers(),
               request,
               (peer, bytes) ->
                   listener.onChunk(

@@ -2,18 +2,26 @@ package io.revmirror.protocol.snapshot;
 
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.protocol.Endpoint;
+import java.util.List;
 
 /**
  * Asks a node to keep the snapshot of {@code snapshotRevision}, and the history after it, for a few
  * more seconds. The reply is {@link LeaseReply}.
+ *
+ * @param failedPeers the mirrors that failed to deliver a chunk since the sender's last request
  */
-public record LeaseRequest(long snapshotRevision) implements SnapshotRequest {
+public record LeaseRequest(long snapshotRevision, List<Endpoint> failedPeers)
+    implements SnapshotRequest {
+  static final int MAX_FAILED_PEER_COUNT = 8;
+
   public static LeaseRequest readFrom(ByteReader reader) {
-    return new LeaseRequest(reader.readVarLong());
+    return new LeaseRequest(
+        reader.readVarLong(), reader.readList(MAX_FAILED_PEER_COUNT, Endpoint::readFrom));
   }
 
   @Override
   public void writeTo(ByteWriter writer) {
-    writer.writeVarLong(snapshotRevision);
+    writer.writeVarLong(snapshotRevision).writeList(failedPeers, Endpoint::writeTo);
   }
 }

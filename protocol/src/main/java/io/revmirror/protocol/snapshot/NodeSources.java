@@ -39,13 +39,13 @@ final class NodeSources {
     this.sources = nodes.stream().map(Source::new).toList();
   }
 
-  void renewLeases(long snapshotRevision) {
+  void renewLeases(LeaseRequest request) {
     for (Source source : sources) {
       if (!source.hasPendingLease) {
         source.hasPendingLease = true;
         connections.sendRequest(
             source.endpoint,
-            new LeaseRequest(snapshotRevision),
+            request,
             chunkTimeoutNanos,
             reply -> {
               source.hasPendingLease = false;

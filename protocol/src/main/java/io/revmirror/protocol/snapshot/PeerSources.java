@@ -6,79 +6,85 @@ import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.cluster.Hello;
-import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
-import java.util.HashMap;
-import java.util.Iterator;
-import java.util.Map;
+import io.revmirror.protocol.runtime.Network;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 
 /**
- * Other mirrors as sources of chunks. A peer that is dead, slow or sends a corrupt chunk is
- * excluded for a while, so it delays only the requests that were already sent to it. Confined to
- * the download's loop.
+ * Other mirrors as sources of chunks. After one failure a peer is asked last, and after a second in
+ * a row, or a corrupt chunk, not at all. One failure is not enough because a fleet of starting JVMs
+ * can time out together, and would then fall back to the store. Confined to the download's loop.
  */
 final class PeerSources {
   /** Above the time for which a peer holds a request for a chunk that it has not received yet. */
   private static final long REQUEST_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
-  private static final long EXCLUSION_NANOS = SECONDS.toNanos(60);
-
-  private final Environment environment;
   private final SourceConnections connections;
-  private final Map<Endpoint, Long> exclusionTimesNanos = new HashMap<>();
+  private final Set<Endpoint> suspectedPeers = new HashSet<>();
+  private final Set<Endpoint> excludedPeers = new HashSet<>();
+  private final Set<Endpoint> unreportedFailures = new LinkedHashSet<>();
 
-  PeerSources(Environment environment, EventLoop loop, UUID clusterId, String clientName) {
-    this.environment = environment;
-    this.connections =
-        new SourceConnections(
-            environment.getNetwork(),
-            loop,
-            new Hello(Hello.PROTOCOL_VERSION, Hello.Kind.MIRROR, clusterId, 0, clientName));
+  PeerSources(Network network, EventLoop loop, UUID clusterId, String clientName) {
+    Hello hello = new Hello(Hello.PROTOCOL_VERSION, Hello.Kind.MIRROR, clusterId, 0, clientName);
+    connections = new SourceConnections(network, loop, hello);
   }
 
   /** Asks {@code peers} in turn, and runs {@code onExhausted} if none of them sends the chunk. */
   void requestChunk(
-      Iterator<Endpoint> peers,
+      List<Endpoint> peers,
       ChunkRequest request,
       BiConsumer<Endpoint, byte[]> onChunk,
       Runnable onExhausted) {
-    while (peers.hasNext()) {
-      Endpoint peer = peers.next();
-      if (!isExcluded(peer)) {
-        connections.sendRequest(
-            peer,
-            request,
-            REQUEST_TIMEOUT_NANOS,
-            reply -> {
-              if (reply instanceof ChunkReply chunk) {
-                onChunk.accept(peer, chunk.bytes());
-                return;
-              }
-              // NOT_READY comes from a healthy peer that is waiting for its own source.
-              if (!(reply instanceof Failure failure && failure.code() == ErrorCode.NOT_READY)) {
-                excludePeer(peer);
-              }
-              requestChunk(peers, request, onChunk, onExhausted);
-            });
-        return;
-      }
+    List<Endpoint> candidates =
+        peers.stream()
+            .filter(peer -> !excludedPeers.contains(peer))
+            .sorted(Comparator.comparing(suspectedPeers::contains))
+            .toList();
+    if (candidates.isEmpty()) {
+      onExhausted.run();
+      return;
     }
-    onExhausted.run();
+    Endpoint peer = candidates.getFirst();
+    Set<Endpoint> setOnFailure = suspectedPeers.contains(peer) ? excludedPeers : suspectedPeers;
+    connections.sendRequest(
+        peer,
+        request,
+        REQUEST_TIMEOUT_NANOS,
+        reply -> {
+          if (reply instanceof ChunkReply chunk) {
+            suspectedPeers.remove(peer);
+            onChunk.accept(peer, chunk.bytes());
+            return;
+          }
+          // NOT_READY comes from a healthy peer that is waiting for its own source.
+          if (!(reply instanceof Failure failure && failure.code() == ErrorCode.NOT_READY)) {
+            setOnFailure.add(peer);
+            unreportedFailures.add(peer);
+          }
+          requestChunk(candidates.subList(1, candidates.size()), request, onChunk, onExhausted);
+        });
   }
 
   void excludePeer(Endpoint peer) {
-    exclusionTimesNanos.put(peer, environment.nanoTime());
+    excludedPeers.add(peer);
+    unreportedFailures.add(peer);
+  }
+
+  /** Returns the peers that have failed since the last call, for a report to the store. */
+  List<Endpoint> takeFailedPeers() {
+    List<Endpoint> peers =
+        unreportedFailures.stream().limit(LeaseRequest.MAX_FAILED_PEER_COUNT).toList();
+    unreportedFailures.clear();
+    return peers;
   }
 
   void close() {
     connections.close();
-  }
-
-  private boolean isExcluded(Endpoint peer) {
-    Long exclusionTimeNanos = exclusionTimesNanos.get(peer);
-    return exclusionTimeNanos != null
-        && environment.nanoTime() - exclusionTimeNanos < EXCLUSION_NANOS;
   }
 }

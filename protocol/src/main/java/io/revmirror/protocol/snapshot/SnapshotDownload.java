@@ -134,6 +134,7 @@ public final class SnapshotDownload<T> {
   private final class Transfer implements ChunkFetcher.Listener {
     private final SnapshotManifest manifest;
     private final SnapshotSink<T> sink;
+    private final PeerSources peers;
     private final ChunkFetcher fetcher;
     private int requestedCount;
     private int loadedCount;
@@ -142,8 +143,9 @@ public final class SnapshotDownload<T> {
     Transfer(SnapshotManifest manifest, SnapshotSink<T> sink) {
       this.manifest = manifest;
       this.sink = sink;
-      PeerSources peers =
-          new PeerSources(environment, loop, manifest.clusterId(), options.hello().clientName());
+      peers =
+          new PeerSources(
+              environment.getNetwork(), loop, manifest.clusterId(), options.hello().clientName());
       runOnCompletion(loop, peers::close);
       // A store node goes before all mirrors, because the cluster is degraded until it is done.
       long startTimeMillis = options.minLogIndex() > 0 ? 0 : environment.currentTimeMillis();
@@ -223,7 +225,7 @@ public final class SnapshotDownload<T> {
                 "no node serves the " + manifest + " any more"));
         return;
       }
-      nodes.renewLeases(manifest.revision());
+      nodes.renewLeases(new LeaseRequest(manifest.revision(), peers.takeFailedPeers()));
       fetcher.retryDeferredChunks();
       loop.schedule(LEASE_INTERVAL_NANOS, this::renewLeases);
     }

@@ -12,12 +12,15 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A locked data directory. Methods block, and are thread-safe for distinct file names. */
 public final class DataDirectory implements Closeable {
   public static final String HARD_STATE_FILE = "hard-state";
   public static final String SEGMENT_PREFIX = "log-";
   public static final String CHECKPOINT_PREFIX = "checkpoint-";
+  private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final String IDENTITY_FILE = "identity";
   private static final String LOCK_FILE = "lock";
   private static final String QUARANTINE_SUFFIX = ".damaged";
@@ -168,11 +171,11 @@ public final class DataDirectory implements Closeable {
 
   private void claimIdentity() throws IOException {
     NodeIdentity owner = readIdentity(disk, path);
-    if (owner == null && !listDataFiles("").isEmpty()) {
-      throw new IOException(
-          "data directory "
-              + path
-              + " has data but no readable identity; move it away to recover this node from the others");
+    if (owner == null) {
+      for (String name : listDataFiles("")) {
+        LOGGER.warn("Setting {} aside: no readable file in {} names its cluster", name, path);
+        quarantineFile(path.resolve(name));
+      }
     }
     if (owner != null && !owner.equals(identity)) {
       throw new IOException(

@@ -29,11 +29,13 @@ final class PeerTracker {
   private record Holder(Endpoint endpoint, long requestNanos) {}
 
   private final Environment environment;
+  private final PeerFailures failures;
 
   /** In order of the last request. */
   private final SequencedMap<ChunkKey, List<Holder>> holdersByChunk = new LinkedHashMap<>();
 
-  PeerTracker(Environment environment) {
+  PeerTracker(Environment environment, PeerFailures failures) {
+    this.failures = failures;
     this.environment = environment;
   }
 
@@ -45,7 +47,9 @@ final class PeerTracker {
             .map(Holder::endpoint)
             .takeWhile(endpoint -> !endpoint.equals(requester))
             .toList();
-    int count = earlier.size();
+    List<Endpoint> healthy = earlier.stream().filter(peer -> !failures.isFailing(peer)).toList();
+    List<Endpoint> candidates = healthy.isEmpty() ? earlier : healthy;
+    int count = candidates.size();
     if (count == 0) {
       return List.of();
     }
@@ -53,15 +57,17 @@ final class PeerTracker {
     return IntStream.of(
             random.nextInt(count / 2, count), random.nextInt((count + 1) / 2), count - 1)
         .distinct()
-        .mapToObj(earlier::get)
+        .mapToObj(candidates::get)
         .toList();
   }
 
   /** Records that {@code requester} was sent the chunk, or peers that have it. */
   void addHolder(ChunkRequest request, Endpoint requester) {
     List<Holder> holders = holdersByChunk.getOrDefault(getKey(request), new ArrayList<>());
-    holders.removeIf(holder -> holder.endpoint().equals(requester));
-    holders.add(new Holder(requester, environment.nanoTime()));
+    holders.removeIf(this::isExpired);
+    if (holders.stream().noneMatch(holder -> holder.endpoint().equals(requester))) {
+      holders.add(new Holder(requester, environment.nanoTime()));
+    }
     if (holders.size() > MAX_HOLDER_COUNT) {
       holders.removeFirst();
     }

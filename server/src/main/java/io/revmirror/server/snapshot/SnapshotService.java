@@ -1,5 +1,7 @@
 package io.revmirror.server.snapshot;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.snapshot.SnapshotManifest;
@@ -37,12 +39,16 @@ import org.slf4j.LoggerFactory;
 public final class SnapshotService {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotService.class);
 
+  /** Lets healthy mirrors overtake one that passes nothing on; in front it costs an extra copy. */
+  private static final long FAILING_PEER_DELAY_NANOS = MILLISECONDS.toNanos(500);
+
   private final Environment environment;
   private final CheckpointStore store;
   private final Leases leases;
   private final EventLoop loop;
   private final Executor readers;
   private final Runnable onDamage;
+  private final PeerFailures peerFailures;
   private final PeerTracker peerTracker;
   private final ChunkQueue queue;
   private final AtomicLong servedBytes = new AtomicLong();
@@ -62,7 +68,8 @@ public final class SnapshotService {
     this.loop = loop;
     this.readers = readers;
     this.onDamage = onDamage;
-    this.peerTracker = new PeerTracker(environment);
+    this.peerFailures = new PeerFailures(environment::nanoTime);
+    this.peerTracker = new PeerTracker(environment, peerFailures);
     this.queue = new ChunkQueue(environment, loop, bytesPerSecond, this::serveRequest);
   }
 
@@ -71,7 +78,9 @@ public final class SnapshotService {
     switch (request) {
       case ManifestRequest manifestRequest ->
           connection.send(requestId, findManifest(connection.getIdentity(), manifestRequest));
-      case LeaseRequest(long revision) -> {
+      case LeaseRequest(long revision, List<Endpoint> failedPeers) -> {
+        Endpoint reporter = connection.getRemoteEndpoint();
+        loop.execute(() -> failedPeers.forEach(peer -> peerFailures.addReport(peer, reporter)));
         leases.renewLease(revision);
         connection.send(
             requestId, new LeaseReply(store.findByRevision(revision) != null, isLeader));
@@ -131,7 +140,13 @@ public final class SnapshotService {
   }
 
   private void admitRequest(QueuedChunkRequest queued) {
-    if (findCheckpointOrReply(queued) != null) {
+    if (findCheckpointOrReply(queued) == null) {
+      return;
+    }
+    Endpoint requester = queued.getPeerEndpoint();
+    if (requester != null && peerFailures.isFailing(requester)) {
+      loop.schedule(FAILING_PEER_DELAY_NANOS, () -> queue.addRequest(queued));
+    } else {
       queue.addRequest(queued);
     }
   }

@@ -42,7 +42,7 @@ class CrashRecoveryTest {
   /** Returns false if the workload ended before the crash. */
   private boolean runWithCrash(Crash crash, int operationCount) throws IOException {
     TestScheduler scheduler = new TestScheduler(operationCount);
-    TestNetwork network = new TestNetwork();
+    TestNetwork network = new TestNetwork(scheduler);
     try (TestNode source = new TestNode(2, scheduler, network, history, TestNode.SMALL_CONFIG);
         TestNode node = new TestNode(1, scheduler, network, history, TestNode.SMALL_CONFIG)) {
       source.commitThrough(SOURCE_REVISION);

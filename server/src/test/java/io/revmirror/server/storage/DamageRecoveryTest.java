@@ -166,6 +166,18 @@ class DamageRecoveryTest extends StorageTestBase {
   }
 
   @Test
+  void directoryWithoutAReadableIdentityIsReportedAsLost() throws IOException {
+    TestNode node = startNode(5);
+    node.disk.corruptByte(Path.of("/data/identity"), 10);
+    node.disk.corruptByte(Path.of("/data/hard-state"), 10);
+
+    node.restart();
+
+    assertThat(node.recovered.hardState()).isEqualTo(HardState.LOST);
+    assertThat(node.recovered.log().getLastPosition()).isEqualTo(LogPosition.ZERO);
+  }
+
+  @Test
   void emptyDiskIsReportedAsLost() throws IOException {
     TestNode node = startNode(5);
     node.disk.wipeFiles();

@@ -83,6 +83,6 @@ class RetentionTest extends StorageTestBase {
   private static void renewLease(TestNode node, long revision) {
     node.storage
         .getSnapshotService()
-        .handleRequest(node.createConnection(), 1, new LeaseRequest(revision));
+        .handleRequest(node.createConnection(), 1, new LeaseRequest(revision, List.of()));
   }
 }

@@ -125,9 +125,9 @@ class SnapshotTransferTest extends StorageTestBase {
     TestConnection connection = leader.createConnection();
     connection.setIdentity(new Identity("mirror", Role.WRITER, List.of()));
 
-    leader.onMessage(connection, 1, new ManifestRequest(0, 0));
+    leader.storage.getSnapshotService().handleRequest(connection, 1, new ManifestRequest(0, 0));
     ManifestReply reply = (ManifestReply) connection.getSentMessages().getLast();
-    leader.onMessage(connection, 2, new ManifestRequest(0, 1));
+    leader.storage.getSnapshotService().handleRequest(connection, 2, new ManifestRequest(0, 1));
 
     assertThat(SnapshotManifest.decode(reply.bytes()).attachment()).isEmpty();
     assertLastFailure(connection, ErrorCode.PERMISSION_DENIED);

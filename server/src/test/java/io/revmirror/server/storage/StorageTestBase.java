@@ -12,7 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 /** Creates nodes on one scheduler and network, and frees their engines after each test. */
 abstract class StorageTestBase {
   final TestScheduler scheduler = new TestScheduler(1);
-  final TestNetwork network = new TestNetwork();
+  final TestNetwork network = new TestNetwork(scheduler);
   final TestHistory history;
   private final List<TestNode> nodes = new ArrayList<>();
 

@@ -15,6 +15,7 @@ import java.util.function.BiConsumer;
 /** One end of a connection. Until it is connected to another, it records what is sent. */
 final class TestConnection implements Connection {
   private final EventLoop loop;
+  private final int remotePort;
   private final List<Message> sentMessages = new ArrayList<>();
   private BiConsumer<Long, Message> receiver = (_, message) -> sentMessages.add(message);
   private Runnable closeAction = () -> {};
@@ -22,14 +23,18 @@ final class TestConnection implements Connection {
   private int maxSentCount = Integer.MAX_VALUE;
   private boolean closed;
 
-  TestConnection(EventLoop loop) {
+  TestConnection(EventLoop loop, int remotePort) {
+    this.remotePort = remotePort;
     this.loop = loop;
   }
 
-  void connectTo(TestConnection other, ConnectionHandler otherHandler) {
+  void connectTo(TestConnection other, ConnectionHandler otherHandler, TestUplink uplink) {
     receiver =
         (requestId, message) ->
-            other.loop.execute(() -> otherHandler.onMessage(other, requestId, message));
+            uplink.transmitMessage(
+                message,
+                other.loop,
+                delivered -> otherHandler.onMessage(other, requestId, delivered));
     closeAction =
         () -> {
           other.close();
@@ -86,7 +91,7 @@ final class TestConnection implements Connection {
 
   @Override
   public Endpoint getRemoteEndpoint() {
-    return new Endpoint("mirror", 0);
+    return new Endpoint("mirror", remotePort);
   }
 
   @Override

@@ -11,19 +11,30 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
-/** Passes message objects between loops without delay. */
+/** Passes message objects between loops. Replies go through their server's {@link TestUplink}. */
 final class TestNetwork implements Network {
-  private record Server(EventLoop loop, Function<Connection, ConnectionHandler> handlerFactory) {}
+  private record Server(
+      EventLoop loop, TestUplink uplink, Function<Connection, ConnectionHandler> handlerFactory) {}
 
   private final Map<Endpoint, Server> servers = new HashMap<>();
+  private final TestScheduler scheduler;
+  private int lastClientPort;
+
+  TestNetwork(TestScheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  TestUplink getUplink(Endpoint endpoint) {
+    return servers.get(endpoint).uplink();
+  }
 
   @Override
   public Connection connect(Endpoint endpoint, EventLoop loop, ConnectionHandler handler) {
     Server server = servers.get(endpoint);
-    TestConnection outbound = new TestConnection(loop);
-    TestConnection inbound = new TestConnection(server.loop());
-    outbound.connectTo(inbound, server.handlerFactory().apply(inbound));
-    inbound.connectTo(outbound, handler);
+    TestConnection outbound = new TestConnection(loop, endpoint.port());
+    TestConnection inbound = new TestConnection(server.loop(), ++lastClientPort);
+    outbound.connectTo(inbound, server.handlerFactory().apply(inbound), new TestUplink(scheduler));
+    inbound.connectTo(outbound, handler, server.uplink());
     return outbound;
   }
 
@@ -37,7 +48,7 @@ final class TestNetwork implements Network {
       Endpoint endpoint,
       List<EventLoop> loops,
       Function<Connection, ConnectionHandler> handlerFactory) {
-    servers.put(endpoint, new Server(loops.getFirst(), handlerFactory));
+    servers.put(endpoint, new Server(loops.getFirst(), new TestUplink(scheduler), handlerFactory));
     return new Listener() {
       @Override
       public Endpoint getEndpoint() {

@@ -6,10 +6,8 @@ import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.disk.SimulatedDisk;
 import io.revmirror.protocol.Endpoint;
-import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.cluster.Welcome;
-import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.runtime.ConnectionHandler;
 import io.revmirror.protocol.runtime.Network;
 import io.revmirror.protocol.snapshot.SnapshotRequest;
@@ -25,6 +23,7 @@ import io.revmirror.raft.model.RecoveredState;
 import io.revmirror.raft.model.SnapshotMetadata;
 import io.revmirror.server.disk.NodeIdentity;
 import io.revmirror.server.snapshot.LoadedCheckpoint;
+import io.revmirror.server.snapshot.SnapshotService;
 import io.revmirror.server.stream.Subscription;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,7 +33,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /** Drives a {@link NodeStorage} as the consensus core and the state machine would. */
-final class TestNode implements StorageListener, ConnectionHandler, AutoCloseable {
+final class TestNode implements StorageListener, AutoCloseable {
   static final UUID CLUSTER_ID = new UUID(1, 2);
   static final Membership MEMBERSHIP = Membership.of(List.of(new Member(1, "store1:7400", true)));
   static final StorageConfig SMALL_CONFIG =
@@ -90,7 +89,10 @@ final class TestNode implements StorageListener, ConnectionHandler, AutoCloseabl
     recovered = opened.raftState();
     engine = opened.checkpoint().engine();
     term = recovered.hardState().term();
-    network.listen(endpoint, List.of(environment.getQueue("client")), _ -> this);
+    network.listen(
+        endpoint,
+        List.of(environment.getQueue("client")),
+        _ -> createHandler(storage.getSnapshotService()));
   }
 
   /** Kills the process. */
@@ -160,7 +162,7 @@ final class TestNode implements StorageListener, ConnectionHandler, AutoCloseabl
   }
 
   TestConnection createConnection() {
-    return new TestConnection(environment.getQueue("client"));
+    return new TestConnection(environment.getQueue("client"), 0);
   }
 
   Subscription subscribe(TestConnection connection, long revision) {
@@ -204,14 +206,14 @@ final class TestNode implements StorageListener, ConnectionHandler, AutoCloseabl
     failure = error;
   }
 
-  @Override
-  public void onMessage(Connection connection, long requestId, Message message) {
-    if (message instanceof SnapshotRequest request) {
-      storage.getSnapshotService().handleRequest(connection, requestId, request);
-    } else {
-      connection.send(
-          requestId, new Welcome(CLUSTER_ID, identity.nodeId(), new Topology(0, 0, List.of())));
-    }
+  static ConnectionHandler createHandler(SnapshotService service) {
+    return (connection, requestId, message) -> {
+      if (message instanceof SnapshotRequest request) {
+        service.handleRequest(connection, requestId, request);
+      } else {
+        connection.send(requestId, new Welcome(CLUSTER_ID, 1, new Topology(0, 0, List.of())));
+      }
+    };
   }
 
   private void submitWrite(

@@ -11,9 +11,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
+import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
@@ -22,10 +23,9 @@ final class TestScheduler {
   private record Timer(long dueNanos, long sequence, Runnable action) {}
 
   private final RandomGenerator random;
-  private final List<TaskQueue> queues = new ArrayList<>();
-  private final Queue<Timer> timers =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Timer::dueNanos).thenComparingLong(Timer::sequence));
+  private final List<TaskQueue> runnableQueues = new ArrayList<>();
+  private final NavigableSet<Timer> timers =
+      new TreeSet<>(Comparator.comparingLong(Timer::dueNanos).thenComparingLong(Timer::sequence));
   private long nowNanos;
   private long timerCount;
 
@@ -42,8 +42,7 @@ final class TestScheduler {
   }
 
   TaskQueue createQueue() {
-    queues.add(new TaskQueue());
-    return queues.getLast();
+    return new TaskQueue();
   }
 
   void runForMillis(long millis) {
@@ -61,13 +60,11 @@ final class TestScheduler {
   }
 
   private boolean runStep(long endNanos) {
-    List<TaskQueue> runnable =
-        queues.stream().filter(queue -> !queue.isPaused && !queue.tasks.isEmpty()).toList();
-    if (!runnable.isEmpty()) {
-      runnable.get(random.nextInt(runnable.size())).tasks.remove().run();
-    } else if (!timers.isEmpty() && timers.peek().dueNanos() <= endNanos) {
-      nowNanos = timers.peek().dueNanos();
-      timers.remove().action().run();
+    if (!runnableQueues.isEmpty()) {
+      runnableQueues.get(random.nextInt(runnableQueues.size())).runNextTask();
+    } else if (!timers.isEmpty() && timers.first().dueNanos() <= endNanos) {
+      nowNanos = timers.first().dueNanos();
+      timers.pollFirst().action().run();
     } else {
       return false;
     }
@@ -82,12 +79,27 @@ final class TestScheduler {
 
     void setPaused(boolean isPaused) {
       this.isPaused = isPaused;
+      updateRunnableQueues();
+    }
+
+    private void runNextTask() {
+      Runnable task = tasks.remove();
+      updateRunnableQueues();
+      task.run();
+    }
+
+    private void updateRunnableQueues() {
+      runnableQueues.remove(this);
+      if (!isPaused && !tasks.isEmpty()) {
+        runnableQueues.add(this);
+      }
     }
 
     @Override
     public void execute(Runnable task) {
       if (!closed) {
         tasks.add(task);
+        updateRunnableQueues();
       }
     }
 
