@@ -19,6 +19,7 @@ public final class ByteReader {
   private final byte[] buffer;
   private final int limit;
   private int position;
+  private int remainingElementCount = Integer.MAX_VALUE;
 
   public ByteReader(byte[] buffer) {
     this(buffer, 0, buffer.length);
@@ -29,6 +30,11 @@ public final class ByteReader {
     this.buffer = buffer;
     this.position = offset;
     this.limit = offset + length;
+  }
+
+  /** Bounds the elements of all later lists together, and so the objects that decoding creates. */
+  public void limitListElements(int maxCount) {
+    remainingElementCount = maxCount;
   }
 
   /** Returns the next byte as a value from 0 to 255. */
@@ -114,10 +120,11 @@ public final class ByteReader {
   /** Reads a list of at most {@code maxCount} elements that take at least one byte each. */
   public <T> List<T> readList(int maxCount, Function<ByteReader, T> decoder) {
     int count = readVarInt();
-    int countLimit = Math.min(maxCount, getRemaining());
+    int countLimit = Math.min(Math.min(maxCount, remainingElementCount), getRemaining());
     if (count > countLimit) {
       throw new MalformedDataException("list has " + count + " elements, limit " + countLimit);
     }
+    remainingElementCount -= count;
     List<T> elements = new ArrayList<>(count);
     for (int index = 0; index < count; index++) {
       elements.add(decoder.apply(this));

@@ -25,6 +25,9 @@ public final class FrameCodec {
   /** The largest body of the first frame that a listener reads from a connection. */
   public static final int MAX_HELLO_BODY_BYTES = 4 << 10;
 
+  /** Enough for the largest commit. A one-byte element decodes to an object of 20 bytes or more. */
+  static final int MAX_LIST_ELEMENTS = 1_200_000;
+
   private FrameCodec() {}
 
   /**
@@ -57,6 +60,7 @@ public final class FrameCodec {
   public static Frame readBody(ByteReader reader) {
     MessageType<?> type = MessageRegistry.getType(reader.readByte());
     long requestId = reader.readVarLong();
+    reader.limitListElements(MAX_LIST_ELEMENTS);
     try {
       Message message = type.decoder().apply(reader);
       reader.requireEnd();

@@ -2,18 +2,23 @@ package io.revmirror.protocol.wire;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
 import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.MessageType;
 import io.revmirror.protocol.Success;
+import io.revmirror.protocol.cluster.Member;
+import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.stream.BatchFrame;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -76,6 +81,24 @@ class FrameCodecFuzzTest {
   void rejectsUnknownTypesAndTrailingBytes() {
     assertThat(decodeOrNull(new byte[] {0, 1})).isNull();
     assertThat(decodeOrNull(Arrays.copyOf(encodeBody(new Frame(1, new Success())), 3))).isNull();
+  }
+
+  @Test
+  void boundsTheElementsOfAllListsInAFrame() {
+    int count = FrameCodec.MAX_LIST_ELEMENTS / 2 + 1;
+    ByteWriter writer = new ByteWriter();
+    for (int list = 0; list < 2; list++) {
+      writer.writeBytes(new byte[count]);
+    }
+    ByteReader reader = new ByteReader(writer.toByteArray());
+    reader.limitListElements(FrameCodec.MAX_LIST_ELEMENTS);
+    assertThat(reader.readList(ByteReader::readByte)).hasSize(count);
+    assertThatThrownBy(() -> reader.readList(ByteReader::readByte))
+        .isInstanceOf(MalformedDataException.class);
+
+    List<Member> members =
+        Collections.nCopies(2 * count, new Member(1, new Endpoint("a", 1), true));
+    assertThat(decodeOrNull(encodeBody(new Frame(0, new Topology(1, 1, members))))).isNull();
   }
 
   private static byte[] trimUnusedBytes(MessageType<?> type, byte[] fields) {

@@ -116,6 +116,7 @@ final class FaultInjector {
         blockBothWays(List.of(anyMachine), network.getMachines(), durationNanos);
         scheduler.schedule(durationNanos / 2, operator::compactHistory);
       }
+      case BACKUP -> operator.takeBackup();
       case LEADERSHIP_TRANSFER -> operator.transferLeadership(node);
       case MEMBER_REPLACEMENT -> operator.replaceMember(node);
     }

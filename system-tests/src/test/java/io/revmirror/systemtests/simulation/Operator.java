@@ -9,31 +9,42 @@ import io.revmirror.client.internal.Futures;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.admin.VerifyReply;
 import io.revmirror.protocol.cluster.Member;
+import io.revmirror.systemtests.simulation.model.ClientHistory;
 import io.revmirror.systemtests.simulation.runtime.ApplicationThread;
 import io.revmirror.systemtests.simulation.runtime.Machine;
 import io.revmirror.systemtests.simulation.runtime.Scheduler;
 import io.revmirror.systemtests.simulation.runtime.SimulatedNetwork;
 import io.revmirror.systemtests.simulation.runtime.SimulatedProcess;
 import io.revmirror.systemtests.simulation.runtime.SimulationLog;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Runs administrative operations from a machine that suffers network faults only. */
 final class Operator {
+  private static final Path BACKUP_DIRECTORY = Path.of("/backups");
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
   private final Scheduler scheduler;
   private final SimulatedCluster cluster;
+  private final ClientHistory history;
   private final SimulatedProcess process;
   private boolean replacing;
   private int runningOperationCount;
 
-  Operator(Scheduler scheduler, SimulatedNetwork network, SimulatedCluster cluster) {
+  Operator(
+      Scheduler scheduler,
+      SimulatedNetwork network,
+      SimulatedCluster cluster,
+      ClientHistory history) {
+    this.history = history;
     this.scheduler = scheduler;
     this.cluster = cluster;
-    process = new Machine("admin", scheduler, network).startProcess();
+    Machine machine = new Machine("admin", scheduler, network);
+    machine.getDisk().createDirectories(BACKUP_DIRECTORY);
+    process = machine.startProcess();
   }
 
   boolean isIdle() {
@@ -42,6 +53,22 @@ final class Operator {
 
   void compactHistory() {
     startOperation(() -> tryCall("compaction", admin -> admin.compact(TIMEOUT)));
+  }
+
+  /** Takes a backup, which must include every revision that was returned before it. */
+  void takeBackup() {
+    long minRevision = history.getLastRevision();
+    startOperation(
+        () ->
+            tryCall(
+                "backup",
+                admin ->
+                    admin
+                        .backup(BACKUP_DIRECTORY.resolve("at-" + scheduler.getNowNanos()), TIMEOUT)
+                        .thenAccept(
+                            manifest ->
+                                assertThat(manifest.revision())
+                                    .isGreaterThanOrEqualTo(minRevision))));
   }
 
   void transferLeadership(SimulatedNode target) {

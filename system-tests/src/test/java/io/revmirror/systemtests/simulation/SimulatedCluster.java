@@ -5,9 +5,11 @@ import io.revmirror.raft.RaftConfig;
 import io.revmirror.server.NodeConfig;
 import io.revmirror.server.StoreNode;
 import io.revmirror.server.commit.CommitConfig;
+import io.revmirror.server.service.StoreService;
 import io.revmirror.server.storage.StorageConfig;
 import io.revmirror.systemtests.simulation.runtime.Scheduler;
 import io.revmirror.systemtests.simulation.runtime.SimulatedNetwork;
+import io.revmirror.systemtests.simulation.runtime.SimulatedProcess;
 import io.revmirror.systemtests.simulation.runtime.SimulationLog;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 
 /** The store nodes of a run, and the member list in their configuration files. */
 final class SimulatedCluster {
@@ -29,6 +32,7 @@ final class SimulatedCluster {
   private final StorageConfig storageConfig;
   private final CommitConfig commitConfig;
   private final int maxAppendBytes;
+  private BiConsumer<SimulatedProcess, StoreService> serviceListener;
 
   /** Draws sizes so small that a few hundred commits roll segments, evict caches and compact. */
   SimulatedCluster(Scheduler scheduler, SimulatedNetwork network) {
@@ -48,7 +52,8 @@ final class SimulatedCluster {
     maxAppendBytes = scheduler.drawElement(List.of(1 << 10, 1 << 20));
   }
 
-  void formatAndStart() throws IOException {
+  void formatAndStart(BiConsumer<SimulatedProcess, StoreService> listener) throws IOException {
+    serviceListener = listener;
     UUID clusterId = new UUID(scheduler.getRandom().nextLong(), scheduler.getRandom().nextLong());
     for (int count = 0; count < voterCount; count++) {
       addMember();
@@ -69,8 +74,7 @@ final class SimulatedCluster {
 
   /** Adds a machine with an empty disk to the configuration, without starting it. */
   SimulatedNode addMember() {
-    SimulatedNode node =
-        new SimulatedNode(allNodes.size() + 1, scheduler, network, this::createConfig);
+    SimulatedNode node = new SimulatedNode(allNodes.size() + 1, scheduler, network, this);
     allNodes.add(node);
     members.add(node);
     return node;
@@ -116,7 +120,11 @@ final class SimulatedCluster {
     }
   }
 
-  private NodeConfig createConfig(int nodeId) {
+  void onServiceStarted(SimulatedProcess process, StoreService service) {
+    serviceListener.accept(process, service);
+  }
+
+  NodeConfig createConfig(int nodeId) {
     Map<Integer, Endpoint> endpoints = new TreeMap<>();
     members.forEach(node -> endpoints.put(node.id, node.getEndpoint()));
     endpoints.put(nodeId, allNodes.get(nodeId - 1).getEndpoint());

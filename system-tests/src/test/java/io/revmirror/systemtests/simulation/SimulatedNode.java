@@ -2,7 +2,6 @@ package io.revmirror.systemtests.simulation;
 
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.protocol.Endpoint;
-import io.revmirror.server.NodeConfig;
 import io.revmirror.server.StoreNode;
 import io.revmirror.systemtests.simulation.runtime.Machine;
 import io.revmirror.systemtests.simulation.runtime.Scheduler;
@@ -11,7 +10,6 @@ import io.revmirror.systemtests.simulation.runtime.SimulatedProcess;
 import io.revmirror.systemtests.simulation.runtime.SimulationLog;
 import java.io.IOException;
 import java.util.Objects;
-import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /** A store machine with a supervisor that restarts its node after an exit. */
@@ -19,21 +17,17 @@ final class SimulatedNode {
   final int id;
   final Machine machine;
   private final Scheduler scheduler;
-  private final IntFunction<NodeConfig> configFactory;
+  private final SimulatedCluster cluster;
   private StoreNode node;
   private boolean hasLostData;
   private boolean hasLatentDamage;
   private boolean mayFailIo;
   private boolean retired;
 
-  SimulatedNode(
-      int id,
-      Scheduler scheduler,
-      SimulatedNetwork network,
-      IntFunction<NodeConfig> configFactory) {
+  SimulatedNode(int id, Scheduler scheduler, SimulatedNetwork network, SimulatedCluster cluster) {
     this.id = id;
     this.scheduler = scheduler;
-    this.configFactory = configFactory;
+    this.cluster = cluster;
     machine = new Machine("store" + id, scheduler, network);
   }
 
@@ -86,7 +80,7 @@ final class SimulatedNode {
     SimulationLog.recordEvent("node start", this);
     SimulatedProcess process = machine.startProcess();
     try {
-      node = StoreNode.start(configFactory.apply(id), process);
+      node = StoreNode.start(cluster.createConfig(id), process);
     } catch (IOException e) {
       if (!mayFailIo) {
         throw new AssertionError(this + " cannot start: " + e, e);
@@ -94,6 +88,7 @@ final class SimulatedNode {
       restartAfterExit(process);
       return;
     }
+    var _ = node.getService().thenAccept(service -> cluster.onServiceStarted(process, service));
     // The node logs the cause of its exit, and the simulation checks every logged exception.
     var _ =
         node.getTermination()

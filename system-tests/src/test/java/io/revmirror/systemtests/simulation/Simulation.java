@@ -36,7 +36,7 @@ final class Simulation {
     network = new SimulatedNetwork(scheduler);
     cluster = new SimulatedCluster(scheduler, network);
     workload = new Workload(scheduler, history, cluster::getEndpoints);
-    operator = new Operator(scheduler, network, cluster);
+    operator = new Operator(scheduler, network, cluster, history);
   }
 
   static Result runSeed(long seed, SimulationLog.Verbosity verbosity) {
@@ -54,7 +54,7 @@ final class Simulation {
 
   private void runPhases(SimulationLog log) throws IOException {
     try {
-      cluster.formatAndStart();
+      cluster.formatAndStart(workload::startAdapter);
       workload.startApplications(network);
       new FaultInjector(scheduler, network, cluster, workload, operator)
           .runFaultPhase(scheduler.drawNanos(5000, 20_000));

@@ -5,26 +5,26 @@ import io.revmirror.systemtests.simulation.model.StoreModel;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** A property of every run. */
 public abstract class Invariant {
-  private static final List<Invariant> ALL =
-      List.of(
-          new P1Durable(),
-          new P2Resolvable(),
-          new P9NoQueueing(),
-          new P4OneRevision(),
-          new P3Serializable(),
-          new P5Monotonic(),
-          new P6OwnCommits(),
-          new P7FreshReads(),
-          new P8BoundedStaleness(),
-          new CompleteNotifications());
 
   /** Throws an {@link AssertionError} that names the first violated invariant. */
   public static void checkAll(ClientHistory history) {
     StoreModel model = new StoreModel(history);
-    ALL.forEach(invariant -> invariant.checkHistory(history, model));
+    Stream.of(
+            new P1Durable(),
+            new P2Resolvable(),
+            new P9NoQueueing(),
+            new P4OneRevision(),
+            new P3Serializable(),
+            new P5Monotonic(),
+            new P6OwnCommits(),
+            new P7FreshReads(),
+            new P8BoundedStaleness(),
+            new CompleteNotifications())
+        .forEach(invariant -> invariant.checkHistory(history, model));
   }
 
   abstract void checkHistory(ClientHistory history, StoreModel model);

@@ -46,6 +46,11 @@ public final class ClientHistory {
   /** The revision of each marker row that the store holds at the end. */
   public final Map<String, Long> markerRevisions = new HashMap<>();
 
+  /** Returns the revision of the last call that succeeded, or 0. */
+  public long getLastRevision() {
+    return calls.isEmpty() ? 0 : calls.getLast().revision();
+  }
+
   /** Returns the revision at which the attempt with {@code markerKey} committed, or 0. */
   public long getCommitRevision(String markerKey) {
     return markerRevisions.getOrDefault(markerKey, 0L);

@@ -53,7 +53,7 @@ final class ReadOperations {
 
   /** Reads at least the revision that the latest call of any process returned. */
   void readAtLeast(Application application, Client client) {
-    long minRevision = history.calls.isEmpty() ? 0 : history.calls.getLast().revision();
+    long minRevision = history.getLastRevision();
     long revision =
         runRead(
             application,

@@ -8,6 +8,8 @@ import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.View;
 import io.revmirror.engine.model.IndexState;
 import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.server.service.StoreService;
 import io.revmirror.systemtests.simulation.model.ClientHistory;
 import io.revmirror.systemtests.simulation.model.ItemIndex;
 import io.revmirror.systemtests.simulation.model.ItemQuery;
@@ -15,6 +17,7 @@ import io.revmirror.systemtests.simulation.runtime.ApplicationThread;
 import io.revmirror.systemtests.simulation.runtime.Machine;
 import io.revmirror.systemtests.simulation.runtime.Scheduler;
 import io.revmirror.systemtests.simulation.runtime.SimulatedNetwork;
+import io.revmirror.systemtests.simulation.runtime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -84,6 +87,11 @@ public final class Workload {
     }
   }
 
+  /** Starts occasional writes from inside the store process that offers {@code service}. */
+  public void startAdapter(SimulatedProcess process, StoreService service) {
+    scheduleAdapterWrite(process.createEventLoop("adapter"), new ProtocolAdapter(service, history));
+  }
+
   public void stopOperations() {
     stopped = true;
   }
@@ -143,6 +151,17 @@ public final class Workload {
         });
   }
 
+  private void scheduleAdapterWrite(EventLoop loop, ProtocolAdapter adapter) {
+    loop.schedule(
+        scheduler.getRandom().nextLong(40 * meanGapNanos),
+        () -> {
+          if (!stopped) {
+            adapter.startWrite(generator.drawWrites(Map.of()));
+            scheduleAdapterWrite(loop, adapter);
+          }
+        });
+  }
+
   private void startRandomOperation(Application application) {
     if (application.isRunning()
         && application.getRunningOperationCount() < MAX_OPERATIONS_PER_APPLICATION) {
@@ -168,6 +187,7 @@ public final class Workload {
         case 2 -> reads.readPinnedSnapshot(application, client);
         case 3, 4 -> reads.readFresh(application, client, generator.drawQueries(1));
         case 5, 6 -> reads.readDefault(application, client);
+        case 7 -> writes.commitWithoutChanges(application, client);
         default -> writes.runTransaction(application, client);
       }
     }

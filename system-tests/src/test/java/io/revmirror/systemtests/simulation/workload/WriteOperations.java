@@ -72,6 +72,23 @@ final class WriteOperations {
     }
   }
 
+  /** A commit that changes nothing returns a current revision at which its reads still hold. */
+  void commitWithoutChanges(Application application, Client client) {
+    long startNanos = scheduler.getNowNanos();
+    List<ItemQuery> queries = generator.drawQueries(1);
+    CommitResult<ViewRecord> result =
+        client.transact(
+            transaction -> {
+              ViewRecord reads =
+                  Schema.runQueries(application.process.getHost(), transaction, queries);
+              transaction.delete(Schema.ITEMS, "absent");
+              return reads;
+            });
+    history.views.add(
+        new ViewRecord(result.value().host(), result.revision(), result.value().results()));
+    recordCall(CallKind.COMMIT, application, startNanos, result.revision());
+  }
+
   /** Resolves the id of any process, often one whose commit is still in flight. */
   void resolveRandomId(Application application, Client client) {
     if (!announcedIds.isEmpty()) {
