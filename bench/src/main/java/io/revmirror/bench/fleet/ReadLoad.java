@@ -63,8 +63,8 @@ public final class ReadLoad {
 
   private void runTick() {
     recordVisibleRevision(reader.pollRevision());
-    boolean isMeasured = phase.isMeasured(phase.getElapsedNanos());
-    dueReadCount += readsPerTick;
+    long offsetNanos = phase.getElapsedNanos();
+    dueReadCount += readsPerTick * phase.getLoadShare(offsetNanos);
     long readCount = (long) dueReadCount;
     dueReadCount -= (double) readCount;
     // A refusal may follow a wait, so it ends the tick, and the rest of the tick counts as refused.
@@ -72,7 +72,7 @@ public final class ReadLoad {
     while (tickAnsweredCount < readCount && reader.issueRead()) {
       tickAnsweredCount++;
     }
-    if (isMeasured) {
+    if (phase.isMeasured(offsetNanos)) {
       answeredCount += tickAnsweredCount;
       refusedCount += readCount - tickAnsweredCount;
     }

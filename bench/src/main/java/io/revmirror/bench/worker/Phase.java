@@ -25,6 +25,12 @@ public record Phase(long seed, long startNanos, long warmUpNanos, long durationN
     Timing.sleepUntil(startNanos + offsetNanos);
   }
 
+  /** Returns the share of the full load, which rises linearly over two thirds of the warm-up. */
+  public double getLoadShare(double offsetNanos) {
+    double rampNanos = warmUpNanos * 2.0 / 3;
+    return offsetNanos >= rampNanos ? 1 : offsetNanos / rampNanos;
+  }
+
   public boolean isMeasured(long offsetNanos) {
     return offsetNanos >= warmUpNanos && offsetNanos < durationNanos;
   }

@@ -7,20 +7,22 @@ import java.util.random.RandomGenerator;
 public final class PoissonArrivals {
   private final RandomGenerator random;
   private final double meanIntervalNanos;
-  private final long durationNanos;
+  private final Phase phase;
   private double offsetNanos;
 
   /** Creates arrivals that last for {@code phase}; a {@code ratePerSecond} of 0 gives none. */
   public PoissonArrivals(RandomGenerator random, double ratePerSecond, Phase phase) {
     this.random = random;
     meanIntervalNanos = Timing.NANOS_PER_SECOND / ratePerSecond;
-    durationNanos = phase.durationNanos();
+    this.phase = phase;
   }
 
   /** Moves to the next arrival, without waiting; returns false if it is past the phase. */
   public boolean moveToNext() {
-    offsetNanos += random.nextExponential() * meanIntervalNanos;
-    return offsetNanos < durationNanos;
+    do {
+      offsetNanos += random.nextExponential() * meanIntervalNanos;
+    } while (random.nextDouble() >= phase.getLoadShare(offsetNanos));
+    return offsetNanos < phase.durationNanos();
   }
 
   public long getOffsetNanos() {
