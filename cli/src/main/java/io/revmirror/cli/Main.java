@@ -2,8 +2,8 @@ package io.revmirror.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.revmirror.cli.admin.AdminCommands;
 import io.revmirror.cli.admin.RestoreCommand;
+import io.revmirror.cli.certs.CertsCommand;
 import io.revmirror.cli.cluster.ClusterCommand;
 import io.revmirror.cli.command.CommandRunner;
 import io.revmirror.cli.command.Invocation;
@@ -36,9 +36,10 @@ public final class Main {
 
   private static List<Class<?>> getCommandTypes() {
     List<Class<?>> types = new ArrayList<>(ShellCommand.getClientCommandTypes());
-    types.addAll(AdminCommands.getTypes());
+
     types.add(ShellCommand.class);
     types.add(ClusterCommand.class);
+    types.add(CertsCommand.class);
     types.add(FormatCommand.class);
     types.add(RestoreCommand.class);
     types.add(ServerCommand.class);

@@ -2,6 +2,7 @@ package io.revmirror.cli.shell;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.revmirror.cli.admin.AdminCommands;
 import io.revmirror.cli.command.CommandRunner;
 import io.revmirror.cli.command.Invocation;
 import io.revmirror.cli.command.Subcommand;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -30,7 +32,8 @@ public final class ShellCommand extends Subcommand {
 
   /** Returns the commands that work both in the shell and on their own. */
   public static List<Class<?>> getClientCommandTypes() {
-    return DataCommands.getTypes();
+    return Stream.concat(DataCommands.getTypes().stream(), AdminCommands.getTypes().stream())
+        .toList();
   }
 
   @Override
