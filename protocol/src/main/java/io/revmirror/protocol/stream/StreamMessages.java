@@ -9,7 +9,8 @@ public final class StreamMessages {
       List.of(
           new MessageType<>(80, Subscribe.class, Subscribe::readFrom),
           new MessageType<>(81, Subscribed.class, reader -> new Subscribed()),
-          new MessageType<>(82, BatchFrame.class, BatchFrame::readFrom));
+          new MessageType<>(82, BatchFrame.class, BatchFrame::readFrom),
+          new MessageType<>(83, StreamDemand.class, StreamDemand::readFrom));
 
   private StreamMessages() {}
 }

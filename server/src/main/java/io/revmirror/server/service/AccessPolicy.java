@@ -21,6 +21,7 @@ import io.revmirror.protocol.read.ViewRequest;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;
 import io.revmirror.protocol.snapshot.SnapshotRequest;
+import io.revmirror.protocol.stream.StreamDemand;
 import io.revmirror.protocol.stream.Subscribe;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +66,7 @@ final class AccessPolicy {
       case CommitRequest commit -> checkCommit(commit);
       case OpenSession _, ResolveRequest _ -> checkRole(identity, Role.WRITER);
       case ViewRequest _, CloseView _ -> null;
-      case Probe _, Subscribe _, SnapshotRequest _, StatusRequest _ ->
+      case Probe _, Subscribe _, StreamDemand _, SnapshotRequest _, StatusRequest _ ->
           identity.canReadAll() ? null : createPrefixDenial(identity);
       case AdminRequest _ -> checkRole(identity, Role.ADMIN);
       case ForwardedPayload _ -> checkRole(identity, Role.NODE);

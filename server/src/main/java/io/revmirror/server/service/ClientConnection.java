@@ -19,6 +19,7 @@ import io.revmirror.protocol.read.ViewRequest;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.security.Role;
 import io.revmirror.protocol.snapshot.SnapshotRequest;
+import io.revmirror.protocol.stream.StreamDemand;
 import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.server.admin.AdminService;
 import io.revmirror.server.commit.RequestSizes;
@@ -76,6 +77,7 @@ final class ClientConnection {
               read, inFlight.beginRequest(requestId, ViewReader.estimateBytes(read)));
       case CloseView close -> views.closeView(close.viewId());
       case Subscribe subscribe -> startStream(requestId, subscribe);
+      case StreamDemand demand -> addStreamDemand(demand);
       case SnapshotRequest snapshot -> serveSnapshot(requestId, snapshot);
       case AdminRequest admin ->
           store
@@ -168,10 +170,23 @@ final class ClientConnection {
         .waitUntilCurrent(
             () -> {
               EngineView view = driver.getEngine().getWriterView();
-              receiver.accept(
-                  new ProbeReply(view.getRevision(), view.getHistoryHash(), view.getDigest()));
+              ProbeReply reply =
+                  new ProbeReply(view.getRevision(), view.getHistoryHash(), view.getDigest());
+              connection.getEventLoop().execute(() -> sendProbeReply(reply, receiver));
             },
             receiver::accept);
+  }
+
+  /** A fresh read may be waiting, so the batches that satisfy the probe go out with the reply. */
+  private void sendProbeReply(ProbeReply reply, Consumer<Message> receiver) {
+    addStreamDemand(new StreamDemand(reply.revision(), 0));
+    receiver.accept(reply);
+  }
+
+  private void addStreamDemand(StreamDemand demand) {
+    if (subscription != null) {
+      subscription.addDemand(demand);
+    }
   }
 
   private void startStream(long requestId, Subscribe subscribe) {

@@ -195,7 +195,7 @@ public final class ChangeFeed implements History {
         return group;
       }
     }
-    groups.add(new SubscriberGroup(loop));
+    groups.add(new SubscriberGroup(this, loop));
     return groups.getLast();
   }
 }

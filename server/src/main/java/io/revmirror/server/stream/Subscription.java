@@ -6,6 +6,7 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.stream.StreamDemand;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
@@ -25,6 +26,8 @@ public final class Subscription {
   private final BatchSubscriber subscriber;
   private final Queue<ChangeBatch> batchesFromLog = new ArrayDeque<>();
   private long revision;
+  private long awaitedRevision;
+  private long awaitedSessionId;
   private long logReadCount;
   private boolean isReadingLog;
   private boolean closed;
@@ -49,6 +52,27 @@ public final class Subscription {
         revision = batch.getRevision();
         subscriber.onBatch(batch);
       }
+    }
+  }
+
+  /** Exempts the batches that {@code demand} names from coalescing. */
+  public void addDemand(StreamDemand demand) {
+    if (demand.sessionId() != 0) {
+      awaitedSessionId = demand.sessionId();
+    }
+    awaitedRevision = Math.max(awaitedRevision, demand.revision());
+    resumeIfAwaited();
+  }
+
+  void onCommit(long sessionId, long commitRevision) {
+    if (sessionId == awaitedSessionId && sessionId != 0) {
+      awaitedRevision = Math.max(awaitedRevision, commitRevision);
+    }
+  }
+
+  void resumeIfAwaited() {
+    if (revision < awaitedRevision) {
+      resume();
     }
   }
 

@@ -19,6 +19,11 @@ public interface ReadBackend {
    */
   CompletableFuture<?> waitForRevision(long revision);
 
+  /** Like {@link #waitForRevision}, for a commit of this client's session {@code sessionId}. */
+  default CompletableFuture<?> waitForOwnCommit(long revision, long sessionId) {
+    return waitForRevision(revision);
+  }
+
   /** Completes once new views include every commit saved before this call, or fails. */
   CompletableFuture<?> waitUntilFresh();
 

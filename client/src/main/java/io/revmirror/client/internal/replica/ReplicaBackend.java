@@ -9,6 +9,7 @@ import io.revmirror.client.internal.read.SourceView;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.ViewExpiredException;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.stream.StreamDemand;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -49,7 +50,12 @@ public final class ReplicaBackend implements ReadBackend {
 
   @Override
   public CompletableFuture<?> waitForRevision(long revision) {
-    return waiters.waitForRevision(revision);
+    return waiters.waitForRevision(new StreamDemand(revision, 0));
+  }
+
+  @Override
+  public CompletableFuture<?> waitForOwnCommit(long revision, long sessionId) {
+    return waiters.waitForRevision(new StreamDemand(revision, sessionId));
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.stream.StreamDemand;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,6 +14,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -32,6 +34,7 @@ public final class ReplicaWaiters {
   private final ClusterConnections cluster;
   private final Replica replica;
   private final LongSupplier probeRequester;
+  private final Consumer<StreamDemand> demandSender;
   private final Queue<Waiter> revisionWaiters =
       new PriorityQueue<>(Comparator.comparingLong(Waiter::target));
   private final Queue<Waiter> freshnessWaiters = new ArrayDeque<>();
@@ -41,11 +44,13 @@ public final class ReplicaWaiters {
       ClientContext context,
       ClusterConnections cluster,
       Replica replica,
-      LongSupplier probeRequester) {
+      LongSupplier probeRequester,
+      Consumer<StreamDemand> demandSender) {
     this.context = context;
     this.cluster = cluster;
     this.replica = replica;
     this.probeRequester = probeRequester;
+    this.demandSender = demandSender;
     context.addComponent(this::expireWaiters, this::expireWaiters);
   }
 
@@ -83,7 +88,8 @@ public final class ReplicaWaiters {
         && confirmation.isFreshAt(context.getNanoTime());
   }
 
-  CompletableFuture<?> waitForRevision(long revision) {
+  CompletableFuture<?> waitForRevision(StreamDemand demand) {
+    long revision = demand.revision();
     if (!isBehind(revision)) {
       return CompletableFuture.allOf();
     }
@@ -92,6 +98,7 @@ public final class ReplicaWaiters {
         .<@Nullable Void>callOnLoop(
             future -> {
               revisionWaiters.add(new Waiter(revision, deadlineNanos, future));
+              demandSender.accept(demand);
               releaseRevisionWaiters();
             })
         .exceptionally(_ -> null);

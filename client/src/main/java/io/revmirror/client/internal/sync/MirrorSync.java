@@ -70,7 +70,8 @@ public final class MirrorSync implements Replica.Observer, StreamFollower.Observ
     loader = new EngineLoader(context, cluster, options);
     follower = new StreamFollower(context, cluster, replica, this);
     prober = new Prober(context, cluster, follower, this::createProbe, this::onProbeAnswered);
-    waiters = new ReplicaWaiters(context, cluster, replica, prober::requestProbe);
+    waiters =
+        new ReplicaWaiters(context, cluster, replica, prober::requestProbe, follower::sendDemand);
     context.addComponent(this::onTick, this::onClose);
     cluster.addChangeHandler(this::reconcileCopy);
   }

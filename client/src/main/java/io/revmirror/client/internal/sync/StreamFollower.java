@@ -19,6 +19,7 @@ import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.rpc.RpcListener;
 import io.revmirror.protocol.stream.BatchFrame;
+import io.revmirror.protocol.stream.StreamDemand;
 import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.protocol.stream.Subscribed;
 import java.util.ArrayList;
@@ -78,6 +79,9 @@ final class StreamFollower implements RpcListener {
   private @Nullable RpcException historyRefusal;
   private long lastDialNanos;
 
+  /** The client session whose commits the source already sends without coalescing, or 0. */
+  private long demandedSessionId;
+
   StreamFollower(
       ClientContext context, ClusterConnections cluster, Replica replica, Observer observer) {
     this.context = context;
@@ -105,6 +109,17 @@ final class StreamFollower implements RpcListener {
   void onProbeAnswered(long revision, boolean isFromSource) {
     if (source != null) {
       source.monitor().onProbeAnswered(revision, isFromSource);
+    }
+  }
+
+  void sendDemand(StreamDemand demand) {
+    boolean isOwnCommit = demand.sessionId() != 0;
+    if (source == null || (isOwnCommit && demand.sessionId() == demandedSessionId)) {
+      return;
+    }
+    source.connection().push(demand);
+    if (isOwnCommit) {
+      demandedSessionId = demand.sessionId();
     }
   }
 
@@ -215,6 +230,7 @@ final class StreamFollower implements RpcListener {
     disconnect();
     source = new Source(link, connection, new SourceMonitor());
     sourceNodeId = link.getNodeId();
+    demandedSessionId = 0;
     Subscribe request =
         new Subscribe(engine.getRevision(), engine.getWriterView().getHistoryHash());
     Futures.handleReply(

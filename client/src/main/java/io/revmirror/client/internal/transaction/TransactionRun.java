@@ -119,7 +119,9 @@ final class TransactionRun<T extends @Nullable Object> {
     switch (outcome) {
       case null -> executor.execute(() -> failTransaction(requireNonNull(failure)));
       case AttemptResult.Saved saved ->
-          runAfter(runner.makeVisible(saved.revision()), () -> completeTransaction(value, saved));
+          runAfter(
+              runner.makeVisible(saved.revision(), saved.transactionId().sessionId()),
+              () -> completeTransaction(value, saved));
       case AttemptResult.Aborted aborted -> rerunUnlessExpired(0, aborted::cause);
       case AttemptResult.Conflicted(Conflict conflict) -> {
         runner.conflictCount.increment();

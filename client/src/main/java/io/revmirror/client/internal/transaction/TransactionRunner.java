@@ -51,7 +51,7 @@ public final class TransactionRunner {
   public CompletableFuture<CommitOutcome> resolveCommit(TransactionId transactionId) {
     return sender
         .resolveCommit(requireNonNull(transactionId, "transactionId"))
-        .thenCompose(outcome -> makeVisible(outcome.revision()).thenApply(_ -> outcome));
+        .thenCompose(outcome -> makeVisible(outcome.revision(), 0).thenApply(_ -> outcome));
   }
 
   public CommitStatistics getStatistics() {
@@ -66,7 +66,9 @@ public final class TransactionRunner {
    * Establishes P6 for a saved commit. The floor rises only after the wait, so other readers are
    * held up only if the wait has timed out.
    */
-  CompletableFuture<?> makeVisible(long revision) {
-    return backend.waitForRevision(revision).thenRun(() -> backend.raiseRevisionFloor(revision));
+  CompletableFuture<?> makeVisible(long revision, long ownSessionId) {
+    return backend
+        .waitForOwnCommit(revision, ownSessionId)
+        .thenRun(() -> backend.raiseRevisionFloor(revision));
   }
 }
