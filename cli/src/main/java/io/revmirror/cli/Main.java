@@ -11,6 +11,7 @@ import io.revmirror.cli.demo.DemoCommand;
 import io.revmirror.cli.server.FormatCommand;
 import io.revmirror.cli.server.ServerCommand;
 import io.revmirror.cli.shell.ShellCommand;
+import io.revmirror.cli.transfer.TransferCommands;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +38,8 @@ public final class Main {
   private static List<Class<?>> getCommandTypes() {
     List<Class<?>> types = new ArrayList<>(ShellCommand.getClientCommandTypes());
 
+    types.addAll(AdminCommands.getTypes());
+    types.addAll(TransferCommands.getTypes());
     types.add(ShellCommand.class);
     types.add(ClusterCommand.class);
     types.add(CertsCommand.class);

@@ -1,0 +1,149 @@
+package io.revmirror.cli.transfer;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.dataformat.csv.CsvFactory;
+import com.fasterxml.jackson.dataformat.csv.CsvGenerator;
+import io.revmirror.cli.command.CommandException;
+import io.revmirror.cli.command.Json;
+import io.revmirror.cli.command.Subcommand;
+import io.revmirror.cli.data.JsonRow;
+import io.revmirror.client.Query;
+import io.revmirror.client.Row;
+import io.revmirror.client.Snapshot;
+import io.revmirror.client.Table;
+import io.revmirror.engine.disk.Disk;
+import io.revmirror.engine.disk.DiskFile;
+import io.revmirror.engine.disk.LocalDisk;
+import io.revmirror.protocol.ErrorCode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "export", description = "Write the rows of one revision as JSON Lines or CSV.")
+final class ExportCommand extends Subcommand {
+
+  private static final ObjectWriter ROW_WRITER =
+      Json.MAPPER
+          .writer()
+          .withRootValueSeparator("")
+          .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE);
+  private static final CsvFactory CSV_FACTORY =
+      CsvFactory.builder().enable(CsvGenerator.Feature.ALWAYS_QUOTE_STRINGS).build();
+
+  record Result(long rowCount, long revision) {}
+
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "0..1",
+      description = "The file to create. It must not exist. Default: standard output.")
+  Path file = FileFormat.STANDARD_STREAM;
+
+  @Option(names = "--format", description = "jsonl or csv. Default: by the file's extension.")
+  @Nullable FileFormat format;
+
+  @Option(names = "--prefix", description = "Export only the keys that start with this.")
+  String prefix = "";
+
+  @Override
+  protected void run() throws IOException {
+    if (file.equals(FileFormat.STANDARD_STREAM)) {
+      getErrorOutput().println(describeResult(writeRows(getOutput())));
+    } else {
+      Result result = writeFile();
+      printResult(result, describeResult(result));
+    }
+  }
+
+  /** The file appears only once it is complete and synced. */
+  private Result writeFile() throws IOException {
+    if (Files.exists(file)) {
+      throw new FileAlreadyExistsException(file.toString());
+    }
+    Path directory = requireNonNull(file.toAbsolutePath().getParent());
+    Path temporaryFile = Files.createTempFile(directory, file.getFileName() + ".", ".tmp");
+    Disk disk = new LocalDisk();
+    try (Writer writer = Files.newBufferedWriter(temporaryFile);
+        DiskFile handle = disk.openForWriting(temporaryFile)) {
+      Result result = writeRows(writer);
+      handle.sync();
+      Files.move(temporaryFile, file);
+      disk.syncDirectory(directory);
+      return result;
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+  }
+
+  private Result writeRows(Writer writer) throws IOException {
+    try (Snapshot snapshot = getClient().pinSnapshot()) {
+      Query<byte[]> query = Table.RAW.selectPrefix(prefix);
+      long totalCount = snapshot.count(query);
+      JsonGenerator generator = createGenerator(writer);
+      ProgressTimer timer = new ProgressTimer();
+      AtomicLong rowCount = new AtomicLong();
+      snapshot.forEach(
+          query,
+          row -> {
+            writeRow(generator, row);
+            rowCount.incrementAndGet();
+            if (timer.isReportDue()) {
+              reportProgress(rowCount.get(), totalCount);
+            }
+          });
+      generator.flush();
+      return new Result(rowCount.get(), snapshot.getRevision());
+    }
+  }
+
+  private JsonGenerator createGenerator(Writer writer) throws IOException {
+    if (FileFormat.selectFormat(format, file) == FileFormat.JSONL) {
+      return ROW_WRITER.createGenerator(writer);
+    }
+    writer.write('\uFEFF'); // Without the byte order mark, Excel does not read the file as UTF-8.
+    JsonGenerator generator = CSV_FACTORY.createGenerator(writer);
+    writeCells(generator, CsvMapping.EXPORT_COLUMNS.toArray(String[]::new));
+    return generator;
+  }
+
+  private static void writeRow(JsonGenerator generator, Row<byte[]> row) {
+    try {
+      if (generator instanceof CsvGenerator) {
+        CsvCell key = CsvCell.encodeBytes(row.rawKey());
+        CsvCell value = CsvCell.encodeBytes(row.value());
+        writeCells(generator, key.text(), value.text(), key.encoding(), value.encoding());
+      } else {
+        ROW_WRITER.writeValue(generator, JsonRow.fromRow(row));
+        generator.writeRaw('\n');
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void writeCells(JsonGenerator generator, String... cells) throws IOException {
+    generator.writeArray(cells, 0, cells.length);
+  }
+
+  private void reportProgress(long rowCount, long totalCount) {
+    if (getOutput().checkError()) {
+      throw new CommandException(ErrorCode.CLOSED, "standard output is closed");
+    }
+    getErrorOutput().println(rowCount + " of " + totalCount + " rows exported");
+  }
+
+  private static String describeResult(Result result) {
+    return "exported " + result.rowCount() + " rows of revision " + result.revision();
+  }
+}

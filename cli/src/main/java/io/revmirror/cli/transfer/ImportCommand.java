@@ -1,0 +1,187 @@
+package io.revmirror.cli.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import io.revmirror.cli.command.CommandException;
+import io.revmirror.cli.command.Subcommand;
+import io.revmirror.client.BulkWriter;
+import io.revmirror.client.RevmirrorException;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.Limits;
+import io.revmirror.protocol.ErrorCode;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "import", description = "Write the rows of a JSON Lines or CSV file.")
+final class ImportCommand extends Subcommand {
+  record Result(long rowCount, long revision) {}
+
+  record DryRunResult(long rowCount) {}
+
+  @Parameters(paramLabel = "FILE", description = "The file, or - for standard input.")
+  Path file;
+
+  @Option(names = "--format", description = "jsonl or csv. Default: by the file's extension.")
+  @Nullable FileFormat format;
+
+  @Option(names = "--encoding", paramLabel = "NAME", description = "Default: UTF-8.")
+  Charset charset = UTF_8;
+
+  @Option(names = "--prefix", description = "Text to put before every key.")
+  String prefix = "";
+
+  @Option(
+      names = "--key-field",
+      paramLabel = "NAME",
+      description = "Store each whole record as JSON, with this member or column as its key.")
+  @Nullable String keyField;
+
+  @Option(
+      names = "--type",
+      paramLabel = "COLUMN=TYPE",
+      description = "With --key-field, store a CSV column as integer, number, boolean or json.")
+  Map<String, ColumnType> typesByName = new LinkedHashMap<>();
+
+  @Option(
+      names = "--from-line",
+      paramLabel = "N",
+      description = "Skip the rows that start before line N.")
+  long firstLine = 1;
+
+  @Option(names = "--dry-run", description = "Check the file without connecting to the store.")
+  boolean isDryRun;
+
+  @Override
+  protected void run() throws IOException {
+    if (firstLine < 1) {
+      throw new IllegalArgumentException("--from-line must be positive: " + firstLine);
+    }
+    if (!typesByName.isEmpty() && (keyField == null || !isCsv())) {
+      throw new IllegalArgumentException("--type needs a CSV file and --key-field");
+    }
+    try (InputStream input =
+        file.equals(FileFormat.STANDARD_STREAM) ? System.in : Files.newInputStream(file)) {
+      if (isDryRun) {
+        long rowCount = readRows(input, (_, _) -> {});
+        printResult(new DryRunResult(rowCount), rowCount + " rows are well-formed");
+      } else {
+        importRows(input);
+      }
+    }
+  }
+
+  private void importRows(InputStream input) {
+    BulkWriter writer = getClient().openBulkWriter();
+    ImportJob job = new ImportJob(writer, firstLine);
+    ProgressTimer timer = new ProgressTimer();
+    try {
+      try {
+        readRows(
+            input,
+            (lineNumber, row) -> {
+              job.addRow(lineNumber, row);
+              if (timer.isReportDue()) {
+                getErrorOutput().println(job.describeProgress());
+              }
+            });
+      } catch (CommandException e) {
+        writer.flush();
+        throw new CommandException(
+            e.getCode(), e.getMessage() + " (" + job.describeProgress() + ")");
+      }
+      long revision = writer.flush();
+      printResult(
+          new Result(writer.getSavedCount(), revision),
+          "imported " + writer.getSavedCount() + " rows");
+    } catch (RevmirrorException e) {
+      throw createLineError(
+          e.getCode(), job.getResumeLine(), e.getMessage() + " (" + job.describeProgress() + ")");
+    }
+  }
+
+  /** Passes on each row with its line number, and returns their count. */
+  private long readRows(InputStream input, BiConsumer<Long, RowParser.ParsedRow> action) {
+    RowLengthLimit limit = new RowLengthLimit(new InputStreamReader(input, charset.newDecoder()));
+    BufferedReader reader = new BufferedReader(limit);
+    RowParser parser =
+        isCsv()
+            ? new CsvRowParser(reader, keyField, typesByName, getErrorOutput()::println)
+            : new JsonLinesParser(reader, keyField);
+    long rowCount = 0;
+    try {
+      skipByteOrderMark(reader);
+      for (RowParser.ParsedRow row = parser.readRow(); row != null; row = parser.readRow()) {
+        limit.startRow();
+        if (parser.getLineNumber() >= firstLine) {
+          action.accept(parser.getLineNumber(), prefixAndCheckRow(row, parser.getLineNumber()));
+          rowCount++;
+        }
+      }
+      return rowCount;
+    } catch (IOException | IllegalArgumentException e) {
+      throw createLineError(
+          ErrorCode.INVALID_REQUEST, Math.max(1, parser.getLineNumber()), describeCause(e));
+    }
+  }
+
+  private RowParser.ParsedRow prefixAndCheckRow(RowParser.ParsedRow row, long lineNumber) {
+    byte[] key = Keys.concat(Keys.fromString(prefix), row.key());
+    if (row.key().length == 0) {
+      throw createLineError(ErrorCode.INVALID_KEY, lineNumber, "the key is empty");
+    }
+    if (key.length > Limits.MAX_KEY_BYTES) {
+      throw createLineError(
+          ErrorCode.KEY_TOO_LARGE,
+          lineNumber,
+          "the key exceeds " + Limits.MAX_KEY_BYTES + " bytes");
+    }
+    if (row.value().length > Limits.MAX_VALUE_BYTES) {
+      throw createLineError(
+          ErrorCode.VALUE_TOO_LARGE,
+          lineNumber,
+          "the value exceeds " + Limits.MAX_VALUE_BYTES + " bytes");
+    }
+    return new RowParser.ParsedRow(key, row.value());
+  }
+
+  private String describeCause(Exception exception) {
+    return switch (exception) {
+      case CharacterCodingException _ ->
+          "text on or after this line is not "
+              + charset
+              + "; save the file as UTF-8, or pass --encoding, such as windows-1252 or UTF-16";
+      case JsonProcessingException e ->
+          "malformed " + (isCsv() ? "CSV" : "JSON Lines") + ": " + e.getOriginalMessage();
+      default -> String.valueOf(exception.getMessage());
+    };
+  }
+
+  private CommandException createLineError(ErrorCode code, long lineNumber, String message) {
+    return new CommandException(code, file + ", line " + lineNumber + ": " + message);
+  }
+
+  private boolean isCsv() {
+    return FileFormat.selectFormat(format, file) == FileFormat.CSV;
+  }
+
+  private static void skipByteOrderMark(BufferedReader reader) throws IOException {
+    reader.mark(1);
+    if (reader.read() != '\uFEFF') {
+      reader.reset();
+    }
+  }
+}

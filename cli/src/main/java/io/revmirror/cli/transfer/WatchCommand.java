@@ -1,0 +1,104 @@
+package io.revmirror.cli.transfer;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.revmirror.cli.command.Json;
+import io.revmirror.cli.command.Subcommand;
+import io.revmirror.cli.command.TerminalText;
+import io.revmirror.cli.data.JsonRow;
+import io.revmirror.client.Row;
+import io.revmirror.client.Table;
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.batch.ChangeCursor;
+import io.revmirror.engine.batch.ChangeType;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.StoredRow;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.runtime.Environment;
+import io.revmirror.protocol.runtime.SystemEnvironment;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "watch", description = "Print each change to the keys that start with a prefix.")
+final class WatchCommand extends Subcommand {
+  @Parameters(paramLabel = "PREFIX", arity = "0..1", description = "Default: all keys.")
+  String prefix = "";
+
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      description = "Stop after the commit that has change N.")
+  long maxChangeCount = Long.MAX_VALUE;
+
+  private long changeCount;
+
+  @Override
+  protected void run() throws InterruptedException {
+    if (maxChangeCount < 1) {
+      throw new IllegalArgumentException("--limit must be positive: " + maxChangeCount);
+    }
+    List<Endpoint> endpoints = new ArrayList<>(getInvocation().getEndpoints());
+    Collections.shuffle(endpoints);
+    try (Environment environment = SystemEnvironment.create(getInvocation().getTlsConfig())) {
+      new WatchStream(
+              environment,
+              revision -> getErrorOutput().println("watching after revision " + revision),
+              this::printBatch)
+          .followStream(endpoints);
+    }
+  }
+
+  /** Returns whether to go on. */
+  private boolean printBatch(ChangeBatch batch) {
+    byte[] keyPrefix = Keys.fromString(prefix);
+    ChangeCursor cursor = batch.openCursor();
+    while (changeCount < maxChangeCount && cursor.nextCommit()) {
+      while (cursor.nextChange()) {
+        boolean isRowChange =
+            cursor.getType() == ChangeType.PUT_ROW || cursor.getType() == ChangeType.DELETE_ROW;
+        if (isRowChange && Keys.hasPrefix(cursor.copyKey(), keyPrefix)) {
+          changeCount++;
+          getOutput()
+              .print((getInvocation().isJson() ? formatJson(cursor) : formatText(cursor)) + "\n");
+        }
+      }
+    }
+    return !getOutput().checkError() && changeCount < maxChangeCount;
+  }
+
+  private static String formatText(ChangeCursor cursor) {
+    String key = TerminalText.formatBytes(cursor.copyKey());
+    return cursor.getType() == ChangeType.PUT_ROW
+        ? cursor.getRevision()
+            + "\tput\t"
+            + key
+            + "\t"
+            + TerminalText.formatBytes(cursor.copyRow().value())
+        : cursor.getRevision() + "\tdelete\t" + key;
+  }
+
+  private static String formatJson(ChangeCursor cursor) {
+    boolean isPut = cursor.getType() == ChangeType.PUT_ROW;
+    StoredRow stored =
+        isPut ? cursor.copyRow() : new StoredRow(cursor.copyKey(), new byte[0], 0, 0, 0);
+    ObjectNode row =
+        Json.MAPPER.valueToTree(
+            JsonRow.fromRow(
+                new Row<>(
+                    Table.RAW,
+                    stored.key(),
+                    stored.value(),
+                    stored.createRevision(),
+                    stored.modRevision(),
+                    stored.version())));
+    ObjectNode change =
+        Json.MAPPER
+            .createObjectNode()
+            .put("revision", cursor.getRevision())
+            .put("op", isPut ? "put" : "delete");
+    return change.setAll(isPut ? row : row.retain("key", "key_base64")).toString();
+  }
+}

@@ -1,0 +1,149 @@
+package io.revmirror.cli.transfer;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.revmirror.cli.command.CommandException;
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.read.Probe;
+import io.revmirror.protocol.read.ProbeReply;
+import io.revmirror.protocol.rpc.RpcConnection;
+import io.revmirror.protocol.rpc.RpcException;
+import io.revmirror.protocol.rpc.RpcListener;
+import io.revmirror.protocol.runtime.Environment;
+import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.stream.BatchFrame;
+import io.revmirror.protocol.stream.Subscribe;
+import io.revmirror.protocol.stream.Subscribed;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletionException;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads committed batches from one node at a time, without holding any data, and resumes on another
+ * node when that one fails or cannot confirm that it is current. The stream has its own loop, so a
+ * consumer that blocks only stops the reading of its socket.
+ */
+final class WatchStream implements RpcListener {
+  private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(3);
+  private static final long UNAVAILABLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
+  private static final long PROBE_INTERVAL_MILLIS = 250;
+
+  private final Environment environment;
+  private final EventLoop loop;
+  private final LongConsumer onStart;
+  private final Predicate<ChangeBatch> consumer;
+  private @Nullable UUID clusterId;
+  private long lastReplyNanos;
+  private volatile @Nullable Subscribe position;
+  private volatile @Nullable Failure streamFailure;
+  private volatile boolean isFinished;
+
+  /** Creates a stream that ends when {@code consumer} returns false. */
+  WatchStream(Environment environment, LongConsumer onStart, Predicate<ChangeBatch> consumer) {
+    this.environment = environment;
+    this.loop = environment.createEventLoop("watch");
+    this.onStart = onStart;
+    this.consumer = consumer;
+  }
+
+  /** Blocks until the consumer ends the stream, or no node can continue it without a gap. */
+  void followStream(List<Endpoint> endpoints) throws InterruptedException {
+    while (!isFinished) {
+      List<RpcException> errors = new ArrayList<>();
+      for (Endpoint endpoint : endpoints) {
+        try {
+          followNode(endpoint);
+          return;
+        } catch (CompletionException | RpcException e) {
+          errors.add(RpcException.from(e));
+        }
+      }
+      requireRetryable(errors);
+      Thread.sleep(PROBE_INTERVAL_MILLIS);
+    }
+  }
+
+  @Override
+  public void onPush(RpcConnection connection, Message message) {
+    if (isFinished || !connection.isOpen()) {
+      return;
+    }
+    if (message instanceof BatchFrame(ChangeBatch batch)) {
+      isFinished = !consumer.test(batch);
+      position = new Subscribe(batch.getRevision(), batch.getHistoryHash());
+    } else if (message instanceof Failure failure) {
+      streamFailure = failure;
+    }
+  }
+
+  private void followNode(Endpoint endpoint) throws InterruptedException {
+    RpcConnection connection =
+        RpcConnection.connect(
+                environment.getNetwork(),
+                loop,
+                endpoint,
+                Hello.forClient(clusterId, "watch"),
+                CALL_TIMEOUT_NANOS,
+                this)
+            .join();
+    try {
+      clusterId = connection.getWelcome().clusterId();
+      streamFailure = null;
+      subscribe(connection);
+      while (!isFinished) {
+        Failure failure = streamFailure;
+        if (failure != null) {
+          throw new RpcException(failure.code(), RpcException.Delivery.ANSWERED, failure.message());
+        }
+        sendProbe(connection);
+        Thread.sleep(PROBE_INTERVAL_MILLIS);
+      }
+    } finally {
+      connection.close();
+    }
+  }
+
+  private void subscribe(RpcConnection connection) {
+    if (position == null) {
+      ProbeReply current = sendProbe(connection);
+      position = new Subscribe(current.revision(), current.historyHash());
+      onStart.accept(current.revision());
+    }
+    connection.call(requireNonNull(position), Subscribed.class, CALL_TIMEOUT_NANOS).join();
+  }
+
+  private ProbeReply sendProbe(RpcConnection connection) {
+    Subscribe current = position;
+    Probe probe = new Probe(current == null ? 0 : current.revision(), "WATCHING", 0, 0);
+    ProbeReply reply = connection.call(probe, ProbeReply.class, CALL_TIMEOUT_NANOS).join();
+    lastReplyNanos = environment.nanoTime();
+    return reply;
+  }
+
+  private void requireRetryable(List<RpcException> errors) {
+    RpcException error =
+        errors.stream().filter(WatchStream::isPermanent).findFirst().orElse(errors.getLast());
+    if (isPermanent(error)
+        || position == null
+        || environment.nanoTime() - lastReplyNanos > UNAVAILABLE_TIMEOUT_NANOS) {
+      throw new CommandException(error.getCode(), String.valueOf(error.getMessage()));
+    }
+  }
+
+  private static boolean isPermanent(RpcException error) {
+    return switch (error.getCode()) {
+      case COMPACTED, HISTORY_MISMATCH, CLUSTER_MISMATCH, PERMISSION_DENIED, UNAUTHENTICATED ->
+          true;
+      default -> false;
+    };
+  }
+}

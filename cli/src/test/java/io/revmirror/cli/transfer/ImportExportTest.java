@@ -1,0 +1,198 @@
+package io.revmirror.cli.transfer;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import io.revmirror.client.Row;
+import io.revmirror.client.StoreClient;
+import io.revmirror.client.Table;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.Limits;
+import io.revmirror.server.embedded.EmbeddedCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ImportExportTest {
+  private static EmbeddedCluster cluster;
+  private static StoreClient client;
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void startStore(@TempDir Path storeDirectory) throws IOException {
+    cluster = EmbeddedCluster.start(storeDirectory, 1);
+    client = StoreClient.builder().endpoints(cluster.getEndpoints()).connect();
+    CommandRun.start(
+            cluster, "index", "create", "by_owner", "--prefix", "indexed/", "--field", "/owner")
+        .waitForOutput();
+  }
+
+  @AfterAll
+  static void stopStore() {
+    client.close();
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"jsonl", "csv"})
+  void exportAndImportPreserveEveryByte(String extension) {
+    List<byte[]> samples = new ArrayList<>(List.of(new byte[] {0, -1, -2}));
+    Stream.of(
+            "", " padded ", "'quoted", "=1+1", "007", "a,\"b\"\r\nc", "\uFEFFé😀", "{\"n\": 1.10}")
+        .map(Keys::fromString)
+        .forEach(samples::add);
+    for (byte[] sample : samples) {
+      client.put(Keys.concat(Keys.fromString(extension), sample), sample);
+    }
+    client.put(Keys.fromString(extension + "large"), new byte[Limits.MAX_VALUE_BYTES]);
+    Path file = directory.resolve("rows." + extension);
+
+    CommandRun.start(cluster, "export", file, "--prefix", extension).waitForOutput();
+    CommandRun.start(cluster, "import", file, "--prefix", "copy/").waitForOutput();
+
+    assertThat(readRows("copy/" + extension))
+        .hasSize(samples.size() + 1)
+        .isEqualTo(readRows(extension));
+    assertThat(CommandRun.start(cluster, "export", file).waitForError()).contains("file exists");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"=1+1", "+1", "-1", "@SUM(A1)", " =1", "007", "1e5", "TRUE", "Mar-1", "'"})
+  void csvEscapesWhatASpreadsheetWouldInterpret(String text) {
+    assertThat(CsvCell.encodeBytes(Keys.fromString(text)))
+        .isEqualTo(new CsvCell("'" + text, "escaped"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,owner,year\n007,\"'a,b\",2020\n8,,\n",
+        "\uFEFFid;owner;year\r\n007;'a,b;2020\r\n8;;",
+        "sep=;\rFleet report;;\r;;\r\"id\"; owner ;year;;\r007;'a,b; 2020;;\r;;;;\r8;;;;\r\r",
+        "id\towner\tyear\n\n007\t'a,b\t2020\n8\t\t\n"
+      })
+  void spreadsheetVariantsGiveTheSameRows(String content) throws IOException {
+    String prefix = UUID.randomUUID() + "/";
+
+    importText("rows.csv", content, "--key-field=id --type=year=integer --prefix=" + prefix)
+        .waitForOutput();
+
+    assertThat(readRows(prefix))
+        .isEqualTo(
+            Map.of(
+                "007", "{\"id\":\"007\",\"owner\":\"'a,b\",\"year\":2020}", "8", "{\"id\":\"8\"}"));
+  }
+
+  @Test
+  void jsonIsStoredVerbatim() throws IOException {
+    String object = "{\"n\": 1.10, \"nested\": {\"id\": 1}, \"id\": 12345678901234567890}";
+
+    importText("a.jsonl", object + "\r\n", "--key-field=id --prefix=verbatim/").waitForOutput();
+    importText("b.jsonl", "{\"value\": " + object + " , \"key\":\"k\"}", "--prefix=verbatim/")
+        .waitForOutput();
+
+    assertThat(readRows("verbatim/"))
+        .isEqualTo(Map.of("12345678901234567890", object, "k", object));
+  }
+
+  static Stream<Arguments> getInvalidFiles() {
+    return Stream.of(
+        arguments(
+            "csv", "key,value\na,\"1\n2\"\nb\n", "line 4: the row ends before column 'value'"),
+        arguments("csv", "title\nkey,value\r\n\r\na,1,2\r\n", "line 4: column 3 has '2'"),
+        arguments("csv", "key,value\na,1\nb,\"2\nc,3\n", "line 3: malformed CSV"),
+        arguments("csv", "key,value\n1.23E+11,1\n", "line 2: key '1.23E+11' was rounded"),
+        arguments("csv", "key,value\na ,1\n", "line 2: key 'a ' starts or ends with a space"),
+        arguments("csv", "key,value\n,1\n", "line 2: the key is empty"),
+        arguments("csv", "key,value,owner\n", "line 1: unknown column 'owner'"),
+        arguments("csv", "id,owner\n", "--key-field"),
+        arguments("jsonl", "\n{\"key\":\"a\"}", "line 2: expected exactly one"),
+        arguments(
+            "jsonl", "{\"key\":\"a\",\"key\":\"b\",\"value\":1}", "line 1: malformed JSON Lines"),
+        arguments("jsonl", "{\"key\":\"\\ud800\",\"value\":1}", "line 1: a string has an unpaired"),
+        arguments("jsonl", "[{}]", "line 1: expected one JSON object"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("getInvalidFiles")
+  void errorNamesTheLineAndTheCause(String extension, String content, String expectedMessage)
+      throws IOException {
+    assertThat(importText("rows." + extension, content, "--dry-run").waitForError())
+        .contains(expectedMessage);
+  }
+
+  @Test
+  void unclosedQuoteIsRefusedWithinBoundedMemory() throws IOException {
+    assertThat(
+            importText("rows.csv", "key,value\na,\"" + "b,1\n".repeat(3_000_000), "--dry-run")
+                .waitForError())
+        .contains("line 2: the row exceeds");
+  }
+
+  @Test
+  void otherEncodingsMustBeNamed() throws IOException {
+    Path file =
+        Files.writeString(directory.resolve("rows.csv"), "key,value\nlatin,é\n", ISO_8859_1);
+
+    assertThat(CommandRun.start(cluster, "import", file).waitForError()).contains("--encoding");
+    CommandRun.start(cluster, "import", file, "--encoding=windows-1252").waitForOutput();
+
+    assertThat(client.read(view -> view.get(Table.ofStrings(""), "latin")).value()).contains("é");
+  }
+
+  @Test
+  void resumesFromTheLineThatTheStoreRejected() throws IOException {
+    StringBuilder content = new StringBuilder();
+    for (int line = 1; line <= 10_000; line++) {
+      content.append(
+          "{\"id\":%d,\"owner\":%s}\n".formatted(line, line == 4321 ? "false" : "\"acme\""));
+    }
+    String options = "--key-field=id --prefix=indexed/";
+
+    assertThat(importText("rows.jsonl", content.toString(), options).waitForError())
+        .contains("INVALID_VALUE", "line 4321: ", "4320 rows saved", "--from-line 4321");
+    String output =
+        importText(
+                "rows.jsonl",
+                content.toString().replace("false", "null"),
+                options + " --from-line=4321")
+            .waitForOutput();
+
+    assertThat(output).contains("imported 5680 rows");
+    assertThat(readRows("indexed/")).hasSize(10_000);
+  }
+
+  private CommandRun importText(String fileName, String content, String options)
+      throws IOException {
+    Path file = Files.writeString(directory.resolve(fileName), content);
+    return CommandRun.start(
+        cluster, Stream.concat(Stream.of("import", file), Stream.of(options.split(" "))).toArray());
+  }
+
+  /** Returns keys without {@code prefix}, and values, with one character for each byte. */
+  private static Map<String, String> readRows(String prefix) {
+    Map<String, String> rows = new TreeMap<>();
+    for (Row<byte[]> row : client.read(view -> view.find(Table.RAW.selectPrefix(prefix))).value()) {
+      rows.put(
+          new String(row.rawKey(), ISO_8859_1).substring(prefix.length()),
+          new String(row.value(), ISO_8859_1));
+    }
+    return rows;
+  }
+}

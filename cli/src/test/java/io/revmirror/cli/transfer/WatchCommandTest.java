@@ -1,0 +1,45 @@
+package io.revmirror.cli.transfer;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.revmirror.client.StoreClient;
+import io.revmirror.client.Table;
+import io.revmirror.server.embedded.EmbeddedCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WatchCommandTest {
+  @Test
+  void printsEachChangeOnceAcrossARestartOfEveryNode(@TempDir Path directory) throws IOException {
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 3);
+        StoreClient client = StoreClient.builder().endpoints(cluster.getEndpoints()).connect()) {
+      CommandRun watch = CommandRun.start(cluster, "watch", "a/", "--limit=6", "--json");
+      await().atMost(60, SECONDS).until(() -> watch.errorOutput().toString().contains("watching"));
+      Table<String> table = Table.ofStrings("");
+      List<String> expectedLines = new ArrayList<>();
+
+      for (int nodeId = 1; nodeId <= 3; nodeId++) {
+        cluster.stopNode(nodeId);
+        long putRevision = client.put(table, "a/1", "x").revision();
+        client.put(table, "b/1", "not watched");
+        long deleteRevision = client.delete(table, "a/1").revision();
+        expectedLines.add(
+            ("{'revision':%1$d,'op':'put','key':'a/1','value':'x',"
+                    + "'mod_revision':%1$d,'create_revision':%1$d,'version':1}")
+                .formatted(putRevision));
+        expectedLines.add("{'revision':%d,'op':'delete','key':'a/1'}".formatted(deleteRevision));
+        cluster.startNode(nodeId);
+        cluster.waitUntilReady();
+      }
+
+      assertThat(watch.waitForOutput().replace('"', '\'').lines())
+          .containsExactlyElementsOf(expectedLines);
+    }
+  }
+}
