@@ -22,7 +22,7 @@ import java.util.concurrent.Executor;
  */
 public final class BackgroundIo {
   /** The most bytes that a background job flushes with one sync. */
-  public static final int SYNC_INTERVAL_BYTES = 256 << 10;
+  public static final int SYNC_INTERVAL_BYTES = 1 << 20;
 
   private static final int DELETION_STEP_BYTES = 8 << 20;
 

@@ -1,0 +1,46 @@
+# Sixty mirrors reloading at once
+
+## Problem
+
+Sixty copies of a snapshot must not come from the leader or saturate followers, and with a safe budget they take minutes.
+
+Unless stated otherwise, figures come from `ReloadStormTest`: the production download, service and peer code in simulated time,
+with 60 mirrors, 4 followers, 600 chunks of 1 MB, uplinks of 215 MB/s and a budget of 100 MB/s per node. It models uplink
+bandwidth only, not CPU, downlinks or latency, and each figure is one seed. The floor is 2.8 s, one copy over one link.
+
+## Budget alone
+
+90.0 s and 60 copies, exactly bytes over budget, with half of the mirrors done by 55% of that time. The queue is ordered by the
+download's start time, which the mirror sends, so that all nodes favour the same mirror.
+
+## Peers
+
+BitTorrent-style bitfields were not built: the store already sees who asks for each chunk, so it can refer later requesters to
+earlier ones with no further messages. Chunks are spooled to an unlinked file, because a heap window would serve only mirrors
+that start within a second or two of each other. With the spool, mirrors starting 5 s apart also cost one copy in all.
+
+Seconds / store copies. In the fault columns 6 of the 60 mirrors fail after 0.5 s, the first mirror among them.
+
+| Variant | Healthy | Dead | Uplink 1/4 | Uplink 1/100 | Corrupting |
+|---|---|---|---|---|---|
+| 1. First choice from the later half of earlier requesters | 4.6 / 1.0 | 9.6 / 1.8 | 14.9 / 1.0 | 12.5 / 3.5 | 7.9 / 3.2 |
+| 2. As 1, but the previous requester first (a chain) | 5.0 / 1.0 | 9.9 / 1.8 | 13.2 / 1.0 | 16.1 / 4.9 | 5.9 / 3.2 |
+| 3. As 1, peers with high latency asked last | 5.4 / 1.0 | 10.2 / 1.7 | 22.3 / 1.0 | 12.6 / 3.8 | 8.9 / 3.1 |
+| 4. As 3, four candidates, first choice uniform | 11.8 / 1.0 | 14.4 / 1.4 | 26.7 / 1.7 | 16.4 / 2.0 | 13.1 / 2.9 |
+| 5. As 1, each mirror in its own random chunk order | 6.5 / 1.4 | 10.4 / 2.5 | 16.7 / 3.4 | 12.8 / 3.8 | 6.8 / 2.2 |
+| 6. As 1, a peer is excluded after two failures, not one | 4.6 / 1.0 | 12.9 / 2.2 | 14.9 / 1.0 | 19.8 / 4.5 | 7.9 / 3.2 |
+| 7. As 6, failures are reported to the store | 4.6 / 1.0 | 11.7 / 1.9 | 15.4 / 1.0 | 17.6 / 3.8 | 7.2 / 3.1 |
+| **8. As 7, the store delays reported mirrors by 0.5 s** | 4.6 / 1.0 | 11.7 / 1.9 | 15.4 / 1.0 | 17.3 / 3.3 | 8.6 / 1.8 |
+
+- With a uniform choice (4), the busiest mirror uploads 4.2 copies; from the later half, 1.5.
+- I expected latency ranking (3) and random order (5) to win. Both lost. A peer's latency includes its wait for its own source,
+  which is the likely reason that it says little about the peer.
+- Variant 6 is slower in this model. It guards against something that the model lacks: cold JVMs timing out together on their
+  first TLS handshakes, excluding each other and all falling back to the store.
+- Variant 6 **failed the test's limit of 4 copies**. Counting the store's chunks by requester had shown that whoever the store
+  serves stays in front, so each faulty mirror in front costs a whole copy; and every mirror found each faulty peer by its own
+  timeouts. Changes 7 and 8 address those two causes.
+
+## Still open
+
+A peer that is slow but inside the 3 s timeout holds the fleet to about its own upload rate (15 s against 4.6 s).
