@@ -38,7 +38,6 @@ public final class Main {
   private static List<Class<?>> getCommandTypes() {
     List<Class<?>> types = new ArrayList<>(ShellCommand.getClientCommandTypes());
 
-    types.addAll(AdminCommands.getTypes());
     types.addAll(TransferCommands.getTypes());
     types.add(ShellCommand.class);
     types.add(ClusterCommand.class);

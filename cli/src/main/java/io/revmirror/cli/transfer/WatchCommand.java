@@ -33,6 +33,12 @@ final class WatchCommand extends Subcommand {
       description = "Stop after the commit that has change N.")
   long maxChangeCount = Long.MAX_VALUE;
 
+  @Option(
+      names = "--after",
+      paramLabel = "REVISION",
+      description = "Start after this revision. Default: the current one.")
+  long afterRevision;
+
   private long changeCount;
 
   @Override
@@ -40,11 +46,15 @@ final class WatchCommand extends Subcommand {
     if (maxChangeCount < 1) {
       throw new IllegalArgumentException("--limit must be positive: " + maxChangeCount);
     }
+    if (afterRevision < 0) {
+      throw new IllegalArgumentException("--after must not be negative: " + afterRevision);
+    }
     List<Endpoint> endpoints = new ArrayList<>(getInvocation().getEndpoints());
     Collections.shuffle(endpoints);
     try (Environment environment = SystemEnvironment.create(getInvocation().getTlsConfig())) {
       new WatchStream(
               environment,
+              afterRevision,
               revision -> getErrorOutput().println("watching after revision " + revision),
               this::printBatch)
           .followStream(endpoints);
@@ -56,7 +66,7 @@ final class WatchCommand extends Subcommand {
     byte[] keyPrefix = Keys.fromString(prefix);
     ChangeCursor cursor = batch.openCursor();
     while (changeCount < maxChangeCount && cursor.nextCommit()) {
-      while (cursor.nextChange()) {
+      while (cursor.getRevision() > afterRevision && cursor.nextChange()) {
         boolean isRowChange =
             cursor.getType() == ChangeType.PUT_ROW || cursor.getType() == ChangeType.DELETE_ROW;
         if (isRowChange && Keys.hasPrefix(cursor.copyKey(), keyPrefix)) {

@@ -1,11 +1,11 @@
 package io.revmirror.cli.transfer;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.cli.command.CommandException;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.Hello;
@@ -43,14 +43,24 @@ final class WatchStream implements RpcListener {
   private final Predicate<ChangeBatch> consumer;
   private @Nullable UUID clusterId;
   private long lastReplyNanos;
-  private volatile @Nullable Subscribe position;
+  private volatile long revision;
+  private boolean hasStarted;
   private volatile @Nullable Failure streamFailure;
   private volatile boolean isFinished;
 
-  /** Creates a stream that ends when {@code consumer} returns false. */
-  WatchStream(Environment environment, LongConsumer onStart, Predicate<ChangeBatch> consumer) {
+  /**
+   * Creates a stream that ends when {@code consumer} returns false.
+   *
+   * @param afterRevision 0 for the current revision; the first batch may begin before it
+   */
+  WatchStream(
+      Environment environment,
+      long afterRevision,
+      LongConsumer onStart,
+      Predicate<ChangeBatch> consumer) {
     this.environment = environment;
     this.loop = environment.createEventLoop("watch");
+    this.revision = afterRevision;
     this.onStart = onStart;
     this.consumer = consumer;
   }
@@ -79,7 +89,7 @@ final class WatchStream implements RpcListener {
     }
     if (message instanceof BatchFrame(ChangeBatch batch)) {
       isFinished = !consumer.test(batch);
-      position = new Subscribe(batch.getRevision(), batch.getHistoryHash());
+      revision = batch.getRevision();
     } else if (message instanceof Failure failure) {
       streamFailure = failure;
     }
@@ -113,17 +123,25 @@ final class WatchStream implements RpcListener {
   }
 
   private void subscribe(RpcConnection connection) {
-    if (position == null) {
-      ProbeReply current = sendProbe(connection);
-      position = new Subscribe(current.revision(), current.historyHash());
-      onStart.accept(current.revision());
+    if (!hasStarted) {
+      long currentRevision = sendProbe(connection).revision();
+      if (revision > currentRevision) {
+        throw new CommandException(
+            ErrorCode.FUTURE_REVISION,
+            "revision " + revision + " is above the current revision " + currentRevision);
+      }
+      if (revision == 0) {
+        revision = currentRevision;
+      }
+      hasStarted = true;
+      onStart.accept(revision);
     }
-    connection.call(requireNonNull(position), Subscribed.class, CALL_TIMEOUT_NANOS).join();
+    connection.call(new Subscribe(revision, 0, false), Subscribed.class, CALL_TIMEOUT_NANOS).join();
   }
 
   private ProbeReply sendProbe(RpcConnection connection) {
-    Subscribe current = position;
-    Probe probe = new Probe(current == null ? 0 : current.revision(), "WATCHING", 0, 0);
+
+    Probe probe = new Probe(revision, "WATCHING", 0, 0);
     ProbeReply reply = connection.call(probe, ProbeReply.class, CALL_TIMEOUT_NANOS).join();
     lastReplyNanos = environment.nanoTime();
     return reply;
@@ -133,7 +151,7 @@ final class WatchStream implements RpcListener {
     RpcException error =
         errors.stream().filter(WatchStream::isPermanent).findFirst().orElse(errors.getLast());
     if (isPermanent(error)
-        || position == null
+        || !hasStarted
         || environment.nanoTime() - lastReplyNanos > UNAVAILABLE_TIMEOUT_NANOS) {
       throw new CommandException(error.getCode(), String.valueOf(error.getMessage()));
     }

@@ -40,6 +40,10 @@ class WatchCommandTest {
 
       assertThat(watch.waitForOutput().replace('"', '\'').lines())
           .containsExactlyElementsOf(expectedLines);
+      assertThat(CommandRun.start(cluster, "watch", "--after=2", "--limit=2").waitForOutput())
+          .isEqualTo("3\tput\tb/1\tnot watched\n4\tdelete\ta/1\n");
+      assertThat(CommandRun.start(cluster, "watch", "--after=99").waitForError())
+          .contains("FUTURE_REVISION");
     }
   }
 }

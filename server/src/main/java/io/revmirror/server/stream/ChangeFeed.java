@@ -170,6 +170,9 @@ public final class ChangeFeed implements History {
 
   private @Nullable Failure checkRequest(Subscribe request) {
     long revision = request.revision();
+    if (!request.isReplica()) {
+      return revision < getOldestRevision() ? createCompactedFailure(revision) : null;
+    }
     if (revision == INITIAL_REVISION && checkpointRevision > INITIAL_REVISION) {
       return new Failure(
           ErrorCode.COMPACTED,

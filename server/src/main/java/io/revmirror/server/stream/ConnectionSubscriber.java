@@ -10,12 +10,14 @@ import io.revmirror.protocol.stream.Subscribe;
 /** Pushes batches to a mirror, after checking that each continues the mirror's history. */
 final class ConnectionSubscriber implements BatchSubscriber {
   private final Connection connection;
+  private final boolean isReplica;
   private long revision;
   private long historyHash;
   private boolean hasFailed;
 
   ConnectionSubscriber(Connection connection, Subscribe request) {
     this.connection = connection;
+    this.isReplica = request.isReplica();
     this.revision = request.revision();
     this.historyHash = request.historyHash();
   }
@@ -33,7 +35,8 @@ final class ConnectionSubscriber implements BatchSubscriber {
 
   @Override
   public void onBatch(ChangeBatch batch) {
-    if (batch.getBaseRevision() != revision || batch.getBaseHistoryHash() != historyHash) {
+    if (isReplica
+        && (batch.getBaseRevision() != revision || batch.getBaseHistoryHash() != historyHash)) {
       onFailure(createMismatchFailure(revision));
       return;
     }

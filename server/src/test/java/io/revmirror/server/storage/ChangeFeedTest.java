@@ -29,6 +29,7 @@ class ChangeFeedTest extends StorageTestBase {
     }
 
     node.commitThrough(40);
+    scheduler.runForMillis(10); // Longer than the coalescing interval.
 
     connectionsByRevision.forEach(
         (revision, connection) ->
