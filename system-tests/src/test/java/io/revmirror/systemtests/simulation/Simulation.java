@@ -79,6 +79,8 @@ final class Simulation {
     waitUntil("every replica has been read", () -> workload.isIdle() && operator.isIdle());
     scheduler.runFor(IDLE_DURATION_NANOS);
     workload.requireServingMirrors();
+    workload.startOutcomeCollection();
+    waitUntil("every outcome is known", workload::isIdle);
   }
 
   private void waitUntil(String description, BooleanSupplier condition) {

@@ -110,13 +110,15 @@ public final class Workload {
     startOnEveryClient(writes::runTransaction);
   }
 
-  /**
-   * Makes every client read all items. Also resolves the unknown outcomes and reads the markers.
-   */
+  /** Makes every client read all items. */
   public void startFinalReads() {
     List<ItemQuery> queries = new ArrayList<>(generator.drawQueries(3));
     queries.add(new ItemQuery.Scan("", false, Integer.MAX_VALUE));
     startOnEveryClient((application, client) -> reads.readFresh(application, client, queries));
+  }
+
+  /** Resolves the unknown outcomes and reads the markers. This must be the last read of a run. */
+  public void startOutcomeCollection() {
     Application application = drawApplication();
     startWithRetries(
         application,
