@@ -1,7 +1,9 @@
 package io.revmirror.bench;
 
+import io.revmirror.bench.bulk.BulkCommand;
 import io.revmirror.bench.failover.FailoverCommand;
 import io.revmirror.bench.fleet.FleetCommand;
+import io.revmirror.bench.hot.HotCommand;
 import io.revmirror.bench.operations.OperationsCommand;
 import io.revmirror.bench.plot.PlotCommand;
 import io.revmirror.bench.reads.ReadsCommand;
@@ -30,6 +32,8 @@ import picocli.CommandLine.Command;
       FailoverCommand.class,
       ReloadCommand.class,
       OperationsCommand.class,
+      HotCommand.class,
+      BulkCommand.class,
       WorkerCommand.class,
       PlotCommand.class,
     })

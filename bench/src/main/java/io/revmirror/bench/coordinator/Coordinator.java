@@ -79,7 +79,12 @@ public final class Coordinator {
    * Like {@link #runPhase(List)}, and runs {@code action} on this machine from the phase's start.
    */
   public PhaseResult runPhase(List<Workload> workloads, PhaseAction action) throws Exception {
-    Duration measured = Duration.ofSeconds(options.measuredSeconds);
+    return runPhase(workloads, Duration.ofSeconds(options.measuredSeconds), action);
+  }
+
+  /** Like {@link #runPhase(List, PhaseAction)}, with {@code measured} instead of the option. */
+  public PhaseResult runPhase(List<Workload> workloads, Duration measured, PhaseAction action)
+      throws Exception {
     Progress.printLine(
         "running %s for %d + %d s"
             .formatted(workloads, nextWarmUp.toSeconds(), measured.toSeconds()));

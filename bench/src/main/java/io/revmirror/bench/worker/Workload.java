@@ -2,8 +2,10 @@ package io.revmirror.bench.worker;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.revmirror.bench.bulk.BulkTable;
 import io.revmirror.bench.failover.SourceNodeSampling;
 import io.revmirror.bench.fleet.FleetWorkload;
+import io.revmirror.bench.hot.HotWorkload;
 import io.revmirror.bench.reload.ReloadWorkload;
 import io.revmirror.bench.system.Tasks;
 import java.util.List;
@@ -15,6 +17,8 @@ import java.util.List;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 @JsonSubTypes({
   @JsonSubTypes.Type(FleetWorkload.class),
+  @JsonSubTypes.Type(HotWorkload.class),
+  @JsonSubTypes.Type(BulkTable.class),
   @JsonSubTypes.Type(SourceNodeSampling.class),
   @JsonSubTypes.Type(ReloadWorkload.class),
 })

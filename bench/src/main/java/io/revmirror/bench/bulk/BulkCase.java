@@ -1,0 +1,17 @@
+package io.revmirror.bench.bulk;
+
+/** A kind of unpaced job. */
+enum BulkCase {
+  /** A bulk writer inserts indexed rows, and overwrites them once the table is full. */
+  LOAD,
+  /** Like {@link #LOAD}, in single commits close to the size limit. */
+  LARGE_COMMITS,
+  /** A bulk writer deletes the whole table. */
+  DELETE,
+  /** The store builds a second copy of each index of the data set. */
+  BACKFILL,
+  /** Keys that are never reused are inserted, rewritten with another size, and deleted. */
+  CHURN,
+  /** Like {@link #LOAD}, while one more mirror is suspended for nine tenths of the time. */
+  SLOW_MIRROR
+}

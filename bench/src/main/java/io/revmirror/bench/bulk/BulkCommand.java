@@ -1,0 +1,146 @@
+package io.revmirror.bench.bulk;
+
+import io.revmirror.bench.coordinator.Coordinator;
+import io.revmirror.bench.coordinator.PhaseResult;
+import io.revmirror.bench.coordinator.ScenarioCommand;
+import io.revmirror.bench.coordinator.ScenarioOptions;
+import io.revmirror.bench.driver.revmirror.RevmirrorWriter;
+import io.revmirror.bench.fleet.FleetReport;
+import io.revmirror.bench.fleet.FleetWorkload;
+import io.revmirror.bench.report.Latencies;
+import io.revmirror.bench.report.Progress;
+import io.revmirror.bench.report.Report;
+import io.revmirror.bench.system.Processes;
+import io.revmirror.bench.system.Tasks;
+import io.revmirror.bench.system.Timing;
+import io.revmirror.bench.worker.Phase;
+import io.revmirror.bench.worker.WorkerRole;
+import io.revmirror.client.StoreClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs each job during the measured part of a fleet phase, then checks every mirror's copy. */
+@Command(name = "bulk", description = "An unpaced bulk job runs during the fleet load.")
+public final class BulkCommand extends ScenarioCommand {
+  private static final Duration SLOW_MIRROR_SUSPENDED = Duration.ofMillis(180);
+  private static final Duration SLOW_MIRROR_RUNNING = Duration.ofMillis(20);
+
+  @Option(names = "--rate", paramLabel = "R", description = "Transactions a second in the fleet.")
+  private int rate = 6000;
+
+  @Option(
+      names = "--bulk-rows",
+      paramLabel = "N",
+      description = "Rows in the table that the jobs write.")
+  private int bulkRowCount = 999_999;
+
+  @Option(
+      names = "--cases",
+      split = ",",
+      paramLabel = "CASE",
+      defaultValue = "LOAD",
+      description = "One phase for each of: ${COMPLETION-CANDIDATES}. The last gives the summary.")
+  private List<BulkCase> bulkCases = List.of();
+
+  @Override
+  protected void validateOptions() {
+    ScenarioOptions.requireAtLeast("--rate", rate, 1);
+    ScenarioOptions.requireAtLeast("--bulk-rows", bulkRowCount, 1);
+  }
+
+  @Override
+  protected Map<WorkerRole, Integer> getAdditionalWorkerCounts() {
+    return Map.of(WorkerRole.PASSIVE_MIRROR, bulkCases.contains(BulkCase.SLOW_MIRROR) ? 1 : 0);
+  }
+
+  @Override
+  protected Report runScenario(Coordinator coordinator) throws Exception {
+    StoreClient client = ((RevmirrorWriter) coordinator.getStore().writer()).getClient();
+    coordinator.getChecker().setUnrecordedRevisionsAllowed(true);
+    BulkJobs jobs = new BulkJobs(client, bulkRowCount);
+    List<Report> phases = new ArrayList<>();
+    for (BulkCase bulkCase : bulkCases) {
+      if (bulkCase == BulkCase.DELETE) {
+        jobs.fillTable();
+      }
+      phases.add(runCase(coordinator, jobs, bulkCase));
+      coordinator.runPhase(List.of(jobs.getTable()), Duration.ofMillis(1), _ -> {});
+    }
+    // A later run on the same store starts from an empty table.
+    jobs.runJob(BulkCase.DELETE, () -> !getOptions().hasLocalCluster());
+    Report summary = new Report();
+    summary.putAll(phases.getLast());
+    if (phases.size() > 1) {
+      summary.putValue("phases", phases);
+    }
+    return summary;
+  }
+
+  private Report runCase(Coordinator coordinator, BulkJobs jobs, BulkCase bulkCase)
+      throws Exception {
+    FleetWorkload fleet = new FleetWorkload(rate, getOptions().getReadRate());
+    List<ProcessHandle> slowMirrors =
+        bulkCase == BulkCase.SLOW_MIRROR ? findSlowMirrors(coordinator) : List.of();
+    Report report = new Report();
+    report.putValue("case", bulkCase.name());
+    PhaseResult result =
+        coordinator.runPhase(
+            List.of(fleet),
+            phase ->
+                Tasks.runAll(
+                    List.of(
+                        () -> timeJob(jobs, bulkCase, phase, report),
+                        () -> throttleProcesses(slowMirrors, phase))));
+    int jobSeconds = (int) Math.ceil(report.getNumber("job_seconds"));
+    Latencies duringJob =
+        result.getCommitSummary(FleetWorkload.TRANSACTION_SERIES).getLatencies(0, jobSeconds);
+    report.putNumber("p99_during_job_ms", duringJob.getPercentileMillis(99));
+    report.putAll(FleetReport.createReport(fleet, result));
+    Progress.printLine(
+        report.formatFields(
+            "case",
+            "bulk_rows_per_second",
+            "job_seconds",
+            "p50_ms",
+            "p99_during_job_ms",
+            "propagation_p99_ms",
+            "refused_reads",
+            "full_reloads"));
+    return report;
+  }
+
+  private static void timeJob(BulkJobs jobs, BulkCase bulkCase, Phase phase, Report report)
+      throws InterruptedException {
+    phase.sleepUntil(phase.warmUpNanos());
+    long startNanos = System.nanoTime();
+    long rowCount = jobs.runJob(bulkCase, () -> phase.getElapsedNanos() < phase.durationNanos());
+    double jobSeconds = Timing.getSecondsSince(startNanos);
+    report.putNumber("bulk_rows_per_second", (double) rowCount / jobSeconds);
+    report.putNumber("job_seconds", jobSeconds);
+  }
+
+  private static List<ProcessHandle> findSlowMirrors(Coordinator coordinator) {
+    List<ProcessHandle> processes = coordinator.getLocalProcesses(WorkerRole.PASSIVE_MIRROR);
+    if (processes.isEmpty()) {
+      throw new IllegalArgumentException("case SLOW_MIRROR needs its mirrors on this machine");
+    }
+    return processes;
+  }
+
+  private static void throttleProcesses(List<ProcessHandle> processes, Phase phase)
+      throws Exception {
+    phase.sleepUntil(phase.warmUpNanos());
+    for (ProcessHandle process : processes) {
+      while (phase.getElapsedNanos() < phase.durationNanos()) {
+        Processes.pauseProcess(process);
+        Thread.sleep(SLOW_MIRROR_SUSPENDED);
+        Processes.resumeProcess(process);
+        Thread.sleep(SLOW_MIRROR_RUNNING);
+      }
+    }
+  }
+}

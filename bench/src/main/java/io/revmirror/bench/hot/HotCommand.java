@@ -1,0 +1,131 @@
+package io.revmirror.bench.hot;
+
+import io.revmirror.bench.coordinator.Coordinator;
+import io.revmirror.bench.coordinator.PhaseResult;
+import io.revmirror.bench.coordinator.ScenarioCommand;
+import io.revmirror.bench.coordinator.ScenarioOptions;
+import io.revmirror.bench.fleet.FleetReport;
+import io.revmirror.bench.fleet.FleetWorkload;
+import io.revmirror.bench.report.CommitSummary;
+import io.revmirror.bench.report.Latencies;
+import io.revmirror.bench.report.Progress;
+import io.revmirror.bench.report.Report;
+import io.revmirror.bench.worker.CommitSamples;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/**
+ * Measures the latency of an uncontended read-modify-write, then runs each case at a multiple of
+ * the rate that this latency allows. The fleet workload runs throughout as the unrelated
+ * transactions.
+ */
+@Command(
+    name = "hot",
+    description = "All mirrors contend for one index entry during the fleet load.")
+public final class HotCommand extends ScenarioCommand {
+  private static final int UNCONTENDED_RATE = 50;
+  private static final int MAX_UNCONTENDED_SECONDS = 10;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "R",
+      description = "Unrelated transactions a second in the fleet.")
+  private int rate = 6000;
+
+  @Option(
+      names = "--cases",
+      split = ",",
+      paramLabel = "CASE",
+      defaultValue = "OVERLOAD",
+      description = "One phase for each of: ${COMPLETION-CANDIDATES}. The last gives the summary.")
+  private List<HotCase> hotCases = List.of();
+
+  @Override
+  protected void validateOptions() {
+    ScenarioOptions.requireAtLeast("--rate", rate, 1);
+  }
+
+  @Override
+  protected Report runScenario(Coordinator coordinator) throws Exception {
+    FleetWorkload fleet = new FleetWorkload(rate, getOptions().getReadRate());
+    PhaseResult uncontended =
+        coordinator.runPhase(
+            List.of(fleet, new HotWorkload(HotCase.LIGHT, UNCONTENDED_RATE, 0)),
+            Duration.ofSeconds(
+                Math.min(getOptions().getMeasuredSeconds(), MAX_UNCONTENDED_SECONDS)),
+            _ -> {});
+    Latencies latencies =
+        uncontended.getCommitSummary(FleetWorkload.TRANSACTION_SERIES).getLatencies();
+    double uncontendedMillis =
+        uncontended.getCommitSummary(HotWorkload.HOT_SERIES).getLatencies().getPercentileMillis(50);
+
+    List<Report> phases = new ArrayList<>();
+    for (HotCase hotCase : hotCases) {
+      int hotRate = (int) Math.ceil(hotCase.loadFactor * 1000 / uncontendedMillis);
+      phases.add(runCase(coordinator, fleet, new HotWorkload(hotCase, hotRate, rate)));
+    }
+    Report summary = new Report();
+    summary.putNumber("uncontended_hot_p50_ms", uncontendedMillis);
+    summary.putNumber("uncontended_p99_ms", latencies.getPercentileMillis(99));
+    summary.putAll(phases.getLast());
+    if (phases.size() > 1) {
+      summary.putValue("phases", phases);
+    }
+    return summary;
+  }
+
+  private static Report runCase(Coordinator coordinator, FleetWorkload fleet, HotWorkload hot)
+      throws Exception {
+    PhaseResult result = coordinator.runPhase(List.of(fleet, hot));
+    Report report = new Report();
+    report.putValue("case", hot.hotCase().name());
+    report.putValue(
+        "hot_rate", hot.hotCase() == HotCase.GUARDED ? hot.writeRate() : hot.readModifyWriteRate());
+    CommitSummary hotSummary = result.getCommitSummary(HotWorkload.HOT_SERIES);
+    hotSummary.addToReport(report, "hot_");
+    report.putNumber("hot_attempts_per_commit_with_failures", hotSummary.getAttemptsPerCommit());
+    addCommittedFigures(report, result);
+    if (hot.hotCase() == HotCase.BLIND_WRITERS) {
+      result.getCommitSummary(HotWorkload.BLIND_SERIES).addToReport(report, "blind_");
+    }
+    report.putAll(FleetReport.createReport(fleet, result));
+    Progress.printLine(
+        report.formatFields(
+            "case",
+            "hot_rate",
+            "hot_committed_per_second",
+            "hot_attempts_per_commit",
+            "hot_committed_p99_ms",
+            "hot_min_mirror_share",
+            "p99_ms"));
+    return report;
+  }
+
+  /** Under overload most hot transactions are refused by design; these describe the others. */
+  private static void addCommittedFigures(Report report, PhaseResult result) {
+    Latencies latencies = new Latencies();
+    LongSummaryStatistics attemptCounts = new LongSummaryStatistics();
+    LongSummaryStatistics commitsByMirror = new LongSummaryStatistics();
+    for (CommitSamples samples : result.getCommitSamples(HotWorkload.HOT_SERIES)) {
+      long initialCount = attemptCounts.getCount();
+      for (int index = 0; index < samples.revisions().length; index++) {
+        long scheduledNanos = samples.scheduledNanos()[index];
+        if (samples.revisions()[index] != CommitSamples.FAILED
+            && result.phase().isMeasured(scheduledNanos)) {
+          latencies.recordNanos(samples.finishedNanos()[index] - scheduledNanos);
+          attemptCounts.accept(samples.attemptCounts()[index]);
+        }
+      }
+      commitsByMirror.accept(attemptCounts.getCount() - initialCount);
+    }
+    report.putNumber("hot_attempts_per_commit", attemptCounts.getAverage());
+    report.putNumber("hot_committed_p50_ms", latencies.getPercentileMillis(50));
+    report.putNumber("hot_committed_p99_ms", latencies.getPercentileMillis(99));
+    report.putNumber(
+        "hot_min_mirror_share", (double) commitsByMirror.getMin() / commitsByMirror.getAverage());
+  }
+}
