@@ -126,7 +126,7 @@ final class TransactionRun<T extends @Nullable Object> {
       case AttemptResult.Conflicted(Conflict conflict) -> {
         runner.conflictCount.increment();
         Futures.addCallback(
-            RetryPolicy.waitForRetry(runner.context, runner.backend, conflict, attemptCount),
+            RetryPolicy.waitForRetry(runner.backend, conflict),
             (_, _) ->
                 rerunUnlessExpired(conflict.revision(), () -> createConflictFailure(conflict)));
       }
