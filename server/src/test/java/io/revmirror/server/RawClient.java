@@ -11,6 +11,7 @@ import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Committed;
+import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.OpenSession;
 import io.revmirror.protocol.commit.SessionOpened;
 import io.revmirror.protocol.commit.Write;
@@ -81,7 +82,15 @@ public final class RawClient implements AutoCloseable {
 
   public CommitRequest createCommit(Write... writes) {
     return new CommitRequest(
-        createTransactionId(), 0, List.of(), 0, List.of(), List.of(), List.of(), List.of(writes));
+        createTransactionId(),
+        0,
+        List.of(),
+        0,
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(writes),
+        Conflict.NO_GRANT);
   }
 
   public long putRow(String key, byte[] value) {

@@ -13,6 +13,7 @@ import java.util.List;
  * @param unresolvedSequences sequences that were reported to the application as unknown; their
  *     outcomes are retained even if they are not above {@code acknowledgedSequence}
  * @param readRevision the revision at which {@code readKeys} and {@code readRanges} were read
+ * @param grantToken that of the conflict that this attempt follows, or {@link Conflict#NO_GRANT}
  */
 public record CommitRequest(
     TransactionId transactionId,
@@ -22,7 +23,8 @@ public record CommitRequest(
     List<byte[]> readKeys,
     List<ReadRange> readRanges,
     List<Guard> guards,
-    List<Write> writes)
+    List<Write> writes,
+    long grantToken)
     implements Message {
   public static CommitRequest readFrom(ByteReader reader) {
     return new CommitRequest(
@@ -33,7 +35,8 @@ public record CommitRequest(
         reader.readList(ByteReader::readBytes),
         reader.readList(ReadRange::readFrom),
         reader.readList(Guard::readFrom),
-        reader.readList(Write::readFrom));
+        reader.readList(Write::readFrom),
+        reader.readVarLong());
   }
 
   @Override
@@ -46,6 +49,7 @@ public record CommitRequest(
         .writeList(readKeys, (key, output) -> output.writeBytes(key))
         .writeList(readRanges, ReadRange::writeTo)
         .writeList(guards, Guard::writeTo)
-        .writeList(writes, Write::writeTo);
+        .writeList(writes, Write::writeTo)
+        .writeVarLong(grantToken);
   }
 }

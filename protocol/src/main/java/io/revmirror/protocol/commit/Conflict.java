@@ -10,14 +10,18 @@ import io.revmirror.protocol.Message;
  * @param space 0 for a row, otherwise an index id
  * @param key the row key or index position that changed
  * @param revision the revision at or after which a retry must read
+ * @param grantToken to be sent with the retry, which the leader briefly protects from other writes
  */
-public record Conflict(int space, byte[] key, long revision) implements Message {
+public record Conflict(int space, byte[] key, long revision, long grantToken) implements Message {
+  public static final long NO_GRANT = 0;
+
   public static Conflict readFrom(ByteReader reader) {
-    return new Conflict(reader.readVarInt(), reader.readBytes(), reader.readVarLong());
+    return new Conflict(
+        reader.readVarInt(), reader.readBytes(), reader.readVarLong(), reader.readVarLong());
   }
 
   @Override
   public void writeTo(ByteWriter writer) {
-    writer.writeVarInt(space).writeBytes(key).writeVarLong(revision);
+    writer.writeVarInt(space).writeBytes(key).writeVarLong(revision).writeVarLong(grantToken);
   }
 }

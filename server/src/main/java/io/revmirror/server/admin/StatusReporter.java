@@ -64,7 +64,9 @@ final class StatusReporter {
         view.getCatalog().definitions().stream()
             .map(index -> createIndexStatus(view, index))
             .toList(),
-        List.of());
+        driver.getLeadership().hasPipeline()
+            ? driver.getLeadership().requirePipeline().getHotEntries()
+            : List.of());
   }
 
   private ReplicaStatus createReplicaStatus(EngineView view) {

@@ -1,5 +1,6 @@
 package io.revmirror.server.commit;
 
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -33,6 +34,7 @@ final class AdmissionQueue {
   private final PriorityQueue<Entry> entries =
       new PriorityQueue<>(
           Comparator.comparingLong(Entry::finishTag).thenComparingLong(Entry::arrivalIndex));
+  private final ArrayDeque<Entry> priorityEntries = new ArrayDeque<>();
   private final Map<Long, ClientQueue> clients = new HashMap<>();
   private long virtualTime;
   private long totalBytes;
@@ -59,7 +61,15 @@ final class AdmissionQueue {
     return true;
   }
 
+  /** Queues work that was admitted earlier, behind only other such work. */
+  void addWithPriority(Operation operation) {
+    priorityEntries.add(new Entry(operation, 0, OVERHEAD_BYTES, virtualTime, arrivalCount++));
+  }
+
   Entry removeNext() {
+    if (!priorityEntries.isEmpty()) {
+      return priorityEntries.remove();
+    }
     Entry entry = entries.remove();
     virtualTime = entry.finishTag();
     totalBytes -= entry.costBytes();
@@ -72,6 +82,6 @@ final class AdmissionQueue {
   }
 
   boolean isEmpty() {
-    return entries.isEmpty();
+    return entries.isEmpty() && priorityEntries.isEmpty();
   }
 }

@@ -1,5 +1,7 @@
 package io.revmirror.server.commit;
 
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
@@ -7,6 +9,7 @@ import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Conflict;
+import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.server.state.RecentChange;
 import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.state.Session;
@@ -28,47 +31,110 @@ import org.jspecify.annotations.Nullable;
 final class CommitHandler {
   private static final int MAX_UNRESOLVED_SEQUENCES = 1 << 16;
 
+  /** Beyond this total a write is not deferred, and the grant that it affects is wasted. */
+  private static final long MAX_DEFERRED_BYTES = 32 << 20;
+
   private final PendingState pending;
   private final PendingSessions sessions;
   private final Batcher batcher;
   private final ReadValidator readValidator;
+  private final RetryScheduler retries;
+  private final HotEntries hotEntries;
   private final WriteValidator writeValidator;
+  private long deferredBytes;
 
   CommitHandler(
       ReplicatedState state,
       PendingState pending,
       PendingSessions sessions,
       Batcher batcher,
+      RetryScheduler retries,
+      HotEntries hotEntries,
       CommitConfig config) {
     this.pending = pending;
     this.sessions = sessions;
     this.batcher = batcher;
+    this.retries = retries;
+    this.hotEntries = hotEntries;
     this.readValidator = new ReadValidator(state, pending);
     this.writeValidator = new WriteValidator(pending, config.maxCommitBytes());
   }
 
   void handleCommit(CommitRequest request, Consumer<Message> receiver) {
+    boolean holdsGrant = retries.redeemGrant(request);
+    decideCommit(request, receiver, /* mayDefer= */ !holdsGrant);
+  }
+
+  private void decideCommit(CommitRequest request, Consumer<Message> receiver, boolean mayDefer) {
     Message sessionReply = checkSession(request);
     if (sessionReply != null) {
-      batcher.awaitOpenBatch(new DeferredReply(receiver, sessionReply, true));
+      replyAfterCommit(sessionReply, receiver);
       return;
     }
-    Message reply;
+    ChangeSet changes;
     try {
-      RecentChange change = readValidator.findConflict(request);
-      if (change != null) {
-        Conflict conflict = new Conflict(change.space(), change.position(), change.revision());
-        batcher.awaitRevision(change.revision(), new DeferredReply(receiver, conflict, false));
+      RecentChange conflict = readValidator.findConflict(request);
+      if (conflict != null) {
+        handleConflict(request, conflict, receiver);
         return;
       }
-      ChangeSet changes = writeValidator.validateWrites(request.guards(), request.writes());
-      sessions.commit(request.transactionId(), changes);
-      reply = new Committed(pending.getRevision());
+      changes = writeValidator.validateWrites(request.guards(), request.writes());
     } catch (CommitException e) {
       sessions.fence(request.transactionId());
-      reply = e.toFailure();
+      replyAfterCommit(e.toFailure(), receiver);
+      return;
     }
+    if (!mayDefer || !tryDeferCommit(request, changes, receiver)) {
+      sessions.commit(request.transactionId(), changes);
+      replyAfterCommit(new Committed(pending.getRevision()), receiver);
+    }
+  }
+
+  private void replyAfterCommit(Message reply, Consumer<Message> receiver) {
     batcher.awaitOpenBatch(new DeferredReply(receiver, reply, true));
+  }
+
+  private void handleConflict(
+      CommitRequest request, RecentChange change, Consumer<Message> receiver) {
+    ReadRange read = findChangedRead(request, change);
+    if (read != null) {
+      hotEntries.recordConflict(change);
+      retries.scheduleRetry(request, read, change, receiver);
+    } else {
+      Conflict reply =
+          new Conflict(change.space(), change.position(), change.revision(), Conflict.NO_GRANT);
+      batcher.awaitRevision(change.revision(), new DeferredReply(receiver, reply, false));
+    }
+  }
+
+  /** Returns the range or key that {@code change} falls in, or null if an index was dropped. */
+  private static @Nullable ReadRange findChangedRead(CommitRequest request, RecentChange change) {
+    for (ReadRange read : request.readRanges()) {
+      if (read.space() == change.space() && read.range().contains(change.position())) {
+        return read;
+      }
+    }
+    return change.space() == Keys.ROW_SPACE
+        ? new ReadRange(Keys.ROW_SPACE, KeyRange.ofKey(change.position()))
+        : null;
+  }
+
+  /** Postpones a commit that would waste another transaction's grant. It is validated again. */
+  private boolean tryDeferCommit(
+      CommitRequest request, ChangeSet changes, Consumer<Message> receiver) {
+    RetryQueue queue = retries.findProtectingQueue(changes);
+    if (queue == null || deferredBytes >= MAX_DEFERRED_BYTES) {
+      return false;
+    }
+    long requestBytes = RequestSizes.estimateBytes(request);
+    deferredBytes += requestBytes;
+    Runnable resume =
+        () -> {
+          deferredBytes -= requestBytes;
+          decideCommit(request, receiver, /* mayDefer= */ false);
+        };
+    queue.deferWrite(Operation.of(resume, receiver));
+    return true;
   }
 
   /** Returns the reply if the session state decides it, or null if the id may still commit. */

@@ -4,6 +4,7 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.admin.HotEntryStatus;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.OpenSession;
 import io.revmirror.protocol.commit.ResolveRequest;
@@ -16,6 +17,7 @@ import io.revmirror.server.stream.History;
 import io.revmirror.server.validation.BackfillStep;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.PendingState;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,8 @@ public final class CommitPipeline {
   private final PendingState pending;
   private final Batcher batcher;
   private final PendingSessions sessions;
+  private final RetryScheduler retries;
+  private final HotEntries hotEntries;
   private final CommitHandler commitHandler;
   private final OutcomeResolver resolver;
   private final IndexBackfill backfill;
@@ -75,7 +79,11 @@ public final class CommitPipeline {
     this.pending = new PendingState(state.getEngine());
     this.batcher = new Batcher(state, pending, config, proposer);
     this.sessions = new PendingSessions(state.copySessions(), pending, batcher, environment);
-    this.commitHandler = new CommitHandler(state, pending, sessions, batcher, config);
+    this.retries =
+        new RetryScheduler(pending, batcher, environment, coreLoop, this::enqueueWithPriority);
+    this.hotEntries = new HotEntries(pending);
+    this.commitHandler =
+        new CommitHandler(state, pending, sessions, batcher, retries, hotEntries, config);
     this.resolver = new OutcomeResolver(pending, sessions, batcher, history, coreLoop);
     this.backfill = new IndexBackfill(pending, batcher, config.maxCommitBytes());
   }
@@ -90,17 +98,7 @@ public final class CommitPipeline {
     enqueue(
         clientId,
         request instanceof CommitRequest commit ? RequestSizes.estimateBytes(commit) : 0,
-        new Operation() {
-          @Override
-          public void execute() {
-            handleRequest(request, receiver);
-          }
-
-          @Override
-          public void refuse(Failure refusal) {
-            receiver.accept(refusal);
-          }
-        });
+        Operation.of(() -> handleRequest(request, receiver), receiver));
   }
 
   /** Runs {@code procedure}. The future fails with a {@link CommitException} or what it threw. */
@@ -133,10 +131,15 @@ public final class CommitPipeline {
   /** Expires sessions and resumes index builds. Call it periodically. */
   public void tick() {
     if (closeRefusal == null) {
-      sessions.advanceClock();
+      hotEntries.decayCounts(sessions.advanceClock());
       sessions.expireSessions();
       scheduleWork();
     }
+  }
+
+  /** Returns the rows and index entries with the most recent conflicts, hottest first. */
+  public List<HotEntryStatus> getHotEntries() {
+    return hotEntries.listHottest();
   }
 
   /** Stops or resumes proposing, as a leadership transfer requires. Requests wait in the queue. */
@@ -153,6 +156,7 @@ public final class CommitPipeline {
     Failure failure = new Failure(refusal, "this node is no longer the leader");
     closeRefusal = failure;
     batcher.abandonBatches(failure);
+    retries.close(failure);
     while (!queue.isEmpty()) {
       queue.removeNext().operation().refuse(failure);
     }
@@ -179,6 +183,11 @@ public final class CommitPipeline {
     } else {
       operation.refuse(QUEUE_FULL);
     }
+  }
+
+  private void enqueueWithPriority(Operation operation) {
+    queue.addWithPriority(operation);
+    scheduleTask();
   }
 
   private void scheduleWork() {

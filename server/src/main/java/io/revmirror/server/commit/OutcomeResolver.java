@@ -67,18 +67,7 @@ final class OutcomeResolver {
   }
 
   private void searchAfterCommit(HistorySearch search, Consumer<Message> receiver) {
-    batcher.awaitOpenBatch(
-        new BatchWaiter() {
-          @Override
-          public void onApplied() {
-            startSearch(search, receiver);
-          }
-
-          @Override
-          public void onAbandoned(boolean wasProposed, Failure refusal) {
-            receiver.accept(refusal);
-          }
-        });
+    batcher.awaitOpenBatch(BatchWaiter.of(() -> startSearch(search, receiver), receiver));
   }
 
   private void startSearch(HistorySearch search, Consumer<Message> receiver) {

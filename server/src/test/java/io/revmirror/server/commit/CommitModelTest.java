@@ -64,6 +64,7 @@ class CommitModelTest {
         TestTransaction request = transaction.getRequest();
         attempts.add(new Attempt(request.getId(), transaction.applyToModel(), request.submit()));
         submitScan(leader, model, random);
+        expireGrant(leader, attempts.getLast());
         while (random.nextInt(3) == 0) {
           leader.commitNext();
         }
@@ -99,7 +100,15 @@ class CommitModelTest {
                   assertThat(result.value()).isEqualTo(expected.size());
                   assertThat(actual).isEqualTo(expected.stream().limit(limit).toList());
                 }));
-    leader.advanceTime(Duration.ofSeconds(10));
+    leader.advanceTime(Duration.ZERO);
+  }
+
+  /** A conflict's grant would defer later writes, and the model assumes the order of submission. */
+  private static void expireGrant(TestLeader leader, Attempt attempt) {
+    if (attempt.expectedResult() == ErrorCode.CONFLICT) {
+      while (!attempt.reply().isDone() && leader.commitNext()) {}
+      leader.advanceTime(Duration.ofSeconds(1));
+    }
   }
 
   private void checkTerm(TestLeader leader, StoreModel model) {

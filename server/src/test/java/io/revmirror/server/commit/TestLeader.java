@@ -70,9 +70,11 @@ final class TestLeader implements History, AutoCloseable {
     return reply;
   }
 
-  /** Submits {@code request}, commits everything and returns the reply. */
+  /** Submits {@code request}, commits everything, lets grants expire and returns the reply. */
   Message call(long clientId, Message request) {
     CompletableFuture<Message> reply = submit(clientId, request);
+    commitAll();
+    advanceTime(Duration.ofSeconds(1));
     commitAll();
     return reply.resultNow();
   }

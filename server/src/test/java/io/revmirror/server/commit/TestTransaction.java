@@ -31,6 +31,7 @@ final class TestTransaction {
   private final List<Guard> guards = new ArrayList<>();
   private final List<Write> writes = new ArrayList<>();
   private long acknowledgedSequence;
+  private long grantToken = Conflict.NO_GRANT;
   private List<Long> unresolvedSequences = List.of();
 
   TestTransaction(TestLeader leader, TransactionId id, long readRevision) {
@@ -57,6 +58,11 @@ final class TestTransaction {
   TestTransaction acknowledgeEarlier(TransactionId... unresolved) {
     acknowledgedSequence = id.sequence() - 1;
     unresolvedSequences = Stream.of(unresolved).map(TransactionId::sequence).toList();
+    return this;
+  }
+
+  TestTransaction useGrant(Conflict conflict) {
+    grantToken = conflict.grantToken();
     return this;
   }
 
@@ -125,6 +131,7 @@ final class TestTransaction {
         readKeys,
         readRanges,
         guards,
-        writes);
+        writes,
+        grantToken);
   }
 }

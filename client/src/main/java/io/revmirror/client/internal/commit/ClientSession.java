@@ -55,7 +55,7 @@ final class ClientSession {
     }
   }
 
-  CommitRequest createRequest(TransactionId transactionId, CommitPayload payload) {
+  CommitRequest createRequest(TransactionId transactionId, CommitPayload payload, long grantToken) {
     return new CommitRequest(
         transactionId,
         openSequences.getFirst() - 1,
@@ -64,7 +64,8 @@ final class ClientSession {
         payload.readKeys(),
         payload.readRanges(),
         payload.guards(),
-        payload.writes());
+        payload.writes(),
+        grantToken);
   }
 
   /** Records that the store has replicated the unresolved sequences of {@code request}. */

@@ -38,6 +38,7 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
   private final SessionOpener sessionOpener;
   private final EventLoop loop;
   private final CommitPayload payload;
+  private final long grantToken;
   private final @Nullable Function<TransactionId, CompletableFuture<?>> idAnnouncer;
   private @Nullable Registration registration;
   private boolean isAnnouncing;
@@ -53,6 +54,7 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
     this.sessionOpener = sessionOpener;
     this.loop = context.getLoop();
     this.payload = submission.payload();
+    this.grantToken = submission.grantToken();
     this.idAnnouncer = submission.idAnnouncer();
   }
 
@@ -121,7 +123,7 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
 
   private void sendCommit(
       RpcConnection leader, ClientSession session, TransactionId transactionId) {
-    CommitRequest request = session.createRequest(transactionId, payload);
+    CommitRequest request = session.createRequest(transactionId, payload, grantToken);
     mayCommit = true;
     sendRequest(
         leader,

@@ -13,5 +13,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record CommitSubmission(
     CommitPayload payload,
+    long grantToken,
     long deadlineNanos,
     @Nullable Function<TransactionId, CompletableFuture<?>> idAnnouncer) {}

@@ -38,6 +38,7 @@ final class TransactionRun<T extends @Nullable Object> {
   private final CompletableFuture<CommitResult<T>> result = new CompletableFuture<>();
   private int attemptCount;
   private int expiredViewCount;
+  private long grantToken = Conflict.NO_GRANT;
 
   TransactionRun(TransactionRunner runner, Function<TransactionBuffer, T> body, Executor executor) {
     this.runner = runner;
@@ -94,6 +95,7 @@ final class TransactionRun<T extends @Nullable Object> {
     CommitSubmission submission =
         new CommitSubmission(
             buffer.buildPayload(),
+            grantToken,
             deadlineNanos,
             action == null
                 ? null
@@ -125,6 +127,7 @@ final class TransactionRun<T extends @Nullable Object> {
       case AttemptResult.Aborted aborted -> rerunUnlessExpired(0, aborted::cause);
       case AttemptResult.Conflicted(Conflict conflict) -> {
         runner.conflictCount.increment();
+        grantToken = conflict.grantToken();
         Futures.addCallback(
             RetryPolicy.waitForRetry(runner.backend, conflict),
             (_, _) ->

@@ -1,0 +1,127 @@
+package io.revmirror.server.commit;
+
+import static io.revmirror.server.commit.TestTransaction.assertFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.admin.HotEntryStatus;
+import io.revmirror.protocol.commit.Committed;
+import io.revmirror.protocol.commit.Conflict;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RetryGrantTest {
+  private final TestLeader leader = new TestLeader(TestLeader.CONFIG);
+  private final TestSession session = new TestSession(leader);
+  private final IndexDefinition byOwner =
+      session.createIndex(IndexSpec.of("by_owner", "d/", IndexField.ofJson("/owner")));
+  private final long staleRevision = leader.getView().getRevision();
+  private int deviceCount;
+
+  @BeforeEach
+  void changeTheEntry() {
+    addDevice(session.beginTransaction()).expectCommit();
+  }
+
+  @AfterEach
+  void closeLeader() {
+    leader.close();
+  }
+
+  @Test
+  void everyRetrySucceedsInArrivalOrderDespiteBlindWriters() {
+    var conflicts = new ArrayDeque<>(submitConflicts(5));
+    while (!conflicts.isEmpty()) {
+      var granted = conflicts.remove();
+      var blindWrite = addDevice(session.beginTransaction()).submit();
+      var unrelated = session.beginTransaction().putRow("d/x", "{'owner':'globex'}").submit();
+      leader.commitAll();
+      assertThat(unrelated).isDone();
+      assertThat(blindWrite).isNotDone();
+      assertThat(conflicts).noneMatch(CompletableFuture::isDone);
+
+      var retry = submitRetry(granted);
+      leader.commitAll();
+      long revision = ((Committed) retry.resultNow()).revision();
+      assertThat(blindWrite.resultNow()).isEqualTo(new Committed(revision + 1));
+    }
+    assertThat(leader.getPipeline().getHotEntries())
+        .containsExactly(new HotEntryStatus("by_owner", "[acme]", 5));
+  }
+
+  @Test
+  void expiredGrantReleasesWritersAndTheNextOneFitsTheSlowClient() {
+    var conflict = submitConflicts(1).getFirst();
+    var lateRetry = submitSlowRetry(conflict);
+    assertThat(lateRetry.resultNow()).isInstanceOf(Conflict.class);
+    assertThat(submitSlowRetry(lateRetry).resultNow()).isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void grantDoesNotSkipValidation() {
+    Conflict conflict = (Conflict) submitConflicts(1).getFirst().resultNow();
+    addDevice(session.beginTransactionAt(staleRevision).readEntry(byOwner, "acme"))
+        .useGrant(conflict)
+        .expectConflict();
+  }
+
+  @Test
+  void excessLoadIsRefusedAtOnceAndNobodyWaitsForeverBehindDeadClients() {
+    var conflicts = submitConflicts(2000);
+    assertFailure(conflicts.getLast().resultNow(), ErrorCode.OVERLOADED);
+    leader.advanceTime(Duration.ofSeconds(4));
+    assertThat(conflicts).allMatch(CompletableFuture::isDone);
+  }
+
+  @Test
+  void lossOfQuorumRefusesWaitersAndDeferredWrites() {
+    var conflicts = submitConflicts(2);
+    var blindWrite = addDevice(session.beginTransaction()).submit();
+    leader.getPipeline().close(ErrorCode.NO_QUORUM);
+    leader.advanceTime(Duration.ofSeconds(1));
+
+    assertFailure(conflicts.getLast().resultNow(), ErrorCode.NO_QUORUM);
+    assertFailure(blindWrite.resultNow(), ErrorCode.NO_QUORUM);
+    assertThat(leader.commitNext()).isFalse();
+  }
+
+  private TestTransaction addDevice(TestTransaction transaction) {
+    return transaction.putRow("d/" + deviceCount++, "{'owner':'acme'}");
+  }
+
+  private List<CompletableFuture<Message>> submitConflicts(int count) {
+    return Stream.generate(
+            () ->
+                addDevice(session.beginTransactionAt(staleRevision).readEntry(byOwner, "acme"))
+                    .submit())
+        .limit(count)
+        .toList();
+  }
+
+  private CompletableFuture<Message> submitRetry(CompletableFuture<Message> conflictReply) {
+    Conflict conflict = (Conflict) conflictReply.resultNow();
+    return addDevice(session.beginTransactionAt(conflict.revision()).readEntry(byOwner, "acme"))
+        .useGrant(conflict)
+        .submit();
+  }
+
+  /** Retries after 50 ms, during which a blind write arrives. */
+  private CompletableFuture<Message> submitSlowRetry(CompletableFuture<Message> conflictReply) {
+    var blindWrite = addDevice(session.beginTransaction()).submit();
+    leader.advanceTime(Duration.ofMillis(50));
+    var retry = submitRetry(conflictReply);
+    leader.commitAll();
+    assertThat(blindWrite.resultNow()).isInstanceOf(Committed.class);
+    return retry;
+  }
+}
