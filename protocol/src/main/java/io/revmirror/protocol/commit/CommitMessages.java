@@ -13,7 +13,8 @@ public final class CommitMessages {
           new MessageType<>(33, Committed.class, Committed::readFrom),
           new MessageType<>(34, Conflict.class, Conflict::readFrom),
           new MessageType<>(35, ResolveRequest.class, ResolveRequest::readFrom),
-          new MessageType<>(36, Resolved.class, Resolved::readFrom));
+          new MessageType<>(36, Resolved.class, Resolved::readFrom),
+          new MessageType<>(37, MirrorProgress.class, MirrorProgress::readFrom));
 
   private CommitMessages() {}
 }

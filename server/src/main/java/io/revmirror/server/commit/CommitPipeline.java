@@ -4,8 +4,10 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.Success;
 import io.revmirror.protocol.admin.HotEntryStatus;
 import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.commit.MirrorProgress;
 import io.revmirror.protocol.commit.OpenSession;
 import io.revmirror.protocol.commit.ResolveRequest;
 import io.revmirror.protocol.commit.SessionOpened;
@@ -20,13 +22,12 @@ import io.revmirror.server.validation.PendingState;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The write path of one leader in one term. Confined to the core loop.
  *
  * <pre>
- * submit -> AdmissionQueue -> CommitHandler (validate, derive) -> Batcher -> proposer
+ * submit -> OperationScheduler -> CommitHandler (validation) -> Batcher -> proposer
  *                                                     reply <- onApplied <- Raft commit
  * </pre>
  *
@@ -38,15 +39,8 @@ public final class CommitPipeline {
   private static final long BACKFILL_CLIENT_ID = Long.MIN_VALUE;
   private static final long ADMIN_CLIENT_ID = Long.MIN_VALUE + 1;
 
-  /** The request bytes validated in one loop task, after which Raft messages get their turn. */
-  private static final int BYTES_PER_TASK = 128 << 10;
-
-  private static final Failure QUEUE_FULL =
-      new Failure(ErrorCode.OVERLOADED, "the leader's commit queue is full");
-
   private final CommitConfig config;
-  private final EventLoop coreLoop;
-  private final AdmissionQueue queue = new AdmissionQueue();
+  private final Environment environment;
   private final PendingState pending;
   private final Batcher batcher;
   private final PendingSessions sessions;
@@ -55,11 +49,9 @@ public final class CommitPipeline {
   private final CommitHandler commitHandler;
   private final OutcomeResolver resolver;
   private final IndexBackfill backfill;
-  private boolean isTaskScheduled;
-  private boolean isPaused;
-
-  /** The answer to all requests once the pipeline is closed. */
-  private @Nullable Failure closeRefusal;
+  private final MirrorLagMonitor mirrorLag = new MirrorLagMonitor();
+  private final BulkPacer pacer;
+  private final OperationScheduler scheduler;
 
   /**
    * Starts a term's pipeline.
@@ -75,12 +67,14 @@ public final class CommitPipeline {
       History history,
       Consumer<ChangeBatch> proposer) {
     this.config = config;
-    this.coreLoop = coreLoop;
+    this.environment = environment;
     this.pending = new PendingState(state.getEngine());
     this.batcher = new Batcher(state, pending, config, proposer);
     this.sessions = new PendingSessions(state.copySessions(), pending, batcher, environment);
+    this.pacer = new BulkPacer(mirrorLag, environment.nanoTime());
+    this.scheduler = new OperationScheduler(batcher, sessions, pacer, environment, coreLoop);
     this.retries =
-        new RetryScheduler(pending, batcher, environment, coreLoop, this::enqueueWithPriority);
+        new RetryScheduler(pending, batcher, environment, coreLoop, scheduler::enqueueWithPriority);
     this.hotEntries = new HotEntries(pending);
     this.commitHandler =
         new CommitHandler(state, pending, sessions, batcher, retries, hotEntries, config);
@@ -89,16 +83,17 @@ public final class CommitPipeline {
   }
 
   /**
-   * Handles an {@link OpenSession}, {@link CommitRequest} or {@link ResolveRequest}.
+   * Handles an {@link OpenSession}, {@link CommitRequest}, {@link ResolveRequest} or {@link
+   * MirrorProgress}.
    *
    * @param clientId the unit of fair admission, such as a connection
    * @param receiver gets exactly one reply, on the core loop
    */
   public void submit(long clientId, Message request, Consumer<Message> receiver) {
-    enqueue(
+    scheduler.enqueue(
         clientId,
         request instanceof CommitRequest commit ? RequestSizes.estimateBytes(commit) : 0,
-        Operation.of(() -> handleRequest(request, receiver), receiver));
+        Operation.of(() -> handleRequest(clientId, request, receiver), receiver));
   }
 
   /** Runs {@code procedure}. The future fails with a {@link CommitException} or what it threw. */
@@ -106,7 +101,7 @@ public final class CommitPipeline {
       long clientId, int requestBytes, Procedure<T> procedure) {
     ProcedureCall<T> call =
         new ProcedureCall<>(procedure, pending, batcher, config.maxCommitBytes());
-    enqueue(clientId, requestBytes, call);
+    scheduler.enqueue(clientId, requestBytes, call);
     return call.getFuture();
   }
 
@@ -122,7 +117,8 @@ public final class CommitPipeline {
 
   /** Sends the replies that waited for {@code batch}. Call it right after the state applied it. */
   public void onApplied(ChangeBatch batch) {
-    if (closeRefusal == null) {
+    if (!scheduler.isClosed()) {
+      mirrorLag.recordBatch(batch, environment.nanoTime());
       batcher.completeBatch(batch);
       scheduleWork();
     }
@@ -130,7 +126,8 @@ public final class CommitPipeline {
 
   /** Expires sessions and resumes index builds. Call it periodically. */
   public void tick() {
-    if (closeRefusal == null) {
+    if (!scheduler.isClosed()) {
+      pacer.adjustRate(environment.nanoTime());
       hotEntries.decayCounts(sessions.advanceClock());
       sessions.expireSessions();
       scheduleWork();
@@ -144,25 +141,21 @@ public final class CommitPipeline {
 
   /** Stops or resumes proposing, as a leadership transfer requires. Requests wait in the queue. */
   public void setPaused(boolean paused) {
-    isPaused = paused;
-    scheduleTask();
+    scheduler.setPaused(paused);
   }
 
   /** Answers every request: as unknown if it was proposed, and otherwise with {@code refusal}. */
   public void close(ErrorCode refusal) {
-    if (closeRefusal != null) {
+    if (scheduler.isClosed()) {
       return;
     }
     Failure failure = new Failure(refusal, "this node is no longer the leader");
-    closeRefusal = failure;
+    scheduler.close(failure);
     batcher.abandonBatches(failure);
     retries.close(failure);
-    while (!queue.isEmpty()) {
-      queue.removeNext().operation().refuse(failure);
-    }
   }
 
-  private void handleRequest(Message request, Consumer<Message> receiver) {
+  private void handleRequest(long clientId, Message request, Consumer<Message> receiver) {
     switch (request) {
       case CommitRequest commit -> commitHandler.handleCommit(commit, receiver);
       case ResolveRequest resolve -> resolver.resolveOutcome(resolve.transactionId(), receiver);
@@ -170,60 +163,19 @@ public final class CommitPipeline {
         SessionOpened reply = new SessionOpened(sessions.openSession());
         batcher.awaitOpenBatch(new DeferredReply(receiver, reply, false));
       }
+      case MirrorProgress progress -> {
+        mirrorLag.recordProgress(clientId, progress.revision(), environment.nanoTime());
+        receiver.accept(new Success());
+      }
       default ->
           throw new IllegalArgumentException(request.getClass() + " is not a commit message");
     }
   }
 
-  private void enqueue(long clientId, long requestBytes, Operation operation) {
-    if (closeRefusal != null) {
-      operation.refuse(closeRefusal);
-    } else if (queue.offer(clientId, requestBytes, operation)) {
-      scheduleTask();
-    } else {
-      operation.refuse(QUEUE_FULL);
-    }
-  }
-
-  private void enqueueWithPriority(Operation operation) {
-    queue.addWithPriority(operation);
-    scheduleTask();
-  }
-
   private void scheduleWork() {
     if (backfill.tryBeginStep()) {
-      enqueue(BACKFILL_CLIENT_ID, BackfillStep.STEP_BYTES, backfill);
+      scheduler.enqueue(BACKFILL_CLIENT_ID, BackfillStep.STEP_BYTES, backfill);
     }
-    scheduleTask();
-  }
-
-  private void scheduleTask() {
-    if (!isTaskScheduled && isActive() && (canExecute() || batcher.canPropose())) {
-      isTaskScheduled = true;
-      coreLoop.execute(this::runTask);
-    }
-  }
-
-  private void runTask() {
-    isTaskScheduled = false;
-    long clockMillis = sessions.advanceClock();
-    long executedBytes = 0;
-    while (isActive() && canExecute() && executedBytes < BYTES_PER_TASK) {
-      AdmissionQueue.Entry entry = queue.removeNext();
-      executedBytes += entry.costBytes();
-      entry.operation().execute();
-    }
-    if (isActive() && batcher.canPropose()) {
-      batcher.proposeOpenBatch(clockMillis);
-    }
-    scheduleTask();
-  }
-
-  private boolean isActive() {
-    return closeRefusal == null && !isPaused;
-  }
-
-  private boolean canExecute() {
-    return !queue.isEmpty() && batcher.hasCapacity();
+    scheduler.scheduleTask();
   }
 }

@@ -12,6 +12,7 @@ import io.revmirror.protocol.admin.StatusRequest;
 import io.revmirror.protocol.cluster.ForwardedPayload;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Guard;
+import io.revmirror.protocol.commit.MirrorProgress;
 import io.revmirror.protocol.commit.OpenSession;
 import io.revmirror.protocol.commit.ResolveRequest;
 import io.revmirror.protocol.commit.Write;
@@ -66,7 +67,12 @@ final class AccessPolicy {
       case CommitRequest commit -> checkCommit(commit);
       case OpenSession _, ResolveRequest _ -> checkRole(identity, Role.WRITER);
       case ViewRequest _, CloseView _ -> null;
-      case Probe _, Subscribe _, StreamDemand _, SnapshotRequest _, StatusRequest _ ->
+      case Probe _,
+          MirrorProgress _,
+          Subscribe _,
+          StreamDemand _,
+          SnapshotRequest _,
+          StatusRequest _ ->
           identity.canReadAll() ? null : createPrefixDenial(identity);
       case AdminRequest _ -> checkRole(identity, Role.ADMIN);
       case ForwardedPayload _ -> checkRole(identity, Role.NODE);

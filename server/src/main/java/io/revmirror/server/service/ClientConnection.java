@@ -10,6 +10,7 @@ import io.revmirror.protocol.admin.AdminRequest;
 import io.revmirror.protocol.admin.MirrorStatus;
 import io.revmirror.protocol.cluster.ForwardedPayload;
 import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.commit.MirrorProgress;
 import io.revmirror.protocol.commit.OpenSession;
 import io.revmirror.protocol.commit.ResolveRequest;
 import io.revmirror.protocol.read.CloseView;
@@ -69,7 +70,7 @@ final class ClientConnection {
     }
     switch (request) {
       case CommitRequest commit -> submitCommit(requestId, commit);
-      case OpenSession _, ResolveRequest _ ->
+      case OpenSession _, ResolveRequest _, MirrorProgress _ ->
           submitToPipeline(request, inFlight.beginRequest(requestId, 0));
       case Probe probe -> answerProbe(probe, inFlight.beginRequest(requestId, 0));
       case ViewRequest read ->

@@ -14,6 +14,7 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.Write;
 import io.revmirror.server.index.IndexVerifier;
+import java.time.Duration;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +33,7 @@ class IndexBackfillTest {
         leader.commitNext();
         while (!findIndex(leader).isReady()) {
           submitRandomUpdates(session, random);
+          leader.advanceTime(Duration.ofMillis(20));
           switch (random.nextInt(10)) {
             case 0 -> leader.changeLeader(random.nextInt(3));
             case 1, 2 -> {}

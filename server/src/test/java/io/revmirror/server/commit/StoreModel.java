@@ -36,7 +36,7 @@ final class StoreModel {
   }
 
   long getRevision() {
-    return revisions.size() - 1;
+    return revisions.size() - 1L;
   }
 
   NavigableMap<String, Device> copyRows() {

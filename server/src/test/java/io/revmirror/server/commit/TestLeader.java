@@ -70,12 +70,13 @@ final class TestLeader implements History, AutoCloseable {
     return reply;
   }
 
-  /** Submits {@code request}, commits everything, lets grants expire and returns the reply. */
+  /** Submits {@code request}, runs until nothing is paced or granted, and returns the reply. */
   Message call(long clientId, Message request) {
     CompletableFuture<Message> reply = submit(clientId, request);
-    commitAll();
-    advanceTime(Duration.ofSeconds(1));
-    commitAll();
+    do {
+      commitAll();
+      advanceTime(Duration.ofSeconds(1));
+    } while (!proposed.isEmpty());
     return reply.resultNow();
   }
 

@@ -48,6 +48,7 @@ public final class MirrorSync implements Replica.Observer, StreamFollower.Observ
   private final Replica replica;
   private final StreamFollower follower;
   private final Prober prober;
+  private final ProgressReporter progressReporter;
   private final ReplicaWaiters waiters;
   private final EngineLoader loader;
   private final List<BatchSubscriber> subscribers = new CopyOnWriteArrayList<>();
@@ -70,6 +71,7 @@ public final class MirrorSync implements Replica.Observer, StreamFollower.Observ
     loader = new EngineLoader(context, cluster, options);
     follower = new StreamFollower(context, cluster, replica, this);
     prober = new Prober(context, cluster, follower, this::createProbe, this::onProbeAnswered);
+    this.progressReporter = new ProgressReporter(context, cluster);
     waiters =
         new ReplicaWaiters(context, cluster, replica, prober::requestProbe, follower::sendDemand);
     context.addComponent(this::onTick, this::onClose);
@@ -127,6 +129,7 @@ public final class MirrorSync implements Replica.Observer, StreamFollower.Observ
   public void onBatch(ChangeBatch batch) {
     try {
       replica.applyBatch(batch);
+      progressReporter.onBatchApplied(batch);
     } catch (RuntimeException | OutOfMemoryError e) {
       LOGGER.error("Reloading the mirror: cannot apply the {}", batch, e);
       discardCopy();

@@ -1,0 +1,36 @@
+package io.revmirror.client.internal.sync;
+
+import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.cluster.ClusterConnections;
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.protocol.commit.MirrorProgress;
+import io.revmirror.protocol.rpc.RpcConnection;
+import java.util.concurrent.TimeUnit;
+
+/** Reports applied bulk batches to the leader, at a bounded rate. Loop-confined. */
+final class ProgressReporter {
+  private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long REPLY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final ClientContext context;
+  private final ClusterConnections cluster;
+  private long lastReportNanos;
+
+  ProgressReporter(ClientContext context, ClusterConnections cluster) {
+    this.context = context;
+    this.cluster = cluster;
+    this.lastReportNanos = context.getNanoTime();
+  }
+
+  void onBatchApplied(ChangeBatch batch) {
+    if (batch.getBytes().length < MirrorProgress.MIN_BATCH_BYTES
+        || !context.hasPassed(lastReportNanos + MIN_INTERVAL_NANOS)) {
+      return;
+    }
+    lastReportNanos = context.getNanoTime();
+    RpcConnection leader = cluster.getLeader();
+    if (leader != null) {
+      var _ = leader.call(new MirrorProgress(batch.getRevision()), REPLY_TIMEOUT_NANOS);
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package io.revmirror.server.commit;
+
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.runtime.Environment;
+import io.revmirror.protocol.runtime.EventLoop;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when each operation runs and when the open batch is proposed. One loop task runs the
+ * waiting small operations up to a byte budget, then one large operation if the pacer allows it.
+ */
+final class OperationScheduler {
+  /** The request bytes validated in one loop task, after which Raft messages get their turn. */
+  private static final int BYTES_PER_TASK = 128 << 10;
+
+  private static final Failure QUEUE_FULL =
+      new Failure(ErrorCode.OVERLOADED, "the leader's commit queue is full");
+
+  private final AdmissionQueue smallOperations = new AdmissionQueue();
+  private final AdmissionQueue largeOperations = new AdmissionQueue();
+  private final Batcher batcher;
+  private final PendingSessions sessions;
+  private final BulkPacer pacer;
+  private final Environment environment;
+  private final EventLoop coreLoop;
+  private boolean isTaskScheduled;
+  private boolean isTimerScheduled;
+  private boolean isPaused;
+
+  /** The answer to all operations after {@link #close}. */
+  private @Nullable Failure closeRefusal;
+
+  OperationScheduler(
+      Batcher batcher,
+      PendingSessions sessions,
+      BulkPacer pacer,
+      Environment environment,
+      EventLoop coreLoop) {
+    this.batcher = batcher;
+    this.sessions = sessions;
+    this.pacer = pacer;
+    this.environment = environment;
+    this.coreLoop = coreLoop;
+  }
+
+  void enqueue(long clientId, long requestBytes, Operation operation) {
+    AdmissionQueue queue =
+        requestBytes < BulkPacer.MIN_PACED_BYTES ? smallOperations : largeOperations;
+    if (closeRefusal != null) {
+      operation.refuse(closeRefusal);
+    } else if (queue.offer(clientId, requestBytes, operation)) {
+      scheduleTask();
+    } else {
+      operation.refuse(QUEUE_FULL);
+    }
+  }
+
+  void enqueueWithPriority(Operation operation) {
+    smallOperations.addWithPriority(operation);
+    scheduleTask();
+  }
+
+  void setPaused(boolean paused) {
+    isPaused = paused;
+    scheduleTask();
+  }
+
+  boolean isClosed() {
+    return closeRefusal != null;
+  }
+
+  void close(Failure refusal) {
+    closeRefusal = refusal;
+    for (AdmissionQueue queue : List.of(smallOperations, largeOperations)) {
+      while (!queue.isEmpty()) {
+        queue.removeNext().operation().refuse(refusal);
+      }
+    }
+  }
+
+  /** Arranges for whatever can make progress to run. */
+  void scheduleTask() {
+    if (isTaskScheduled || !isActive()) {
+      return;
+    }
+    long largeDelayNanos = findLargeDelayNanos();
+    if (canExecuteSmall() || batcher.canPropose() || largeDelayNanos == 0) {
+      isTaskScheduled = true;
+      coreLoop.execute(this::runTask);
+    } else if (largeDelayNanos != Long.MAX_VALUE && !isTimerScheduled) {
+      isTimerScheduled = true;
+      coreLoop.schedule(largeDelayNanos, this::onTimer);
+    }
+  }
+
+  private void onTimer() {
+    isTimerScheduled = false;
+    scheduleTask();
+  }
+
+  private void runTask() {
+    long clockMillis = sessions.advanceClock();
+    long executedBytes = 0;
+    while (isActive() && canExecuteSmall() && executedBytes < BYTES_PER_TASK) {
+      executedBytes += executeNext(smallOperations);
+    }
+    if (isActive() && findLargeDelayNanos() == 0) {
+      long startNanos = environment.nanoTime();
+      pacer.recordCommit(executeNext(largeOperations), startNanos);
+    }
+    if (isActive() && batcher.canPropose()) {
+      batcher.proposeOpenBatch(clockMillis);
+    }
+    isTaskScheduled = false;
+    scheduleTask();
+  }
+
+  private static long executeNext(AdmissionQueue queue) {
+    AdmissionQueue.Entry entry = queue.removeNext();
+    entry.operation().execute();
+    return entry.costBytes();
+  }
+
+  private boolean isActive() {
+    return closeRefusal == null && !isPaused;
+  }
+
+  private boolean canExecuteSmall() {
+    return !smallOperations.isEmpty() && batcher.hasCapacity();
+  }
+
+  /**
+   * Returns the time until a large operation can run, or the maximum if time is not the obstacle.
+   */
+  private long findLargeDelayNanos() {
+    return largeOperations.isEmpty() || !batcher.hasCapacity()
+        ? Long.MAX_VALUE
+        : pacer.requestDelayNanos(environment.nanoTime());
+  }
+}
