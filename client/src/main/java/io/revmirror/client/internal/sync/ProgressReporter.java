@@ -15,6 +15,7 @@ final class ProgressReporter {
   private final ClientContext context;
   private final ClusterConnections cluster;
   private long lastReportNanos;
+  private long largeBatchRevision;
 
   ProgressReporter(ClientContext context, ClusterConnections cluster) {
     this.context = context;
@@ -23,14 +24,21 @@ final class ProgressReporter {
   }
 
   void onBatchApplied(ChangeBatch batch) {
-    if (batch.getBytes().length < MirrorProgress.MIN_BATCH_BYTES
-        || !context.hasPassed(lastReportNanos + MIN_INTERVAL_NANOS)) {
+    if (batch.getBytes().length < MirrorProgress.MIN_BATCH_BYTES) {
       return;
     }
-    lastReportNanos = context.getNanoTime();
+    largeBatchRevision = batch.getRevision();
+    if (context.hasPassed(lastReportNanos + MIN_INTERVAL_NANOS)) {
+      lastReportNanos = context.getNanoTime();
+      // Batches arrive in bursts, and the first of a burst would look like lag.
+      context.getLoop().execute(this::sendReport);
+    }
+  }
+
+  private void sendReport() {
     RpcConnection leader = cluster.getLeader();
     if (leader != null) {
-      var _ = leader.call(new MirrorProgress(batch.getRevision()), REPLY_TIMEOUT_NANOS);
+      var _ = leader.call(new MirrorProgress(largeBatchRevision), REPLY_TIMEOUT_NANOS);
     }
   }
 }
