@@ -1,0 +1,155 @@
+package io.revmirror.systemtests.faults;
+
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.systemtests.faults.check.Verdict;
+import io.revmirror.systemtests.faults.inject.FaultType;
+import io.revmirror.systemtests.faults.testbed.ClusterAddress;
+import io.revmirror.systemtests.faults.testbed.Programs;
+import io.revmirror.systemtests.faults.testbed.RunSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The command behind {@code bin/fault-test}. */
+@Command(
+    name = "fault-test",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    sortOptions = false,
+    description = "Record clients under load and faults, and check the record against P1-P9.")
+public final class FaultTestCommand implements Callable<Integer> {
+  @Option(names = "--faults", description = "Number of faults to inject.")
+  int faultCount = 100;
+
+  @Option(names = "--rate", description = "Transactions per second offered by all mirrors.")
+  int transactionsPerSecond = 6000;
+
+  @Option(names = "--seed", description = "Seed of the faults and the workload.")
+  long seed = 1;
+
+  @Option(names = "--mirrors", description = "Number of mirror processes, at least 2.")
+  int mirrorCount = 4;
+
+  @Option(
+      names = "--faults-per-cluster",
+      description =
+          "Faults after which the history is checked and a new cluster starts. Bounds the checker's memory.")
+  int faultsPerCluster = 125;
+
+  @Option(
+      names = "--types",
+      split = ",",
+      paramLabel = "TYPE",
+      description = "Fault types to inject.")
+  List<FaultType> types = List.of(FaultType.values());
+
+  @Option(names = "--faketime", description = "The libfaketime library, for wall-clock steps.")
+  Path faketimeLibrary = Path.of("/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1");
+
+  @Option(names = "--no-clock-steps", description = "Run without libfaketime.")
+  boolean skipsClockSteps;
+
+  @Option(
+      names = "--dir",
+      description =
+          "Parent of the directory for histories, logs and data, which is kept after a failure.")
+  Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Option(
+      names = "--endpoints",
+      description = "Record against this cluster and inject no faults. Leaves rows under audit_*/.")
+  @Nullable String endpoints;
+
+  @Option(
+      names = "--etcd-endpoints",
+      description = "With --endpoints: also record through the etcd API.")
+  @Nullable String etcdEndpoints;
+
+  @Option(
+      names = "--tls-dir",
+      description = "With --endpoints: the directory of an admin certificate.")
+  @Nullable Path tlsDirectory;
+
+  @Option(names = "--seconds", description = "With --endpoints: how long to record.")
+  int durationSeconds = 60;
+
+  public static void main(String[] arguments) {
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> ProcessHandle.current().children().forEach(ProcessHandle::destroyForcibly)));
+    System.exit(new CommandLine(new FaultTestCommand()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (mirrorCount < 2 || faultCount < 1 || faultsPerCluster < 1 || transactionsPerSecond < 1) {
+      System.err.println(
+          "--mirrors must be at least 2; --faults, --faults-per-cluster and --rate at least 1.");
+      return 2;
+    }
+    if (endpoints == null && !skipsClockSteps && !Files.exists(faketimeLibrary)) {
+      System.err.println(
+          faketimeLibrary
+              + " does not exist. Install libfaketime, or pass --faketime or --no-clock-steps.");
+      return 2;
+    }
+    Path directory =
+        Files.createTempDirectory(
+            Files.createDirectories(parentDirectory).toAbsolutePath(), "fault-test-");
+    System.err.println("Seed " + seed + "; histories and logs are in " + directory);
+    Verdict verdict = new Verdict();
+    if (endpoints == null) {
+      runLocalClusters(directory, verdict);
+    } else {
+      ClusterAddress address =
+          new ClusterAddress(
+              Endpoint.parseList(endpoints),
+              etcdEndpoints == null ? List.of() : Endpoint.parseList(etcdEndpoints),
+              tlsDirectory,
+              _ -> Map.of());
+      FaultRun.runOnExternalCluster(
+          new RunSettings(directory, mirrorCount, transactionsPerSecond, seed, null),
+          address,
+          Duration.ofSeconds(durationSeconds),
+          verdict);
+    }
+    System.out.println(verdict);
+    if (!verdict.isClean()) {
+      return 1;
+    }
+    Programs.deleteTree(directory);
+    return 0;
+  }
+
+  private void runLocalClusters(Path directory, Verdict verdict)
+      throws IOException, InterruptedException {
+    Random seeds = new Random(seed);
+    List<FaultType> enabledTypes =
+        types.stream().filter(type -> !(skipsClockSteps && type.needsFaketime())).toList();
+    for (int remaining = faultCount;
+        remaining > 0 && verdict.isClean();
+        remaining -= faultsPerCluster) {
+      Programs.deleteTree(directory);
+      RunSettings settings =
+          new RunSettings(
+              Files.createDirectory(directory),
+              mirrorCount,
+              transactionsPerSecond,
+              seeds.nextLong(),
+              skipsClockSteps ? null : faketimeLibrary);
+      FaultRun.runOnLocalCluster(
+          settings, enabledTypes, Math.min(remaining, faultsPerCluster), verdict);
+      System.err.println("Checked " + verdict.getStatistic("faults") + " faults.");
+    }
+  }
+}

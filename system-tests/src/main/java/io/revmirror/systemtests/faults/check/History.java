@@ -1,0 +1,67 @@
+package io.revmirror.systemtests.faults.check;
+
+import io.revmirror.systemtests.faults.history.Event;
+import io.revmirror.systemtests.faults.history.Outcome;
+import io.revmirror.systemtests.faults.history.RowState;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The events of one cluster, with lookups by type and by receipt. */
+public final class History {
+  private final List<Event> events;
+  private final Map<String, RowState> finalRows = new HashMap<>();
+
+  public History(List<Event> events) {
+    this.events = events;
+    for (Event.FinalRows part : getEvents(Event.FinalRows.class)) {
+      part.rows().forEach(row -> finalRows.put(row.key(), row));
+    }
+  }
+
+  /** Runs every check, and adds the results to {@code verdict}. */
+  public void checkPromises(Verdict verdict) {
+    new OutcomeChecker(this, verdict).checkOutcomes();
+    new ReplayChecker(this, verdict).replayCommits();
+    new RealTimeChecker(this, verdict).checkTimes();
+    getEvents(Event.Defect.class).forEach(verdict::recordDefect);
+    for (Event.Failure failure : getEvents(Event.Failure.class)) {
+      verdict.addStatistic("errors: " + failure.operation() + " " + failure.code(), 1);
+    }
+  }
+
+  /** Returns the attempts with a transaction id whose caller recorded no definite outcome. */
+  public List<Event.Attempt> findAmbiguousAttempts() {
+    Set<String> settledKeys = new HashSet<>();
+    for (Event.Write write : getEvents(Event.Write.class)) {
+      settledKeys.addAll(write.receiptKeys());
+      if (write.outcome() == Outcome.UNKNOWN) {
+        settledKeys.remove(write.receiptKeys().getLast());
+      }
+    }
+    return getEvents(Event.Attempt.class).stream()
+        .filter(attempt -> attempt.transactionId() != null)
+        .filter(attempt -> !settledKeys.contains(attempt.receiptKey()))
+        .toList();
+  }
+
+  public <T extends Event> List<T> getEvents(Class<T> type) {
+    return events.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  Map<String, RowState> getFinalRows() {
+    return finalRows;
+  }
+
+  long getFinalRevision() {
+    return getEvents(Event.FinalRows.class).getFirst().revision();
+  }
+
+  /** Returns the revision at which an attempt took effect, or 0 if it did not. */
+  long getCommitRevision(String receiptKey) {
+    RowState receipt = finalRows.get(receiptKey);
+    return receipt == null ? 0 : receipt.createRevision();
+  }
+}

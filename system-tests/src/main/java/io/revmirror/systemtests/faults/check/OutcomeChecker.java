@@ -1,0 +1,109 @@
+package io.revmirror.systemtests.faults.check;
+
+import io.revmirror.systemtests.faults.history.Event;
+import io.revmirror.systemtests.faults.history.Outcome;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Compares what clients were told about their commits with the receipts in the final state. */
+final class OutcomeChecker {
+  private final History history;
+  private final Verdict verdict;
+
+  OutcomeChecker(History history, Verdict verdict) {
+    this.history = history;
+    this.verdict = verdict;
+  }
+
+  void checkOutcomes() {
+    history.getEvents(Event.Write.class).forEach(this::checkWrite);
+    history.getEvents(Event.BulkWrite.class).forEach(this::checkBulkWrite);
+    history.getEvents(Event.Resolution.class).forEach(this::checkResolution);
+    checkAmbiguousAttempts();
+  }
+
+  private void checkWrite(Event.Write write) {
+    verdict.addStatistic("transactions: " + write.outcome(), 1);
+    for (String receiptKey : write.receiptKeys()) {
+      long revision = history.getCommitRevision(receiptKey);
+      boolean wasRetried = !receiptKey.equals(write.receiptKeys().getLast());
+      if (wasRetried || write.outcome() == Outcome.NOT_COMMITTED) {
+        verdict.recordCheck(
+            Promise.P9_NO_QUEUEING,
+            revision == 0,
+            "a refused or retried attempt took effect",
+            receiptKey,
+            revision,
+            write);
+      } else if (write.outcome() == Outcome.COMMITTED) {
+        verdict.recordCheck(
+            Promise.P1_DURABLE,
+            revision == write.revision(),
+            "a saved commit is missing or has another revision",
+            revision,
+            write);
+      }
+    }
+  }
+
+  private void checkBulkWrite(Event.BulkWrite write) {
+    verdict.addStatistic("bulk rows saved", write.savedKeys().size());
+    for (String key : write.savedKeys()) {
+      long revision = history.getCommitRevision(key);
+      verdict.recordCheck(
+          Promise.P1_DURABLE,
+          revision != 0 && (write.revision() == 0 || revision <= write.revision()),
+          "a saved bulk row is missing at the reported revision",
+          key,
+          revision,
+          write.revision());
+    }
+  }
+
+  private void checkResolution(Event.Resolution resolution) {
+    verdict.addStatistic("resolutions: " + resolution.outcome(), 1);
+    if (resolution.outcome() != Outcome.UNKNOWN) {
+      long revision = history.getCommitRevision(resolution.receiptKey());
+      verdict.recordCheck(
+          Promise.P2_RESOLVABLE,
+          revision == resolution.revision()
+              && (revision != 0) == (resolution.outcome() == Outcome.COMMITTED),
+          "a resolution differs from the final state",
+          revision,
+          resolution);
+    }
+  }
+
+  /**
+   * The store may forget an outcome once the client library has acknowledged it. So an answer is
+   * required where the library cannot have known the outcome: it said so, or it received nothing.
+   */
+  private void checkAmbiguousAttempts() {
+    Set<String> resolvedKeys =
+        history.getEvents(Event.Resolution.class).stream()
+            .filter(resolution -> resolution.outcome() != Outcome.UNKNOWN)
+            .map(Event.Resolution::receiptKey)
+            .collect(Collectors.toSet());
+    Set<String> unknownKeys =
+        history.getEvents(Event.Write.class).stream()
+            .filter(write -> write.outcome() == Outcome.UNKNOWN)
+            .map(write -> write.receiptKeys().getLast())
+            .collect(Collectors.toSet());
+    Map<String, Long> replyLossNanos =
+        history.getEvents(Event.ReplyLoss.class).stream()
+            .collect(Collectors.toMap(Event.ReplyLoss::process, Event.ReplyLoss::timeNanos));
+    for (Event.Attempt attempt : history.findAmbiguousAttempts()) {
+      boolean isResolved = resolvedKeys.contains(attempt.receiptKey());
+      verdict.addStatistic("ambiguous attempts: " + (isResolved ? "resolved" : "expired"), 1);
+      if (unknownKeys.contains(attempt.receiptKey())
+          || attempt.timeNanos() > replyLossNanos.getOrDefault(attempt.process(), Long.MAX_VALUE)) {
+        verdict.recordCheck(
+            Promise.P2_RESOLVABLE,
+            isResolved,
+            "an ambiguous commit could not be resolved",
+            attempt);
+      }
+    }
+  }
+}

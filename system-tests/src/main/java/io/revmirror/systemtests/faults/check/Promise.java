@@ -1,0 +1,15 @@
+package io.revmirror.systemtests.faults.check;
+
+/** The properties that a history is checked against; docs/guarantees.md defines them. */
+public enum Promise {
+  P1_DURABLE,
+  P2_RESOLVABLE,
+  P3_SERIALIZABLE,
+  P4_ONE_REVISION,
+  P5_MONOTONIC,
+  P6_OWN_COMMITS,
+  P7_FRESH_READS,
+  P8_BOUNDED_STALENESS,
+  P9_NO_QUEUEING,
+  COMPLETE_NOTIFICATIONS
+}

@@ -1,0 +1,144 @@
+package io.revmirror.systemtests.faults.check;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.revmirror.systemtests.faults.history.Event;
+import io.revmirror.systemtests.faults.history.Outcome;
+import io.revmirror.systemtests.faults.history.ReadMode;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Checks the promises that relate the revision of a call to the calls that ended before it. */
+final class RealTimeChecker {
+  private static final long MAX_STALENESS_NANOS = SECONDS.toNanos(2);
+
+  private final History history;
+  private final Verdict verdict;
+  private final List<Event.Read> reads;
+  private final List<Event.Call> calls;
+
+  RealTimeChecker(History history, Verdict verdict) {
+    this.history = history;
+    this.verdict = verdict;
+    reads = history.getEvents(Event.Read.class);
+    calls = history.getEvents(Event.Call.class);
+  }
+
+  void checkTimes() {
+    checkMonotonicReads();
+    checkOwnCommits();
+    checkFreshness();
+    history.getEvents(Event.QuorumLoss.class).forEach(this::checkQuorumLoss);
+    history.getEvents(Event.IdlePeriod.class).forEach(this::checkIdlePeriod);
+  }
+
+  /** Groups by worker, without the start count, because P5 holds across restarts. */
+  private void checkMonotonicReads() {
+    Map<String, List<Event.Read>> readsByWorker =
+        reads.stream()
+            .collect(
+                Collectors.groupingBy(
+                    read -> read.process().substring(0, read.process().indexOf('.'))));
+    for (List<Event.Read> workerReads : readsByWorker.values()) {
+      RevisionTimeline timeline = new RevisionTimeline(workerReads);
+      for (Event.Read read : workerReads) {
+        checkMinRevision(Promise.P5_MONOTONIC, read, timeline.getRevisionBefore(read.startNanos()));
+      }
+    }
+  }
+
+  private void checkOwnCommits() {
+    Map<String, RevisionTimeline> commitsByProcess =
+        calls.stream()
+            .filter(call -> !(call instanceof Event.Read))
+            .collect(
+                Collectors.groupingBy(
+                    Event.Call::process,
+                    Collectors.collectingAndThen(Collectors.toList(), RevisionTimeline::new)));
+    for (Event.Read read : reads) {
+      RevisionTimeline commits = commitsByProcess.get(read.process());
+      if (commits != null) {
+        checkMinRevision(
+            Promise.P6_OWN_COMMITS, read, commits.getRevisionBefore(read.startNanos()));
+      }
+    }
+  }
+
+  private void checkFreshness() {
+    RevisionTimeline committed = new RevisionTimeline(calls);
+    for (Event.Read read : reads) {
+      verdict.addStatistic("reads: " + read.mode(), 1);
+      if (read.mode() == ReadMode.FRESH) {
+        checkMinRevision(
+            Promise.P7_FRESH_READS, read, committed.getRevisionBefore(read.startNanos()));
+      } else {
+        checkMinRevision(
+            Promise.P8_BOUNDED_STALENESS,
+            read,
+            committed.getRevisionBefore(read.validAtNanos() - MAX_STALENESS_NANOS));
+      }
+      checkMinRevision(Promise.P7_FRESH_READS, read, read.minRevision());
+    }
+    long highestRevision = committed.getRevisionBefore(Long.MAX_VALUE);
+    verdict.recordCheck(
+        Promise.P1_DURABLE,
+        highestRevision <= history.getFinalRevision(),
+        "the final revision is below one that a client received",
+        highestRevision);
+  }
+
+  private void checkQuorumLoss(Event.QuorumLoss loss) {
+    for (Event.Call call : calls) {
+      if (call.endNanos() >= loss.endNanos()) {
+        continue;
+      }
+      if (call instanceof Event.Write write && write.startNanos() > loss.startNanos()) {
+        verdict.addStatistic("transactions without a majority: " + write.outcome(), 1);
+        verdict.recordCheck(
+            Promise.P9_NO_QUEUEING,
+            write.outcome() != Outcome.COMMITTED,
+            "a write succeeded without a majority",
+            write,
+            loss);
+      } else if (call instanceof Event.Read read
+          && read.mode() == ReadMode.FRESH
+          && read.endNanos() > loss.startNanos()) {
+        verdict.recordCheck(
+            Promise.P7_FRESH_READS,
+            read.startNanos() <= loss.startNanos(),
+            "a fresh read succeeded without a majority",
+            read,
+            loss);
+      }
+    }
+  }
+
+  private void checkIdlePeriod(Event.IdlePeriod period) {
+    List<Event.Failure> refusals =
+        history.getEvents(Event.Failure.class).stream()
+            .filter(failure -> failure.operation().equals(ReadMode.DEFAULT.name()))
+            .filter(
+                failure ->
+                    failure.timeNanos() > period.startNanos()
+                        && failure.timeNanos() < period.endNanos())
+            .toList();
+    verdict.recordCheck(
+        Promise.P8_BOUNDED_STALENESS,
+        refusals.isEmpty(),
+        "a default read of an idle store was refused",
+        period,
+        refusals);
+  }
+
+  private void checkMinRevision(Promise promise, Event.Read read, long minRevision) {
+    if (minRevision > 0) {
+      verdict.recordCheck(
+          promise,
+          read.revision() >= minRevision,
+          "a read is below its minimum revision",
+          minRevision,
+          read);
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package io.revmirror.systemtests.faults.check;
+
+import io.revmirror.systemtests.faults.history.Checksums;
+import io.revmirror.systemtests.faults.history.CountGuard;
+import io.revmirror.systemtests.faults.history.Event;
+import io.revmirror.systemtests.faults.history.Items;
+import io.revmirror.systemtests.faults.history.Observation;
+import io.revmirror.systemtests.faults.history.RowState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Applies the attempts that have a receipt to a {@link ReferenceStore} in revision order, and
+ * compares every recorded result with the model at the revision that it reported.
+ */
+final class ReplayChecker {
+  private record ViewResult(String process, long revision, List<Observation> observations) {}
+
+  private final History history;
+  private final Verdict verdict;
+  private final Deque<ViewResult> pendingViews;
+  private final ReferenceStore store;
+  private final NavigableMap<Long, Long> commitChecksums = new TreeMap<>();
+
+  ReplayChecker(History history, Verdict verdict) {
+    this.history = history;
+    this.verdict = verdict;
+    pendingViews =
+        Stream.concat(
+                history.getEvents(Event.Read.class).stream()
+                    .map(
+                        read ->
+                            new ViewResult(read.process(), read.revision(), read.observations())),
+                history.getEvents(Event.Attempt.class).stream()
+                    .map(
+                        attempt ->
+                            new ViewResult(
+                                attempt.process(), attempt.readRevision(), attempt.reads())))
+            .sorted(Comparator.comparingLong(ViewResult::revision))
+            .collect(Collectors.toCollection(ArrayDeque::new));
+    store = new ReferenceStore(Set.of("", Items.OWNER, Items.COLOR));
+  }
+
+  void replayCommits() {
+    NavigableMap<Long, List<Event.Attempt>> commits =
+        history.getEvents(Event.Attempt.class).stream()
+            .collect(
+                Collectors.groupingBy(
+                    attempt -> history.getCommitRevision(attempt.receiptKey()),
+                    TreeMap::new,
+                    Collectors.toList()));
+    commits.tailMap(0L, false).forEach(this::replayCommit);
+    checkViewsBefore(Long.MAX_VALUE);
+    checkFinalState();
+    history.getEvents(Event.Notifications.class).forEach(this::checkNotifications);
+  }
+
+  /** Only the rows of a bulk job, each an attempt with a single write, may share a revision. */
+  private void replayCommit(long revision, List<Event.Attempt> attempts) {
+    checkViewsBefore(revision);
+    verdict.recordCheck(
+        Promise.P3_SERIALIZABLE,
+        attempts.size() == 1 || attempts.stream().allMatch(attempt -> attempt.writes().size() == 1),
+        "two transactions have the same revision",
+        revision,
+        attempts);
+    List<RowState> changes = new ArrayList<>();
+    for (Event.Attempt attempt : attempts) {
+      checkPreconditions(attempt, revision);
+      changes.addAll(store.applyWrites(attempt.writes(), revision));
+      for (CountGuard guard : attempt.countGuards()) {
+        verdict.recordCheck(
+            Promise.P3_SERIALIZABLE,
+            store.evaluateSelection(guard.selection()).rowCount() <= guard.maxCount(),
+            "a commit exceeds its count guard",
+            revision,
+            attempt);
+      }
+    }
+    commitChecksums.put(revision, Checksums.hashCommit(changes));
+  }
+
+  private void checkPreconditions(Event.Attempt attempt, long revision) {
+    for (Observation read : attempt.reads()) {
+      verdict.recordCheck(
+          Promise.P3_SERIALIZABLE,
+          store.evaluateSelection(read.selection()).equals(read)
+              && store.getLastChangeRevision(read.selection()) <= attempt.readRevision(),
+          "a commit read something that changed before it",
+          revision,
+          read,
+          attempt);
+    }
+    for (Observation comparison : attempt.comparisons()) {
+      verdict.recordCheck(
+          Promise.P3_SERIALIZABLE,
+          store.evaluateSelection(comparison.selection()).equals(comparison),
+          "a commit has a false comparison",
+          revision,
+          attempt);
+    }
+  }
+
+  private void checkViewsBefore(long revision) {
+    while (!pendingViews.isEmpty() && pendingViews.getFirst().revision() < revision) {
+      ViewResult view = pendingViews.removeFirst();
+      for (Observation actual : view.observations()) {
+        Observation expected = store.evaluateSelection(actual.selection());
+        verdict.recordCheck(
+            Promise.P4_ONE_REVISION,
+            expected.equals(actual),
+            "a result differs from the model (process, revision, expected, actual)",
+            view.process(),
+            view.revision(),
+            expected,
+            actual);
+      }
+    }
+  }
+
+  private void checkFinalState() {
+    Set<String> keys = new HashSet<>(store.getRows().keySet());
+    keys.addAll(history.getFinalRows().keySet());
+    for (String key : keys) {
+      Optional<RowState> expected = Optional.ofNullable(store.getRows().get(key));
+      Optional<RowState> actual = Optional.ofNullable(history.getFinalRows().get(key));
+      verdict.recordCheck(
+          Promise.P1_DURABLE,
+          expected.equals(actual),
+          "a final row differs from the model (expected, actual)",
+          expected,
+          actual);
+    }
+  }
+
+  private void checkNotifications(Event.Notifications received) {
+    long expected = 0;
+    if (received.afterRevision() < received.lastRevision()) {
+      for (long checksum :
+          commitChecksums
+              .subMap(received.afterRevision(), false, received.lastRevision(), true)
+              .values()) {
+        expected = Checksums.chainValue(expected, checksum);
+      }
+    }
+    verdict.recordCheck(
+        Promise.COMPLETE_NOTIFICATIONS,
+        expected == received.checksum(),
+        "a listener missed, repeated, reordered or altered a commit",
+        received);
+  }
+}

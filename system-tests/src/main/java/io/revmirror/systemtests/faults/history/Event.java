@@ -1,0 +1,98 @@
+package io.revmirror.systemtests.faults.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One line of a history file.
+ *
+ * <p>Times are {@link System#nanoTime()}, which all processes of one Linux machine share. A start
+ * time is taken before a call and an end time after it, so a delay can only weaken a check. A
+ * process is named {@code WORKER.START_COUNT}.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+public sealed interface Event {
+  /** A call that told a process that {@code revision} is committed; 0 if it told nothing. */
+  sealed interface Call extends Event {
+    String process();
+
+    long endNanos();
+
+    long revision();
+  }
+
+  /**
+   * A commit request, recorded before it is sent.
+   *
+   * @param receiptKey a key among {@code writes} that nothing else ever writes, so the final state
+   *     shows whether, how often and at which revision the attempt took effect
+   * @param transactionId null for bulk and etcd writes, which cannot be resolved
+   * @param reads must not have changed between {@code readRevision} and the commit
+   * @param comparisons must have the same result just before the commit
+   */
+  record Attempt(
+      String process,
+      long timeNanos,
+      String receiptKey,
+      @Nullable String transactionId,
+      long readRevision,
+      List<Observation> reads,
+      List<Observation> comparisons,
+      List<CountGuard> countGuards,
+      List<Mutation> writes)
+      implements Event {}
+
+  /** The end of a transaction; {@code outcome} applies to the last of {@code receiptKeys}. */
+  record Write(
+      String process,
+      long startNanos,
+      long endNanos,
+      Outcome outcome,
+      long revision,
+      List<String> receiptKeys)
+      implements Call {}
+
+  /** The end of a bulk job, which reported {@code savedKeys} as saved. */
+  record BulkWrite(String process, long endNanos, long revision, List<String> savedKeys)
+      implements Call {}
+
+  /** An answer of {@code resolveCommit}; {@code UNKNOWN} stands for {@code OUTCOME_EXPIRED}. */
+  record Resolution(
+      String process, long endNanos, String receiptKey, Outcome outcome, long revision)
+      implements Call {}
+
+  /** A successful read, whose staleness bound counts from {@code validAtNanos}. */
+  record Read(
+      String process,
+      ReadMode mode,
+      long startNanos,
+      long validAtNanos,
+      long endNanos,
+      long minRevision,
+      long revision,
+      List<Observation> observations)
+      implements Call {}
+
+  /** The chained checksum of what a listener received after one revision and up to another. */
+  record Notifications(String process, long afterRevision, long lastRevision, long checksum)
+      implements Event {}
+
+  /** A call that failed with a documented error {@code code}. */
+  record Failure(String process, String operation, long timeNanos, String code) implements Event {}
+
+  /** An undocumented exception, a crash, a digest mismatch or a loss of progress. */
+  record Defect(String process, String description) implements Event {}
+
+  /** An interval throughout which no verified majority of nodes could communicate. */
+  record QuorumLoss(long startNanos, long endNanos) implements Event {}
+
+  /** An interval without faults or writes. */
+  record IdlePeriod(long startNanos, long endNanos) implements Event {}
+
+  /** From {@code timeNanos} until its death, {@code process} received nothing. */
+  record ReplyLoss(String process, long timeNanos) implements Event {}
+
+  /** A part of the store's content, read after all writes have ended. */
+  record FinalRows(long revision, List<RowState> rows) implements Event {}
+}

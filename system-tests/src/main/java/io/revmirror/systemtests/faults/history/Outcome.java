@@ -1,0 +1,8 @@
+package io.revmirror.systemtests.faults.history;
+
+/** What a client was told about an attempt. */
+public enum Outcome {
+  COMMITTED,
+  NOT_COMMITTED,
+  UNKNOWN
+}

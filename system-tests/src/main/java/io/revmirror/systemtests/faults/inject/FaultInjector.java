@@ -1,0 +1,167 @@
+package io.revmirror.systemtests.faults.inject;
+
+import io.revmirror.systemtests.faults.history.Items;
+import io.revmirror.systemtests.faults.testbed.Fleet;
+import io.revmirror.systemtests.faults.testbed.ProxiedCluster;
+import io.revmirror.systemtests.faults.testbed.ServerProcess;
+import io.revmirror.systemtests.faults.testbed.WorkerProcess;
+import io.revmirror.systemtests.faults.worker.WorkerCommand;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+
+/**
+ * Injects faults into a cluster and its clients. After each fault, the affected processes must make
+ * progress. A seed fixes the order of the faults and their durations, but not the interleaving.
+ */
+public final class FaultInjector {
+  private static final Duration INDEX_LIFETIME = Duration.ofSeconds(8);
+
+  private final ProxiedCluster cluster;
+  private final Fleet fleet;
+  private final TargetPool<ServerProcess> nodePool;
+  private final TargetPool<WorkerProcess> workerPool;
+  private final Map<FaultType, Integer> faultCounts = new ConcurrentHashMap<>();
+
+  public FaultInjector(ProxiedCluster cluster, Fleet fleet) {
+    this.cluster = cluster;
+    this.fleet = fleet;
+    nodePool = new TargetPool<>(cluster.getNodes());
+    workerPool = new TargetPool<>(fleet.getWorkers());
+  }
+
+  /** Returns the number of completed faults of each type. */
+  public Map<FaultType, Integer> getFaultCounts() {
+    return Map.copyOf(faultCounts);
+  }
+
+  /**
+   * Injects {@code faultCount} faults, two on nodes and two on clients at a time, while an index is
+   * rebuilt repeatedly. The first failure ends all of them and leaves their effects.
+   */
+  public void injectFaults(List<FaultType> types, int faultCount, long seed)
+      throws InterruptedException, ExecutionException {
+    Random random = new Random(seed);
+    try (ExecutorService nodeThreads =
+            Executors.newFixedThreadPool(TargetPool.MAX_CONCURRENT_FAULTS);
+        ExecutorService clientThreads =
+            Executors.newFixedThreadPool(TargetPool.MAX_CONCURRENT_FAULTS);
+        ExecutorService indexThread = Executors.newSingleThreadExecutor()) {
+      AtomicInteger unstartedCount = new AtomicInteger(faultCount);
+      AtomicInteger unfinishedCount = new AtomicInteger(faultCount);
+      CompletableFuture<Boolean> completion = new CompletableFuture<>();
+      // Each side has enough faults queued for the whole run, so both stay busy until its end.
+      for (FaultType type : shuffleTypes(types, faultCount, random)) {
+        long faultSeed = random.nextLong();
+        submitTask(
+            type.targetsNodes() ? nodeThreads : clientThreads,
+            completion,
+            () -> {
+              if (unstartedCount.getAndDecrement() <= 0) {
+                return false;
+              }
+              injectFault(type, faultSeed);
+              return unfinishedCount.decrementAndGet() == 0 && completion.complete(true);
+            });
+      }
+      submitTask(indexThread, completion, this::rebuildIndexRepeatedly);
+      try {
+        completion.get();
+      } finally {
+        List.of(nodeThreads, clientThreads, indexThread).forEach(ExecutorService::shutdownNow);
+      }
+    }
+  }
+
+  /** Injects one fault, undoes it and waits for its targets to make progress. */
+  public void injectFault(FaultType type, long seed) throws IOException, InterruptedException {
+    FaultContext fault = acquireTargets(type, new Random(seed));
+    Instant start = Instant.now();
+    logFault("start", type, fault);
+    type.action.injectFault(fault);
+    fault.nodes().forEach(cluster::waitUntilReady);
+    fault.workers().forEach(worker -> worker.executeCommand(WorkerCommand.PROVE_PROGRESS));
+    logFault("end after " + Duration.between(start, Instant.now()).toMillis() + " ms", type, fault);
+    faultCounts.merge(type, 1, Integer::sum);
+    nodePool.releaseTargets(fault.nodes());
+    workerPool.releaseTargets(fault.workers());
+  }
+
+  private FaultContext acquireTargets(FaultType type, Random random) throws InterruptedException {
+    List<ServerProcess> nodes = List.of();
+    List<WorkerProcess> workers = List.of();
+    switch (type.scope) {
+      case NODE ->
+          nodes =
+              nodePool.acquireOne(
+                  random,
+                  random.nextInt(4) == 0 ? Optional.of(cluster.waitForLeader()) : Optional.empty());
+      case ALL_NODES -> nodes = nodePool.acquireAll(random);
+      case CLIENT -> workers = workerPool.acquireOne(random, Optional.empty());
+      case ALL_CLIENTS -> workers = workerPool.acquireAll(random);
+    }
+    return new FaultContext(cluster, fleet, random, nodes, workers);
+  }
+
+  private boolean rebuildIndexRepeatedly() throws InterruptedException {
+    while (true) {
+      Thread.sleep(INDEX_LIFETIME);
+      fleet.getInspector().dropIndex(Items.COLOR);
+      fleet.getInspector().buildIndex(Items.COLOR);
+    }
+  }
+
+  /** Returns permutations in which a fault of one process is three times as frequent as others. */
+  private static List<FaultType> shuffleTypes(
+      List<FaultType> types, int permutationCount, Random random) {
+    List<FaultType> permutation = new ArrayList<>();
+    for (FaultType type : types) {
+      boolean hasOneTarget =
+          type.scope == FaultType.Scope.NODE || type.scope == FaultType.Scope.CLIENT;
+      permutation.addAll(Collections.nCopies(hasOneTarget ? 3 : 1, type));
+    }
+    List<FaultType> sequence = new ArrayList<>();
+    for (int index = 0; index < permutationCount; index++) {
+      Collections.shuffle(permutation, random);
+      sequence.addAll(permutation);
+    }
+    return sequence;
+  }
+
+  private static void submitTask(
+      ExecutorService executor, CompletableFuture<Boolean> completion, Callable<Boolean> task) {
+    executor.execute(
+        () -> {
+          try {
+            task.call();
+          } catch (Exception e) {
+            completion.completeExceptionally(e);
+          }
+        });
+  }
+
+  private static void logFault(String phase, FaultType type, FaultContext fault) {
+    List<String> targets =
+        Stream.concat(
+                fault.nodes().stream().map(ServerProcess::getName),
+                fault.workers().stream().map(WorkerProcess::getHistoryName))
+            .toList();
+    System.err.println(
+        "%s (nanoTime %d) %s %s: %s"
+            .formatted(Instant.now(), System.nanoTime(), type, targets, phase));
+  }
+}

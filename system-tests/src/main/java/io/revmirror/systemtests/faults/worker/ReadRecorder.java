@@ -1,0 +1,113 @@
+package io.revmirror.systemtests.faults.worker;
+
+import io.revmirror.client.Client;
+import io.revmirror.client.Mirror;
+import io.revmirror.client.ReadResult;
+import io.revmirror.client.Snapshot;
+import io.revmirror.client.UnavailableException;
+import io.revmirror.client.View;
+import io.revmirror.systemtests.faults.history.Event;
+import io.revmirror.systemtests.faults.history.HistoryFile;
+import io.revmirror.systemtests.faults.history.Items;
+import io.revmirror.systemtests.faults.history.Observation;
+import io.revmirror.systemtests.faults.history.ReadMode;
+import io.revmirror.systemtests.faults.history.Selection;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/** Reads through the Java API and records the results. Thread-safe. */
+final class ReadRecorder {
+  private record CallbackResult(List<Observation> observations, long validAtNanos) {}
+
+  private final Client client;
+  private final Schema schema;
+  private final HistoryFile history;
+  private volatile long lastRevision;
+
+  ReadRecorder(Client client, Schema schema, HistoryFile history) {
+    this.client = client;
+    this.schema = schema;
+    this.history = history;
+  }
+
+  /**
+   * Runs two random queries after {@code delay} inside the view, and returns whether it succeeded.
+   */
+  boolean readItems(RandomGenerator random, ReadMode mode, Duration delay) {
+    Items items = new Items(random);
+    return recordRead(
+        mode,
+        delay,
+        List.of(items.chooseSelection(Items.OWNER), items.chooseSelection(Items.COLOR)));
+  }
+
+  boolean readEverything() {
+    return recordRead(
+        ReadMode.PINNED,
+        Duration.ZERO,
+        List.of(
+            Selection.ofPrefix(Items.KEY_PREFIX),
+            Selection.ofPrefix("").asCount(),
+            Selection.ofEntry(Items.OWNER, ""),
+            Selection.ofEntry(Items.COLOR, "")));
+  }
+
+  /** Counts all rows and index members, which reveals a missing or surplus one anywhere. */
+  boolean countEverything() {
+    return recordRead(
+        ReadMode.DEFAULT,
+        Duration.ZERO,
+        List.of(
+            Selection.ofPrefix("").asCount(),
+            Selection.ofEntry(Items.OWNER, "").asCount(),
+            Selection.ofEntry(Items.COLOR, "").asCount()));
+  }
+
+  private boolean recordRead(ReadMode mode, Duration delay, List<Selection> selections) {
+    Function<View, CallbackResult> callback =
+        view -> {
+          LockSupport.parkNanos(delay.toNanos());
+          return new CallbackResult(schema.runSelections(view, selections), System.nanoTime());
+        };
+    // A revision slightly ahead of this process stands for a token from another server.
+    long minRevision = mode == ReadMode.AT_LEAST ? lastRevision + 10 : 0;
+    long startNanos = System.nanoTime();
+    try {
+      ReadResult<CallbackResult> result =
+          switch (mode) {
+            case DEFAULT -> client.read(callback);
+            case FRESH -> client.readFresh(callback);
+            case AT_LEAST -> client.readAtLeast(minRevision, callback);
+            case PINNED -> readPinned(callback, startNanos);
+          };
+      lastRevision = result.revision();
+      history.appendEvent(
+          new Event.Read(
+              history.getProcess(),
+              client instanceof Mirror ? mode : ReadMode.FRESH,
+              startNanos,
+              result.value().validAtNanos(),
+              System.nanoTime(),
+              minRevision,
+              result.revision(),
+              result.value().observations()));
+      return true;
+    } catch (UnavailableException e) {
+      history.appendFailure(mode.name(), e.getCode().name());
+      return false;
+    }
+  }
+
+  /** The staleness bound applies to a snapshot only when it is pinned. */
+  private ReadResult<CallbackResult> readPinned(
+      Function<View, CallbackResult> callback, long startNanos) {
+    try (Snapshot snapshot = client.pinSnapshot()) {
+      long revision = snapshot.getRevision();
+      return new ReadResult<>(
+          new CallbackResult(callback.apply(snapshot).observations(), startNanos), revision);
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package io.revmirror.systemtests.faults.worker;
+
+import io.revmirror.client.Index;
+import io.revmirror.client.Query;
+import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.Row;
+import io.revmirror.client.Table;
+import io.revmirror.client.Transaction;
+import io.revmirror.client.View;
+import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.systemtests.faults.history.Items;
+import io.revmirror.systemtests.faults.history.Mutation;
+import io.revmirror.systemtests.faults.history.Observation;
+import io.revmirror.systemtests.faults.history.RowState;
+import io.revmirror.systemtests.faults.history.Selection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The table and indexes of one run. A namespace keeps them apart from other data in the store. */
+public final class Schema {
+  private final String namespace;
+  private final Table<String> table;
+
+  public Schema(String namespace) {
+    this.namespace = namespace;
+    table = Table.ofStrings(namespace + "/");
+  }
+
+  public Table<String> getTable() {
+    return table;
+  }
+
+  public String getIndexName(String field) {
+    return namespace + "_by_" + field;
+  }
+
+  public IndexSpec createIndexSpec(String field) {
+    return IndexSpec.of(
+        getIndexName(field), namespace + "/" + Items.KEY_PREFIX, IndexField.ofJson("/" + field));
+  }
+
+  public static RowState toRowState(Row<String> row) {
+    return new RowState(
+        row.key(), row.value(), row.createRevision(), row.modRevision(), row.version());
+  }
+
+  Observation runSelection(View view, Selection selection) {
+    return switch (selection.type()) {
+      case GET -> toObservation(selection, view.getRow(table, selection.operand()).stream());
+      case FIND -> toObservation(selection, view.find(createQuery(selection)).stream());
+      case COUNT -> Observation.ofCount(selection, view.count(createQuery(selection)));
+    };
+  }
+
+  /** Runs {@code selections}, except those on the color index while it is absent or building. */
+  List<Observation> runSelections(View view, List<Selection> selections) {
+    List<Observation> observations = new ArrayList<>();
+    for (Selection selection : selections) {
+      try {
+        observations.add(runSelection(view, selection));
+      } catch (RevmirrorException e) {
+        boolean isIndexUnavailable =
+            e.getCode() == ErrorCode.INDEX_NOT_FOUND || e.getCode() == ErrorCode.INDEX_NOT_READY;
+        if (!isIndexUnavailable || !selection.field().equals(Items.COLOR)) {
+          throw e;
+        }
+      }
+    }
+    return observations;
+  }
+
+  void applyMutation(Transaction transaction, Mutation write) {
+    String value = write.value();
+    if (value != null) {
+      transaction.put(table, write.key(), value);
+    } else if (write.delta() != 0) {
+      transaction.increment(table, write.key(), "/count", write.delta());
+    } else {
+      transaction.delete(table, write.key());
+    }
+  }
+
+  Query<String> createQuery(Selection selection) {
+    Query<String> query;
+    if (selection.field().isEmpty()) {
+      query = table.selectPrefix(selection.operand());
+    } else {
+      Index<String> index = table.getIndex(getIndexName(selection.field()));
+      query = selection.operand().isEmpty() ? index.select() : index.select(selection.operand());
+    }
+    if (selection.reverse()) {
+      query = query.reverse();
+    }
+    return selection.limit() == Selection.NO_LIMIT ? query : query.limit(selection.limit());
+  }
+
+  private static Observation toObservation(Selection selection, Stream<Row<String>> rows) {
+    return Observation.ofRows(selection, rows.map(Schema::toRowState).toList());
+  }
+}

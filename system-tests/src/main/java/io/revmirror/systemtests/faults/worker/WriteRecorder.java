@@ -1,0 +1,176 @@
+package io.revmirror.systemtests.faults.worker;
+
+import io.revmirror.client.BulkWriter;
+import io.revmirror.client.Client;
+import io.revmirror.client.OutcomeUnknownException;
+import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.Transaction;
+import io.revmirror.systemtests.faults.history.CountGuard;
+import io.revmirror.systemtests.faults.history.Event;
+import io.revmirror.systemtests.faults.history.HistoryFile;
+import io.revmirror.systemtests.faults.history.Items;
+import io.revmirror.systemtests.faults.history.Mutation;
+import io.revmirror.systemtests.faults.history.Observation;
+import io.revmirror.systemtests.faults.history.Outcome;
+import io.revmirror.systemtests.faults.history.RowState;
+import io.revmirror.systemtests.faults.history.Selection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** Commits through the Java API, and records each attempt before it is sent. Thread-safe. */
+final class WriteRecorder {
+  private static final int BULK_ROW_COUNT = 2000;
+
+  /** A key and the row that it must still have at the commit. */
+  private record ExpectedRow(String key, Optional<RowState> row) {}
+
+  private record Plan(
+      List<Selection> reads,
+      List<ExpectedRow> expectedRows,
+      List<CountGuard> countGuards,
+      List<Mutation> writes) {}
+
+  private final Client client;
+  private final Schema schema;
+  private final HistoryFile history;
+  private final AtomicLong lastSequence = new AtomicLong();
+
+  WriteRecorder(Client client, Schema schema, HistoryFile history) {
+    this.client = client;
+    this.schema = schema;
+    this.history = history;
+  }
+
+  /** Runs a random transaction, and returns whether it committed. */
+  boolean runTransaction(RandomGenerator random) {
+    List<String> receiptKeys = new CopyOnWriteArrayList<>();
+    long startNanos = System.nanoTime();
+    Outcome outcome = Outcome.COMMITTED;
+    long revision = 0;
+    try {
+      Plan plan = choosePlan(random);
+      revision = client.write(transaction -> runAttempt(transaction, plan, receiptKeys)).revision();
+    } catch (RevmirrorException e) {
+      outcome = e instanceof OutcomeUnknownException ? Outcome.UNKNOWN : Outcome.NOT_COMMITTED;
+      history.appendFailure("WRITE", e.getCode().name());
+    }
+    history.appendEvent(
+        new Event.Write(
+            history.getProcess(), startNanos, System.nanoTime(), outcome, revision, receiptKeys));
+    return outcome == Outcome.COMMITTED;
+  }
+
+  /** Inserts rows that are never changed, so that each is its own receipt. */
+  void runBulkJob() {
+    String job = "bulk-" + createUniqueName();
+    List<String> keys = new ArrayList<>();
+    long revision = 0;
+    BulkWriter writer = client.openBulkWriter();
+    try (writer) {
+      for (int index = 0; index < BULK_ROW_COUNT; index++) {
+        String key = Items.KEY_PREFIX + job + "/" + index;
+        String value = Items.formatValue(job, job, index);
+        keys.add(key);
+        history.appendEvent(
+            new Event.Attempt(
+                history.getProcess(),
+                System.nanoTime(),
+                key,
+                null,
+                0,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(Mutation.ofPut(key, value))));
+        writer.put(schema.getTable(), key, value);
+      }
+      revision = writer.flush();
+    } catch (RevmirrorException e) {
+      history.appendFailure("BULK", e.getCode().name());
+    }
+    history.appendEvent(
+        new Event.BulkWrite(
+            history.getProcess(),
+            System.nanoTime(),
+            revision,
+            keys.subList(0, (int) writer.getSavedCount())));
+  }
+
+  private Plan choosePlan(RandomGenerator random) {
+    Items items = new Items(random);
+    String key = items.chooseKey();
+    List<Mutation> writes =
+        Stream.of(key, items.chooseKey()).distinct().map(items::chooseMutation).toList();
+    return switch (random.nextInt(10)) {
+      case 0 -> new Plan(List.of(), List.of(), List.of(), writes);
+      case 1 -> new Plan(List.of(), List.of(readExpectedRow(key)), List.of(), writes);
+      case 2 ->
+          new Plan(
+              List.of(),
+              List.of(),
+              List.of(new CountGuard(items.chooseEntry(Items.OWNER), 2)),
+              List.of(
+                  writes.getFirst(),
+                  Mutation.ofIncrement(items.getCounterKey(), random.nextInt(1, 10))));
+      default ->
+          new Plan(
+              List.of(items.chooseSelection(Items.OWNER), items.chooseSelection(Items.COLOR)),
+              List.of(),
+              List.of(),
+              writes);
+    };
+  }
+
+  private ExpectedRow readExpectedRow(String key) {
+    return new ExpectedRow(
+        key,
+        client.read(view -> view.getRow(schema.getTable(), key)).value().map(Schema::toRowState));
+  }
+
+  private void runAttempt(Transaction transaction, Plan plan, List<String> receiptKeys) {
+    List<Observation> reads = schema.runSelections(transaction, plan.reads());
+    long readRevision = reads.isEmpty() ? 0 : transaction.getRevision();
+    List<Observation> comparisons =
+        plan.expectedRows().stream().map(expected -> requireRow(transaction, expected)).toList();
+    for (CountGuard guard : plan.countGuards()) {
+      transaction.requireCountAtMost(schema.createQuery(guard.selection()), guard.maxCount());
+    }
+    String receiptKey = "receipts/" + createUniqueName();
+    List<Mutation> writes = new ArrayList<>(plan.writes());
+    writes.add(Mutation.ofPut(receiptKey, ""));
+    writes.forEach(write -> schema.applyMutation(transaction, write));
+    transaction.beforeCommit(
+        id -> {
+          receiptKeys.add(receiptKey);
+          history.appendEvent(
+              new Event.Attempt(
+                  history.getProcess(),
+                  System.nanoTime(),
+                  receiptKey,
+                  id.toString(),
+                  readRevision,
+                  reads,
+                  comparisons,
+                  plan.countGuards(),
+                  writes));
+        });
+  }
+
+  private Observation requireRow(Transaction transaction, ExpectedRow expected) {
+    expected
+        .row()
+        .ifPresentOrElse(
+            row -> transaction.requireModRevision(schema.getTable(), row.key(), row.modRevision()),
+            () -> transaction.requireAbsent(schema.getTable(), expected.key()));
+    return Observation.ofRows(Selection.ofKey(expected.key()), expected.row().stream().toList());
+  }
+
+  private String createUniqueName() {
+    return history.getProcess() + "-" + lastSequence.incrementAndGet();
+  }
+}
