@@ -30,46 +30,49 @@ public final class NativeMemory {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final int IMPROBABLE_VALUE = 0x9E3779B9;
 
+  /** Changes no user-space address, but lets the JIT prove that the bounds check passes. */
+  private static final long ADDRESS_MASK = (1L << 48) - 1;
+
   private NativeMemory() {}
 
   private static byte getByte(long address) {
-    return (byte) BYTE.get(ALL, address);
+    return (byte) BYTE.get(ALL, address & ADDRESS_MASK);
   }
 
   public static int getInt(long address) {
-    return (int) INT.get(ALL, address);
+    return (int) INT.get(ALL, address & ADDRESS_MASK);
   }
 
   public static void putInt(long address, int value) {
-    INT.set(ALL, address, value);
+    INT.set(ALL, address & ADDRESS_MASK, value);
   }
 
   public static long getLong(long address) {
-    return (long) LONG.get(ALL, address);
+    return (long) LONG.get(ALL, address & ADDRESS_MASK);
   }
 
   public static void putLong(long address, long value) {
-    LONG.set(ALL, address, value);
+    LONG.set(ALL, address & ADDRESS_MASK, value);
   }
 
   public static long getBigEndianLong(long address) {
-    return (long) BIG_ENDIAN_LONG.get(ALL, address);
+    return (long) BIG_ENDIAN_LONG.get(ALL, address & ADDRESS_MASK);
   }
 
   public static void putBigEndianLong(long address, long value) {
-    BIG_ENDIAN_LONG.set(ALL, address, value);
+    BIG_ENDIAN_LONG.set(ALL, address & ADDRESS_MASK, value);
   }
 
   public static long getLongAcquire(long address) {
-    return (long) ALIGNED_LONG.getAcquire(ALL, address);
+    return (long) ALIGNED_LONG.getAcquire(ALL, address & ADDRESS_MASK);
   }
 
   public static void putLongRelease(long address, long value) {
-    ALIGNED_LONG.setRelease(ALL, address, value);
+    ALIGNED_LONG.setRelease(ALL, address & ADDRESS_MASK, value);
   }
 
   public static boolean compareAndSetLong(long address, long expected, long value) {
-    return ALIGNED_LONG.compareAndSet(ALL, address, expected, value);
+    return ALIGNED_LONG.compareAndSet(ALL, address & ADDRESS_MASK, expected, value);
   }
 
   /**
@@ -90,11 +93,11 @@ public final class NativeMemory {
   }
 
   public static void copyToArray(long address, byte[] target, int offset, int length) {
-    MemorySegment.copy(ALL, JAVA_BYTE, address, target, offset, length);
+    MemorySegment.copy(ALL, JAVA_BYTE, address & ADDRESS_MASK, target, offset, length);
   }
 
   public static void copyFromArray(byte[] source, int offset, long address, int length) {
-    MemorySegment.copy(source, offset, ALL, JAVA_BYTE, address, length);
+    MemorySegment.copy(source, offset, ALL, JAVA_BYTE, address & ADDRESS_MASK, length);
   }
 
   public static void copyBytes(long sourceAddress, long targetAddress, int length) {

@@ -100,11 +100,13 @@ public final class TreeCursor {
     long node = root;
     while (!TreeNode.isLeaf(node)) {
       int entry = TreeSearch.findChildEntry(node, from);
+      // Loaded before the test, so that at a fork the misses for both bounds overlap.
+      long child = TreeSearch.loadChild(node, entry);
       if (entry + 1 < TreeNode.getEntryCount(node)
-          && TreeSearch.compareLowerBound(node, entry + 1, to) < 0) {
+          && EntrySearch.compareKey(node, entry + 1, to) < 0) {
         break;
       }
-      node = TreeSearch.loadChild(node, entry);
+      node = child;
     }
     return node;
   }

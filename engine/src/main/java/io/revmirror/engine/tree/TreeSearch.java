@@ -39,17 +39,7 @@ final class TreeSearch {
 
   /** Returns the last entry whose lower bound is at most {@code position}. */
   static int findChildEntry(long branch, Position position) {
-    int entry = 0;
-    for (int count = TreeNode.getEntryCount(branch); count > 1; count -= count >>> 1) {
-      int middle = entry + (count >>> 1);
-      entry = compareLowerBound(branch, middle, position) <= 0 ? middle : entry;
-    }
-    return entry;
-  }
-
-  static int compareLowerBound(long branch, int entry, Position position) {
-    return TreeNode.compareKey(
-        branch, entry, position.buffer(), position.offset(), position.length());
+    return EntrySearch.findFloorEntry(branch, 1, position);
   }
 
   static int countLeafMembersBelow(long leaf, Position position, RowIdTable rowIds) {
@@ -131,21 +121,10 @@ final class TreeSearch {
 
   /** Returns the run whose key is a prefix of {@code position}, or {@code -insertionIndex - 1}. */
   private static int findRun(long leaf, Position position) {
-    int low = 0;
-    int high = TreeNode.getEntryCount(leaf);
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      int length = Math.min(TreeNode.getKeyLength(leaf, middle), position.length());
-      int order = TreeNode.compareKey(leaf, middle, position.buffer(), position.offset(), length);
-      if (order == 0) {
-        return middle;
-      }
-      if (order < 0) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return -low - 1;
+    int floor = EntrySearch.findFloorEntry(leaf, 0, position);
+    boolean isPrefix =
+        floor >= 0
+            && EntrySearch.comparePrefix(leaf, floor, TreeNode.getKeyLength(leaf, floor), position) == 0;
+    return isPrefix ? floor : -floor - 2;
   }
 }
