@@ -94,10 +94,9 @@ final class NodeBuilder {
   long buildNode(int height, long firstEpoch) {
     long node = allocator.allocateBlock(getSizeBytes());
     int keysOffset = TreeNode.getEntryOffset(entryCount + 1);
+    TreeNode.setHeader(node, firstEpoch, height, entryCount);
     firstRanks[entryCount] = memberCount;
     keyOffsets[entryCount] = keyBytes;
-    int prefixLength = computePrefixLength(height == 0 ? 0 : 1, entryCount - 1);
-    TreeNode.setHeader(node, firstEpoch, height, prefixLength, entryCount);
     for (int entry = 0; entry <= entryCount; entry++) {
       TreeNode.setEntry(node, entry, firstRanks[entry], keysOffset + keyOffsets[entry]);
     }
@@ -108,13 +107,6 @@ final class NodeBuilder {
     keyBytes = 0;
     payloadBytes = 0;
     return node;
-  }
-
-  private int computePrefixLength(int first, int last) {
-    return first >= last
-        ? 0
-        : Math.max(0, Arrays.mismatch(
-            keys, keyOffsets[first], keyOffsets[first + 1], keys, keyOffsets[last], keyBytes));
   }
 
   /** Returns the run at {@code rank}, or the next if it continues the last appended run. */

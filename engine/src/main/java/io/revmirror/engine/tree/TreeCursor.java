@@ -103,7 +103,7 @@ public final class TreeCursor {
       // Loaded before the test, so that at a fork the misses for both bounds overlap.
       long child = TreeSearch.loadChild(node, entry);
       if (entry + 1 < TreeNode.getEntryCount(node)
-          && EntrySearch.compareKey(node, entry + 1, to) < 0) {
+          && TreeSearch.compareLowerBound(node, entry + 1, to) < 0) {
         break;
       }
       node = child;

@@ -14,8 +14,7 @@ import java.util.function.LongConsumer;
  * The layout of a tree node, which is allocated at its exact size and immutable once published.
  *
  * <pre>
- * node  = firstEpoch:64 prefixLength:24 height:8 entryCount:32
- *         entry[entryCount + 1] keyBytes payload
+ * node  = firstEpoch:64 height:32 entryCount:32 entry[entryCount + 1] keyBytes payload
  * entry = firstRank:32 keyOffset:32
  * </pre>
  *
@@ -29,9 +28,6 @@ import java.util.function.LongConsumer;
  *   <li>In a branch, an entry's key is the inclusive lower bound on the positions in a child, and
  *       the payload is one child address for each entry.
  * </ul>
- *
- * <p>{@code prefixLength} is the length of the prefix common to the keys that a search compares:
- * all of a leaf's, and all but the first of a branch's.
  */
 public final class TreeNode {
   static final int MAX_LEAF_BYTES = 512;
@@ -71,11 +67,7 @@ public final class TreeNode {
   }
 
   static int getHeight(long node) {
-    return getInt(node + HEIGHT_OFFSET) & 0xFF;
-  }
-
-  static int getPrefixLength(long node) {
-    return getInt(node + HEIGHT_OFFSET) >>> Byte.SIZE;
+    return getInt(node + HEIGHT_OFFSET);
   }
 
   static boolean isLeaf(long node) {
@@ -86,9 +78,9 @@ public final class TreeNode {
     return getInt(node + ENTRY_COUNT_OFFSET);
   }
 
-  static void setHeader(long node, long firstEpoch, int height, int prefixLength, int entryCount) {
+  static void setHeader(long node, long firstEpoch, int height, int entryCount) {
     setFirstEpoch(node, firstEpoch);
-    putInt(node + HEIGHT_OFFSET, (prefixLength << Byte.SIZE) | height);
+    putInt(node + HEIGHT_OFFSET, height);
     putInt(node + ENTRY_COUNT_OFFSET, entryCount);
   }
 

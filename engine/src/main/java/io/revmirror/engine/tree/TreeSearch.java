@@ -39,7 +39,17 @@ final class TreeSearch {
 
   /** Returns the last entry whose lower bound is at most {@code position}. */
   static int findChildEntry(long branch, Position position) {
-    return EntrySearch.findFloorEntry(branch, 1, position);
+    int entry = 0;
+    for (int count = TreeNode.getEntryCount(branch); count > 1; count -= count >>> 1) {
+      int middle = entry + (count >>> 1);
+      entry = compareLowerBound(branch, middle, position) <= 0 ? middle : entry;
+    }
+    return entry;
+  }
+
+  static int compareLowerBound(long branch, int entry, Position position) {
+    return TreeNode.compareKey(
+        branch, entry, position.buffer(), position.offset(), position.length());
   }
 
   static int countLeafMembersBelow(long leaf, Position position, RowIdTable rowIds) {
@@ -121,10 +131,21 @@ final class TreeSearch {
 
   /** Returns the run whose key is a prefix of {@code position}, or {@code -insertionIndex - 1}. */
   private static int findRun(long leaf, Position position) {
-    int floor = EntrySearch.findFloorEntry(leaf, 0, position);
-    boolean isPrefix =
-        floor >= 0
-            && EntrySearch.comparePrefix(leaf, floor, TreeNode.getKeyLength(leaf, floor), position) == 0;
-    return isPrefix ? floor : -floor - 2;
+    int low = 0;
+    int high = TreeNode.getEntryCount(leaf);
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      int length = Math.min(TreeNode.getKeyLength(leaf, middle), position.length());
+      int order = TreeNode.compareKey(leaf, middle, position.buffer(), position.offset(), length);
+      if (order == 0) {
+        return middle;
+      }
+      if (order < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return -low - 1;
   }
 }
