@@ -1,6 +1,7 @@
 package io.revmirror.bench.reads;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sun.management.HotSpotDiagnosticMXBean;
 import io.revmirror.bench.reads.Operations.Operation;
 import io.revmirror.bench.system.Processes;
 import io.revmirror.bench.system.ResourceStack;
@@ -55,6 +56,9 @@ record Trial(
       Map<String, Double> metrics = measureMemory(target, rows.getRowCount());
       Operations operations = new Operations(Queries.generateQueries(rows));
       target.addOperations(operations);
+      // Without this the collection shrinks the heap, and regrowing it is timed as page faults.
+      ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+          .setVMOption("MaxHeapFreeRatio", "100");
       System.gc();
       OperationTimer timer = new OperationTimer();
       // All operations warm up first, so shared call sites are polymorphic, as in an application.

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Pin}s of one engine. Lock-free.
@@ -31,10 +32,9 @@ public final class PinTable {
 
   public Pin pinEpoch(long epoch) {
     long word = Pin.createWord(epoch);
-    int slotIndex = getSlotIndex(firstPage, (int) Thread.currentThread().threadId());
-    return tryClaimSlot(firstPage, slotIndex, word)
-        ? new Pin(firstPage, slotIndex, word)
-        : claimAnySlot(word);
+    int firstProbe = (int) Thread.currentThread().threadId();
+    Pin pin = tryClaimNearbySlot(firstPage, firstProbe, word);
+    return pin != null ? pin : claimAnySlot(word);
   }
 
   /** Returns whether any pin is open and has not expired. */
@@ -79,11 +79,9 @@ public final class PinTable {
       long[][] currentPages = getPages();
       int firstProbe = probeSequence++ * PROBES_PER_PAGE;
       for (long[] page : currentPages) {
-        for (int probe = 0; probe < PROBES_PER_PAGE; probe++) {
-          int slotIndex = getSlotIndex(page, firstProbe + probe);
-          if (tryClaimSlot(page, slotIndex, word)) {
-            return new Pin(page, slotIndex, word);
-          }
+        Pin pin = tryClaimNearbySlot(page, firstProbe, word);
+        if (pin != null) {
+          return pin;
         }
       }
       long[][] grownPages = Arrays.copyOf(currentPages, currentPages.length + 1);
@@ -118,8 +116,14 @@ public final class PinTable {
     return (slotNumber * SLOT_STRIDE + SLOT_STRIDE - 1) & (page.length - 1);
   }
 
-  private static boolean tryClaimSlot(long[] page, int slotIndex, long word) {
-    long current = (long) SLOT.getVolatile(page, slotIndex);
-    return Pin.isVacant(current) && SLOT.compareAndSet(page, slotIndex, current, word);
+  private static @Nullable Pin tryClaimNearbySlot(long[] page, int firstProbe, long word) {
+    for (int probe = 0; probe < PROBES_PER_PAGE; probe++) {
+      int slotIndex = getSlotIndex(page, firstProbe + probe);
+      long current = (long) SLOT.getVolatile(page, slotIndex);
+      if (Pin.isVacant(current) && SLOT.compareAndSet(page, slotIndex, current, word)) {
+        return new Pin(page, slotIndex, word);
+      }
+    }
+    return null;
   }
 }

@@ -18,6 +18,8 @@ import java.util.TreeMap;
 public final class Reclaimer {
   private static final long NO_EPOCH = -1;
   private static final int MIN_STEP_BLOCKS = 256;
+  private static final int MAX_RETIREMENTS_BETWEEN_STEPS = 1024;
+  private static final int MAX_BYTES_BETWEEN_STEPS = 1 << 20;
 
   /** A block can pass through several queues, and a backlog must shrink under any load. */
   private static final int STEP_BLOCKS_PER_RETIREMENT = 4;
@@ -28,6 +30,7 @@ public final class Reclaimer {
   private GarbageQueue publishedEpochQueue;
   private long publishedEpoch;
   private long retirementsSinceStep;
+  private long retiredBytesSinceStep;
 
   public Reclaimer(BlockAllocator allocator, PinTable pins) {
     this.allocator = allocator;
@@ -44,6 +47,7 @@ public final class Reclaimer {
   public void retireBlock(GarbageKind kind, long block) {
     publishedEpochQueue.addLast(kind, block);
     retirementsSinceStep++;
+    retiredBytesSinceStep += BlockAllocator.getBlockBytes(block);
   }
 
   /** Records that the unpublished epoch has been made visible to readers. */
@@ -57,7 +61,8 @@ public final class Reclaimer {
 
   /** Returns whether enough blocks were retired to amortize a scan of the pin table. */
   public boolean isStepDue() {
-    return retirementsSinceStep >= pins.getSlotCount();
+    return retirementsSinceStep >= Math.min(pins.getSlotCount(), MAX_RETIREMENTS_BETWEEN_STEPS)
+        || retiredBytesSinceStep >= MAX_BYTES_BETWEEN_STEPS;
   }
 
   /**
@@ -87,6 +92,7 @@ public final class Reclaimer {
       }
     }
     retirementsSinceStep = 0;
+    retiredBytesSinceStep = 0;
     expireOldestPins(pinnedEpochs, maxRetainedBytes);
     return budget == 0 || !publishedEpochQueue.isEmpty();
   }

@@ -36,14 +36,20 @@ abstract sealed class AbstractView implements EngineView permits PinnedView, Wri
   /** Throws unless this view may still read {@code state}, an earlier result of getState. */
   abstract void requireReadable(EngineState state);
 
+  /** Checks the view after the pin, because a closed view's slot may belong to another pin. */
   final void beginAccess(EngineState state) {
-    requireReadable(state);
     if (!pin.tryBeginAccess()) {
       requireReadable(state);
       throw new ViewExpiredException(
           "the view of revision "
               + state.revision()
               + " has expired: it retained too much memory, or its engine was closed");
+    }
+    try {
+      requireReadable(state);
+    } catch (RuntimeException e) {
+      pin.endAccess();
+      throw e;
     }
   }
 

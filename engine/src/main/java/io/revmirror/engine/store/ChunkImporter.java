@@ -7,6 +7,8 @@ import io.revmirror.engine.row.RowHashTable;
 import io.revmirror.engine.row.RowSlice;
 import io.revmirror.engine.row.RowVersion;
 import io.revmirror.engine.tree.TreeLoader;
+import io.revmirror.engine.tree.TreeNode;
+import java.util.Arrays;
 
 /** Turns the entries of one chunk at a time into row versions and leaves, on one thread. */
 public final class ChunkImporter {
@@ -27,7 +29,11 @@ public final class ChunkImporter {
   private long rowDigest;
   private long dataBytes;
 
-  record ImportedChunk(int space, long[] leaves, long rowDigest, long dataBytes) {}
+  record ImportedChunk(int space, long[] leaves, long rowDigest, long dataBytes) {
+    int countEntries() {
+      return (int) Arrays.stream(leaves).map(TreeNode::getMemberCount).sum();
+    }
+  }
 
   ChunkImporter(StateImporter owner, EngineMemory memory) {
     this.owner = owner;

@@ -71,7 +71,9 @@ public final class StateExporter {
       int indexId, int fromRank, int memberCount, ObjIntConsumer<byte[]> encoder) {
     view.beginAccess(state);
     try {
-      TreeCursor cursor = TreeCursor.openAtRank(state.findIndexRoot(indexId), fromRank);
+      TreeCursor cursor =
+          TreeCursor.openAtRank(state.findIndexRoot(indexId), fromRank)
+              .enablePrefetching(rankTable, Integer.BYTES);
       for (int count = 0; count < memberCount; count++) {
         int rowRank = NativeMemory.getInt(getRankAddress(cursor.nextRowId())) - 1;
         if (rowRank < 0) {
@@ -120,7 +122,9 @@ public final class StateExporter {
   }
 
   private RowScanner openRowScanner(int fromRank, int maxRows) {
-    TreeCursor cursor = TreeCursor.openAtRank(state.rowRoot(), fromRank);
+    TreeCursor cursor =
+        TreeCursor.openAtRank(state.rowRoot(), fromRank)
+            .enablePrefetching(rankTable, Integer.BYTES);
     return new RowScanner(view, state, cursor, state.revision(), maxRows);
   }
 

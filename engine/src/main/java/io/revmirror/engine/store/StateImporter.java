@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.Map;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
@@ -32,6 +33,11 @@ public final class StateImporter {
 
   private final Deque<ChunkImporter> idleImporters = new ConcurrentLinkedDeque<>();
   private final Map<Integer, ImportedChunk> chunksByIndex = new ConcurrentSkipListMap<>();
+  private final AtomicInteger importedRowCount = new AtomicInteger();
+
+  /** Filled in parallel for chunks of members that arrive after all rows, as most do. */
+  private final Map<Integer, Long> memberDigestsByChunk = new ConcurrentSkipListMap<>();
+
   private boolean isEngineBuilt;
 
   public StateImporter(int rowCount) {
@@ -46,7 +52,13 @@ public final class StateImporter {
     ChunkImporter importer = idleImporter != null ? idleImporter : new ChunkImporter(this, memory);
     try {
       decoder.accept(importer);
-      chunksByIndex.put(chunkIndex, importer.finishChunk(space));
+      ImportedChunk chunk = importer.finishChunk(space);
+      chunksByIndex.put(chunkIndex, chunk);
+      if (space == Keys.ROW_SPACE) {
+        importedRowCount.addAndGet(chunk.countEntries());
+      } else if (importedRowCount.get() == rowCount) {
+        memberDigestsByChunk.put(chunkIndex, computeMemberDigest(chunk));
+      }
     } finally {
       idleImporters.addFirst(importer);
     }
@@ -69,8 +81,7 @@ public final class StateImporter {
             chunksByIndex.values().stream().mapToLong(ImportedChunk::dataBytes).sum());
     IndexWriter indexes = new IndexWriter(memory, catalog);
     for (int indexId : indexes.getIndexIds()) {
-      long root = buildTree(indexId);
-      indexes.setInitialTree(indexId, root, computeIndexDigest(indexId, root));
+      indexes.setInitialTree(indexId, buildTree(indexId), computeIndexDigest(indexId));
     }
     long digest = rows.getDigest() + indexes.getDigest();
     if (digest != expectedDigest) {
@@ -114,12 +125,28 @@ public final class StateImporter {
     return new TreeLoader(memory.allocator()).buildTree(leaves, memory.rowIds());
   }
 
-  private long computeIndexDigest(int indexId, long root) {
+  private long computeIndexDigest(int indexId) {
     long digest = 0;
-    for (TreeCursor cursor = TreeCursor.openAtRank(root, 0); cursor.getRemainingCount() > 0; ) {
-      long keyHash = NativeMemory.getLong(getKeyHashAddress(cursor.nextRowId()));
-      digest +=
-          Digests.computeMemberTerm(indexId, Digests.hashBytes(cursor.getIndexKey()), keyHash);
+    for (Map.Entry<Integer, ImportedChunk> entry : chunksByIndex.entrySet()) {
+      ImportedChunk chunk = entry.getValue();
+      if (chunk.space() == indexId) {
+        digest +=
+            memberDigestsByChunk.computeIfAbsent(entry.getKey(), _ -> computeMemberDigest(chunk));
+      }
+    }
+    return digest;
+  }
+
+  private long computeMemberDigest(ImportedChunk chunk) {
+    long digest = 0;
+    for (long leaf : chunk.leaves()) {
+      TreeCursor cursor =
+          TreeCursor.openAtRank(leaf, 0).enablePrefetching(keyHashTable, Long.BYTES);
+      while (cursor.getRemainingCount() > 0) {
+        long keyHash = NativeMemory.getLong(getKeyHashAddress(cursor.nextRowId()));
+        long indexKeyHash = Digests.hashBytes(cursor.getIndexKey());
+        digest += Digests.computeMemberTerm(chunk.space(), indexKeyHash, keyHash);
+      }
     }
     return digest;
   }

@@ -20,6 +20,9 @@ public final class TreeCursor {
   private int leafStartRank;
   private int leafEndRank;
 
+  private long prefetchedTable = NativeMemory.NULL;
+  private int prefetchedEntryBytes;
+
   private byte[] indexKey = EMPTY_KEY;
   private int runStartRank;
   private int runEndRank;
@@ -51,6 +54,13 @@ public final class TreeCursor {
       toRank = TreeSearch.countMembersBelow(node, to, rowIds);
     }
     return new TreeCursor(node, TreeSearch.countMembersBelow(node, from, rowIds), toRank, reverse);
+  }
+
+  /** On entering each leaf, prefetches its rows' entries of {@code table}, an array by row id. */
+  public TreeCursor enablePrefetching(long table, int entryBytes) {
+    prefetchedTable = table;
+    prefetchedEntryBytes = entryBytes;
+    return this;
   }
 
   public int getRemainingCount() {
@@ -94,6 +104,16 @@ public final class TreeCursor {
     leafPayload = TreeNode.getPayloadAddress(node);
     leafStartRank = startRank;
     leafEndRank = startRank + TreeNode.getMemberCount(node);
+    if (prefetchedTable != NativeMemory.NULL) {
+      prefetchTableEntries();
+    }
+  }
+
+  private void prefetchTableEntries() {
+    for (long index = 0; index < leafEndRank - leafStartRank; index++) {
+      long rowId = NativeMemory.getInt(leafPayload + index * Integer.BYTES);
+      NativeMemory.prefetchLine(prefetchedTable + rowId * prefetchedEntryBytes);
+    }
   }
 
   private static long findCommonSubtree(long root, Position from, Position to) {

@@ -2,6 +2,7 @@ package io.revmirror.engine.tree;
 
 import io.revmirror.engine.memory.BlockAllocator;
 import io.revmirror.engine.row.RowIdTable;
+import io.revmirror.engine.row.RowVersion;
 import java.util.stream.LongStream;
 
 /** Builds a tree bottom up from sorted members. Nodes are left with room for later insertions. */
@@ -53,13 +54,32 @@ public final class TreeLoader {
     long[] parents = new long[Math.ceilDiv(children.length, CHILD_COUNT)];
     int childIndex = 0;
     for (int parentIndex = 0; parentIndex < parents.length; parentIndex++) {
-      long endIndex = (parentIndex + 1L) * children.length / parents.length;
+      int endIndex = (int) ((parentIndex + 1L) * children.length / parents.length);
+      if (height == 1) {
+        prefetchBoundaryKeys(children, childIndex, endIndex, rowIds);
+      }
       for (; childIndex < endIndex; childIndex++) {
         builder.appendChild(computeLowerBound(children, childIndex, rowIds), children[childIndex]);
       }
       parents[parentIndex] = builder.buildNode(height, FIRST_EPOCH);
     }
     return parents;
+  }
+
+  /** Overlaps the misses for the first and last row of each leaf, which separators compare. */
+  private static void prefetchBoundaryKeys(long[] leaves, int from, int to, RowIdTable rowIds) {
+    int[] boundaryRowIds = new int[2 * (to - from)];
+    for (int index = 0; index < boundaryRowIds.length; index += 2) {
+      long leaf = leaves[from + index / 2];
+      boundaryRowIds[index] = TreeNode.getRowId(leaf, 0);
+      boundaryRowIds[index + 1] = TreeNode.getRowId(leaf, TreeNode.getMemberCount(leaf) - 1);
+    }
+    for (int rowId : boundaryRowIds) {
+      rowIds.prefetchEntry(rowId);
+    }
+    for (int rowId : boundaryRowIds) {
+      RowVersion.prefetchKey(rowIds.getNewestVersion(rowId));
+    }
   }
 
   private static byte[] computeLowerBound(long[] nodes, int index, RowIdTable rowIds) {
