@@ -2,6 +2,7 @@ package io.revmirror.systemtests.simulation;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.revmirror.engine.disk.SimulatedDisk;
 import io.revmirror.systemtests.simulation.runtime.Machine;
 import io.revmirror.systemtests.simulation.runtime.Scheduler;
 import io.revmirror.systemtests.simulation.runtime.SimulatedNetwork;
@@ -10,6 +11,7 @@ import io.revmirror.systemtests.simulation.runtime.SimulationLog;
 import io.revmirror.systemtests.simulation.workload.Workload;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -104,6 +106,7 @@ final class FaultInjector {
       case FAILED_SYNC -> nodeFaults.failSync(node);
       case DISK_ROLLBACK -> nodeFaults.rollBackDisk(node, durationNanos);
       case DISK_WIPE -> nodeFaults.wipeDisk(node, durationNanos);
+      case DISK_ROLLBACK_WITH_OUTDATED_MAJORITY -> formOutdatedMajority(durationNanos);
       case DISK_CORRUPTION -> nodeFaults.corruptDisk(node, durationNanos);
       case APPLICATION_KILL ->
           crashApplication(application, application::killProcess, durationNanos);
@@ -131,6 +134,29 @@ final class FaultInjector {
     } else {
       blockBothWays(side, type == FaultType.PARTITION ? others : drawSubset(others), durationNanos);
     }
+  }
+
+  /**
+   * Isolates a minority while the rest commit. Then one of the rest returns to its earlier disk and
+   * joins that minority, which makes a majority that lacks those commits.
+   */
+  private void formOutdatedMajority(long durationNanos) {
+    List<SimulatedNode> nodes = new ArrayList<>(cluster.getMembers());
+    Collections.shuffle(nodes, scheduler.getRandom());
+    List<Machine> machines = nodes.stream().map(node -> node.machine).toList();
+    int middle = nodes.size() / 2;
+    SimulatedDisk.Image image = machines.get(middle).getDisk().copyImage();
+    blockBothWays(machines.subList(0, middle), machines, durationNanos / 4);
+    scheduler.schedule(
+        durationNanos / 4,
+        () -> {
+          nodeFaults.replaceDisk(nodes.get(middle), image, 0);
+          blockBothWays(
+              machines.subList(middle + 1, machines.size()), machines, durationNanos * 3 / 4);
+          if (scheduler.drawBoolean(0.3)) {
+            nodeFaults.crashAllNodes(scheduler.drawBoolean(0.5), durationNanos);
+          }
+        });
   }
 
   private void blockBothWays(List<Machine> side, List<Machine> otherSide, long durationNanos) {

@@ -96,7 +96,7 @@ final class NodeFaults {
     replaceDisk(node, new SimulatedDisk.Image(new TreeMap<>()), downtimeNanos);
   }
 
-  private void replaceDisk(SimulatedNode node, SimulatedDisk.Image image, long downtimeNanos) {
+  void replaceDisk(SimulatedNode node, SimulatedDisk.Image image, long downtimeNanos) {
     if (cluster.canDamage(node)) {
       crashNode(node, scheduler.drawBoolean(0.5), downtimeNanos);
       node.machine.getDisk().restoreImage(image);

@@ -6,6 +6,7 @@ import java.util.Queue;
 
 /** Starts tasks in order. Each occupies a thread for a random time and takes effect at its end. */
 final class SimulatedWorkerPool implements WorkerPool {
+  private static final int PARALLEL_THREAD_COUNT = 4;
   private static final double SLOW_TASK_PROBABILITY = 0.02;
 
   private final SimulatedProcess process;
@@ -17,7 +18,8 @@ final class SimulatedWorkerPool implements WorkerPool {
   SimulatedWorkerPool(SimulatedProcess process, int threadCount) {
     this.process = process;
     this.scheduler = process.scheduler;
-    this.idleThreadCount = threadCount;
+    // Some pools are sized by the core count, on which a run must not depend.
+    this.idleThreadCount = threadCount == 1 ? 1 : PARALLEL_THREAD_COUNT;
   }
 
   @Override

@@ -1,0 +1,54 @@
+# Simulating the whole system
+
+## Problem
+
+The consensus core has its own simulation, but most guarantees depend on code around it: the log,
+the commit pipeline, streams, probes and the client's retries. A fault test on real processes gets
+through about one fault a second and cannot repeat a failure.
+
+## Decisions
+
+**How the checker learns what committed.**
+
+| Option | Verdict |
+|---|---|
+| Read the nodes' logs or tap the stream | Trusts the product's own record and decoder. |
+| Resolve every transaction id at the end | Trusts P2, and acknowledged ids expire with compaction. |
+| Each attempt also writes its own marker row | Chosen. The final `modRevision` of the marker is the commit's revision, so the model is built from client requests alone. |
+
+**How blocking calls run.** `StoreClient` reads and `BulkWriter` block.
+
+| Option | Verdict |
+|---|---|
+| Use only the asynchronous API | Leaves out direct reads, bulk jobs and the calls that most applications make. |
+| Real threads in lockstep | An unpark in the middle of a task starts a race. |
+| A nested event loop inside each wait | Needs a hook in the product, and calls could end only in reverse order. |
+| Virtual threads carried by the simulation's thread | Chosen. No product change; it needs one non-public JDK constructor. |
+
+**Network.** Connections behave as TCP does: a blocked link delays frames, and only a reset or a
+crash loses them. A power loss leaves the other side half-open. That choice found bug 3 below.
+
+**Cost.** A seed takes 0.16 to 0.22 s of CPU, compilation included, in runs of about 3,000 seeds on
+a loaded machine. It has about 35 faults, 200 commits and 430 reads. The profile is flat; the event
+queue is the largest item, at 12%.
+
+## Bugs found in the product
+
+| | Symptom | Cause | Fix |
+|---|---|---|---|
+| 1 | `NullPointerException` on the client's loop, about 1 seed in 1,000 | A probe queued before `close` used a link that had since closed. | Closing forgets the links. The first fix missed the interval between the closed flag and the close handler; 1 seed in 3,245 found that. |
+| 2 | A node exits at every start, about 1 seed in 400; after a total power loss the cluster waits for it | Bit flips in both `identity` and `hard-state` left data with no owner, which the node refused to open. | The files are quarantined and the node recovers from its peers. |
+| 3 | A direct client refuses every write with `NO_QUORUM` although the cluster is healthy, 2 seeds in 3,312 | After a total power loss its connections were half-open. It knew no leader, so it sent nothing, and so never noticed. | It sends keepalives while it knows no leader. Found at the same time outside the simulation. |
+
+## Defects of the simulation itself
+
+| Symptom | Cause | Correction |
+|---|---|---|
+| "cannot start: No space left on device" | A start that failed on an injected disk fault failed the run. | The supervisor retries, as it does after an exit. The node must still become ready. |
+| No progress, with no reachable node | Every node that a client knew had been replaced while it was cut off. No client can recover from that. | One founding member is always kept. |
+| P1 violated by a forwarded write | The markers were read while that write was still in flight. | They are read last, after the idle phase. |
+| A seed failed on 6 cores and passed on 8 | The loader pool of a mirror is sized by the core count. | Simulated pools have one thread or four. |
+
+## Can the checks fail?
+
+MUTATIONS
