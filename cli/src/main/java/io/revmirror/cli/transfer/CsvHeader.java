@@ -14,16 +14,24 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The column names of a CSV file, and the delimiter that separates them. */
-record CsvHeader(List<String> names, char delimiter) {
+/**
+ * The column names of a CSV file, and the delimiter that separates them.
+ *
+ * @param isPadded whether a space follows every delimiter, so that spaces around cells are layout
+ */
+record CsvHeader(List<String> names, char delimiter, boolean isPadded) {
   private static final String DELIMITERS = ",;\t|";
   private static final CsvFactory FACTORY = new CsvFactory();
+  private static final CsvFactory TRIMMING_FACTORY =
+      CsvFactory.builder().enable(CsvParser.Feature.TRIM_SPACES).build();
 
   /** Returns {@code line} as a header if some delimiter gives it a column {@code keyColumn}. */
   static @Nullable CsvHeader parseHeader(String line, String keyColumn) throws IOException {
     for (int index = 0; index < DELIMITERS.length(); index++) {
       char delimiter = DELIMITERS.charAt(index);
-      CsvHeader header = new CsvHeader(splitNames(line, delimiter), delimiter);
+      boolean isPadded =
+          line.indexOf(delimiter) >= 0 && line.replace(delimiter + " ", "").indexOf(delimiter) < 0;
+      CsvHeader header = new CsvHeader(splitNames(line, delimiter), delimiter, isPadded);
       if (header.findColumn(keyColumn) >= 0) {
         header.requireDistinctNames();
         return header;
@@ -50,8 +58,9 @@ record CsvHeader(List<String> names, char delimiter) {
     return index;
   }
 
-  static CsvParser createParser(Reader reader, char delimiter) throws IOException {
-    CsvParser parser = FACTORY.createParser(reader);
+  static CsvParser createParser(Reader reader, char delimiter, boolean trimsSpaces)
+      throws IOException {
+    CsvParser parser = (trimsSpaces ? TRIMMING_FACTORY : FACTORY).createParser(reader);
     parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(delimiter));
     return parser;
   }
@@ -66,7 +75,7 @@ record CsvHeader(List<String> names, char delimiter) {
   }
 
   private static List<String> splitNames(String line, char delimiter) throws IOException {
-    try (CsvParser parser = createParser(Reader.of(line), delimiter)) {
+    try (CsvParser parser = createParser(Reader.of(line), delimiter, true)) {
       parser.nextToken();
       return readCells(parser).stream().map(String::strip).toList();
     } catch (JsonProcessingException _) {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class CsvMapping {
   static final List<String> EXPORT_COLUMNS =
       List.of("key", "value", "key_encoding", "value_encoding");
+  private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)(grand |sub)?totals?:?");
   private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
 
   private final CsvHeader header;
@@ -47,6 +48,9 @@ final class CsvMapping {
     CsvCell key = getCell(cells, keyColumn, keyEncodingColumn);
     if (key.encoding().isBlank()) {
       requireUnalteredKey(key.text());
+    }
+    if (valueColumn < 0 && cells.contains("") && TOTAL_LABEL.matcher(key.text()).matches()) {
+      throw new IllegalArgumentException("the row is a spreadsheet's totals row; remove it");
     }
     byte[] value =
         valueColumn >= 0

@@ -42,7 +42,7 @@ final class CsvRowParser implements RowParser {
       CsvHeader header = readHeader();
       body =
           new Body(
-              CsvHeader.createParser(reader, header.delimiter()),
+              CsvHeader.createParser(reader, header.delimiter(), header.isPadded()),
               new CsvMapping(header, keyField, typesByName),
               lineNumber);
     }

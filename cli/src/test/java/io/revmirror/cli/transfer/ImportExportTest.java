@@ -83,6 +83,7 @@ class ImportExportTest {
   @ValueSource(
       strings = {
         "id,owner,year\n007,\"'a,b\",2020\n8,,\n",
+        "id, owner, year\n007, \"'a,b\", 2020\n8, , \n",
         "\uFEFFid;owner;year\r\n007;'a,b;2020\r\n8;;",
         "sep=;\rFleet report;;\r;;\r\"id\"; owner ;year;;\r007;'a,b; 2020;;\r;;;;\r8;;;;\r\r",
         "id\towner\tyear\n\n007\t'a,b\t2020\n8\t\t\n"
@@ -143,6 +144,15 @@ class ImportExportTest {
             importText("rows.csv", "key,value\na,\"" + "b,1\n".repeat(3_000_000), "--dry-run")
                 .waitForError())
         .contains("line 2: the row exceeds");
+  }
+
+  @Test
+  void totalsRowIsRefused() throws IOException {
+    assertThat(
+            importText(
+                    "rows.csv", "id,owner,weight\na,acme,1\nTotal,,1\n", "--key-field=id --dry-run")
+                .waitForError())
+        .contains("line 3", "totals row");
   }
 
   @Test
