@@ -41,4 +41,5 @@ Array elements have no identity, so `ElementMatcher` uses a rule that the manual
 |---|---|---|
 | `QueryModelTest`, seed 5 | A limited index query in a transaction lost a row | The base scan was widened by one for each written row, but a row hides several members of a multi-valued index |
 | `TransactionTest` | `attemptCount` was 0 | Never incremented |
-| Simulation | `NullPointerException` at close | A queued probe used a link whose connection had closed |
+| Simulation | `NullPointerException` at close | A queued probe, and later a queued read, used a link that closed after the client had begun closing |
+| Fault test, seed 1 | After a client crash and a compaction, 1,332 of 12,196 saved ids gave `OUTCOME_EXPIRED`; 121 had committed | The watermark advanced when the library got the reply, before the application did. An announced id now stays above it until 10 s after its call has ended |

@@ -73,6 +73,9 @@ public interface Transaction extends View {
    * Passes the id of this attempt to {@code action} before anything is sent. Store the id durably
    * there, and {@link Client#resolveCommit} can settle the outcome even if this process dies. If
    * {@code action} throws, nothing is committed.
+   *
+   * <p>The store keeps the outcome for 24 hours if the process dies before, or within 10 s after,
+   * the end of the call. Otherwise the id resolves for as long as its history is retained.
    */
   void beforeCommit(Consumer<TransactionId> action);
 }

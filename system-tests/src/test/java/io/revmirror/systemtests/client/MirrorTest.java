@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -166,6 +167,22 @@ class MirrorTest {
     mirror.put(TEXT, "later", "advances the watermark");
     fixture.compactHistory();
     assertThat(writer.resolveCommit(transactionId).committed()).isTrue();
+  }
+
+  @Test
+  void announcedIdStaysResolvableAfterLaterCommitsAndCompaction() {
+    Mirror mirror = fixture.connectMirror();
+    AtomicReference<TransactionId> savedId = new AtomicReference<>();
+    mirror.write(
+        txn -> {
+          txn.delete(TEXT, "permission");
+          txn.beforeCommit(savedId::set);
+        });
+    mirror.put(TEXT, "later", "carries the watermark");
+    mirror.close();
+
+    fixture.compactHistory();
+    assertThat(writer.resolveCommit(savedId.get()).committed()).isTrue();
   }
 
   @Test

@@ -164,6 +164,7 @@ public final class ClusterConnections {
 
   private void onLinkChanged() {
     if (context.isClosed()) {
+      onClose();
       return;
     }
     selectCluster();

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Numbers the attempts of one client session, and tells the store which outcomes it must retain:
@@ -19,6 +20,7 @@ final class ClientSession {
   private final UUID clusterId;
   private final LinkedHashSet<Long> openSequences = new LinkedHashSet<>();
   private final Set<Long> unresolvedSequences = new LinkedHashSet<>();
+  private final AnnouncedAttempts announcedAttempts = new AnnouncedAttempts();
   private long lastSequence;
   private boolean isExpired;
 
@@ -53,6 +55,15 @@ final class ClientSession {
     if (!isOutcomeKnown) {
       unresolvedSequences.add(transactionId.sequence());
     }
+  }
+
+  /** Ends an attempt whose outcome is known, and whose id the application has received. */
+  void endAnnouncedAttempt(TransactionId transactionId, CompletableFuture<?> callResult) {
+    announcedAttempts.addAttempt(transactionId.sequence(), callResult);
+  }
+
+  void countTick() {
+    announcedAttempts.countTick(openSequences::remove);
   }
 
   CommitRequest createRequest(TransactionId transactionId, CommitPayload payload, long grantToken) {

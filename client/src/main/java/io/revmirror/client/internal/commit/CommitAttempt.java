@@ -40,6 +40,7 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
   private final CommitPayload payload;
   private final long grantToken;
   private final @Nullable Function<TransactionId, CompletableFuture<?>> idAnnouncer;
+  private final CompletableFuture<?> callResult;
   private @Nullable Registration registration;
   private boolean isAnnouncing;
   private boolean mayCommit;
@@ -54,6 +55,7 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
     this.sessionOpener = sessionOpener;
     this.loop = context.getLoop();
     this.payload = submission.payload();
+    this.callResult = submission.callResult();
     this.grantToken = submission.grantToken();
     this.idAnnouncer = submission.idAnnouncer();
   }
@@ -200,7 +202,12 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
   }
 
   private void endRegistration() {
-    if (registration != null) {
+    if (registration == null) {
+      return;
+    }
+    if (idAnnouncer != null && !mayCommit) {
+      registration.session().endAnnouncedAttempt(registration.transactionId(), callResult);
+    } else {
       registration.session().endAttempt(registration.transactionId(), !mayCommit);
     }
   }

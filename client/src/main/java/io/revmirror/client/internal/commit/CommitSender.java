@@ -30,7 +30,7 @@ public final class CommitSender {
   public CommitSender(ClientContext context, ClusterConnections cluster) {
     this.context = context;
     this.cluster = cluster;
-    context.addComponent(this::retryCalls, this::abortCalls);
+    context.addComponent(this::onTick, this::abortCalls);
     cluster.addChangeHandler(this::retryCalls);
   }
 
@@ -65,6 +65,11 @@ public final class CommitSender {
           pendingBytes -= byteCount;
         });
     call.advance();
+  }
+
+  private void onTick() {
+    sessionOpener.countTick();
+    retryCalls();
   }
 
   private void retryCalls() {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One attempt, as a transaction hands it to the {@link CommitSender}.
  *
+ * @param callResult completes when the application receives the result of the transaction
  * @param idAnnouncer if not null, receives the transaction id; nothing is sent until its future has
  *     succeeded
  */
@@ -15,4 +16,5 @@ public record CommitSubmission(
     CommitPayload payload,
     long grantToken,
     long deadlineNanos,
+    CompletableFuture<?> callResult,
     @Nullable Function<TransactionId, CompletableFuture<?>> idAnnouncer) {}

@@ -37,6 +37,12 @@ final class SessionOpener {
     return null;
   }
 
+  void countTick() {
+    if (session != null) {
+      session.countTick();
+    }
+  }
+
   /** Lets the next {@link #getSession} try again after a failure. */
   void clearFailure() {
     failure = null;

@@ -97,6 +97,7 @@ final class TransactionRun<T extends @Nullable Object> {
             buffer.buildPayload(),
             grantToken,
             deadlineNanos,
+            result,
             action == null
                 ? null
                 : id -> CompletableFuture.runAsync(() -> action.accept(id), executor));

@@ -1,0 +1,54 @@
+package io.revmirror.client.internal.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.commit.Conflict;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ClientSessionTest {
+  private static final CommitPayload PAYLOAD =
+      new CommitPayload(0, List.of(), List.of(), List.of(), List.of(), 0);
+
+  private final ClientSession session = new ClientSession(7, new UUID(0, 1));
+  private final TransactionId first = session.beginAttempt();
+  private final TransactionId second = session.beginAttempt();
+
+  @Test
+  void unknownOutcomeIsListedUntilARequestWithItHasCommitted() {
+    assertThat(createRequest().acknowledgedSequence()).isZero();
+    session.endAttempt(first, false);
+    assertThat(createRequest().acknowledgedSequence()).isEqualTo(1);
+    assertThat(createRequest().unresolvedSequences()).containsExactly(1L);
+
+    session.onCommitted(createRequest());
+    assertThat(createRequest().unresolvedSequences()).isEmpty();
+  }
+
+  @Test
+  void announcedAttemptIsAcknowledgedOnlyLongAfterItsCallHasEnded() {
+    CompletableFuture<String> callResult = new CompletableFuture<>();
+    session.endAnnouncedAttempt(first, callResult);
+    countTicks(2 * AnnouncedAttempts.RETENTION_TICKS);
+    callResult.complete("saved");
+    countTicks(AnnouncedAttempts.RETENTION_TICKS);
+    assertThat(createRequest().acknowledgedSequence()).isZero();
+
+    countTicks(1);
+    assertThat(createRequest().acknowledgedSequence()).isEqualTo(1);
+  }
+
+  private CommitRequest createRequest() {
+    return session.createRequest(second, PAYLOAD, Conflict.NO_GRANT);
+  }
+
+  private void countTicks(long tickCount) {
+    for (long tick = 0; tick < tickCount; tick++) {
+      session.countTick();
+    }
+  }
+}
