@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
  * has ever shown, plus a target. Distance alone is therefore not lag. All times are the leader's.
  */
 final class MirrorLagMonitor {
-  private static final long TARGET_QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
+  private static final long TARGET_QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
   private static final int MAX_BATCH_COUNT = 1024;
   private static final int MAX_MIRROR_COUNT = 8192;
 
@@ -53,13 +53,12 @@ final class MirrorLagMonitor {
     }
     Map.Entry<Long, Long> missing = applyNanosByRevision.higherEntry(revision);
     long allowedNanos = baseDelayNanosByClient.getOrDefault(clientId, 0L) + TARGET_QUEUEING_NANOS;
-    isLaggingByClient.put(
-        clientId, missing != null && nowNanos - missing.getValue() > allowedNanos);
+    boolean isLagging = missing != null && nowNanos - missing.getValue() > allowedNanos;
+    // Jitter delays single reports, whereas a standing queue delays all of them.
+    isLaggingByClient.merge(clientId, isLagging, Boolean::logicalAnd);
   }
 
-  /**
-   * Evaluates each mirror's last report since the previous call. One of several is never enough.
-   */
+  /** Evaluates the reports since the previous call. One mirror of several is never enough. */
   Signal endRound() {
     int mirrorCount = isLaggingByClient.size();
     int laggingCount = Collections.frequency(isLaggingByClient.values(), true);

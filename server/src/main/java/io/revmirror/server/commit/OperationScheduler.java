@@ -5,15 +5,16 @@ import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when each operation runs and when the open batch is proposed. One loop task runs the
- * waiting small operations up to a byte budget, then one large operation if the pacer allows it.
+ * waiting small operations up to a time budget, then one large operation if the pacer allows it.
  */
 final class OperationScheduler {
-  /** The request bytes validated in one loop task, after which Raft messages get their turn. */
-  private static final int BYTES_PER_TASK = 128 << 10;
+  /** The validation time of one loop task, after which Raft messages get their turn. */
+  private static final long MAX_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private static final Failure QUEUE_FULL =
       new Failure(ErrorCode.OVERLOADED, "the leader's commit queue is full");
@@ -102,9 +103,9 @@ final class OperationScheduler {
 
   private void runTask() {
     long clockMillis = sessions.advanceClock();
-    long executedBytes = 0;
-    while (isActive() && canExecuteSmall() && executedBytes < BYTES_PER_TASK) {
-      executedBytes += executeNext(smallOperations);
+    long deadlineNanos = environment.nanoTime() + MAX_TASK_NANOS;
+    while (isActive() && canExecuteSmall() && environment.nanoTime() - deadlineNanos < 0) {
+      executeNext(smallOperations);
     }
     if (isActive() && findLargeDelayNanos() == 0) {
       long startNanos = environment.nanoTime();

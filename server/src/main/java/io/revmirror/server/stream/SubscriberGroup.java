@@ -20,6 +20,9 @@ final class SubscriberGroup {
   private static final long COALESCING_NANOS_PER_SUBSCRIBER = MILLISECONDS.toNanos(1);
   private static final long MAX_COALESCING_NANOS = MILLISECONDS.toNanos(8);
 
+  /** Coalescing a batch this large saves little, and the next commit would wait behind it. */
+  private static final int MIN_UNCOALESCED_BYTES = 32 << 10;
+
   private final ChangeFeed feed;
   private final EventLoop loop;
   private final List<Subscription> subscriptions = new CopyOnWriteArrayList<>();
@@ -81,6 +84,7 @@ final class SubscriberGroup {
 
   private void deliverToWaitingSubscribers() {
     hasCoalescedBatches = true;
+    boolean hasLargeBatch = false;
     long feedRevision = feed.getRevision();
     while (scannedRevision < feedRevision) {
       ChangeBatch batch = feed.findRecentBatch(scannedRevision);
@@ -88,9 +92,10 @@ final class SubscriberGroup {
         break;
       }
       announceCommits(batch);
+      hasLargeBatch |= batch.getBytes().length >= MIN_UNCOALESCED_BYTES;
       scannedRevision = batch.getRevision();
     }
-    subscriptions.forEach(Subscription::resumeIfAwaited);
+    subscriptions.forEach(hasLargeBatch ? Subscription::resume : Subscription::resumeIfAwaited);
   }
 
   private void announceCommits(ChangeBatch batch) {
