@@ -138,10 +138,9 @@ public final class CommitDraft implements RowReader {
   }
 
   private void replaceRow(byte[] key, @Nullable StoredRow current, @Nullable StoredRow newRow) {
-    if (rows.findChange(key, pending.getRevision()) == null) {
+    if (rows.writeRow(key, newRow, commitRevision)) {
       replacedRows.add(new RowChange(key, current));
     }
-    rows.writeRow(key, newRow, commitRevision);
   }
 
   private static void checkKey(byte[] key) {

@@ -4,16 +4,21 @@ import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.server.index.MemberChange;
 import io.revmirror.server.state.RecentChange;
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Index member changes that the engine does not include yet. */
+/**
+ * Index member changes that the engine does not include yet. An index's changes are sorted only
+ * when something queries that index, so a bulk load that nobody reads from pays for a queue alone.
+ */
 final class MemberOverlay {
+  private record QueuedChange(MemberChange change, long revision) {}
+
   /**
    * The sum of a position's changes, and the revision of the newest. A sum of 0 still conflicts.
    */
@@ -21,29 +26,54 @@ final class MemberOverlay {
     NetChange add(NetChange later) {
       return new NetChange(delta + later.delta, later.revision);
     }
-  }
 
-  private final Map<Integer, TreeMap<byte[], NetChange>> changesByIndexId = new HashMap<>();
-
-  void addChange(MemberChange change, long revision) {
-    changesByIndexId
-        .computeIfAbsent(change.index().id(), _ -> new TreeMap<>(Keys.ORDER))
-        .merge(change.buildPosition(), new NetChange(change.delta(), revision), NetChange::add);
-  }
-
-  /** Drops a change that the engine has applied. Changes are dropped in the order of addition. */
-  void discardChange(MemberChange change, long revision) {
-    TreeMap<byte[], NetChange> changes =
-        Objects.requireNonNull(changesByIndexId.get(change.index().id()));
-    changes.computeIfPresent(
-        change.buildPosition(),
-        (_, net) ->
-            net.revision() > revision
-                ? new NetChange(net.delta() - change.delta(), net.revision())
-                : null);
-    if (changes.isEmpty()) {
-      changesByIndexId.remove(change.index().id());
+    @Nullable NetChange subtract(QueuedChange oldest) {
+      return revision > oldest.revision()
+          ? new NetChange(delta - oldest.change().delta(), revision)
+          : null;
     }
+  }
+
+  /** The changes of one index in revision order: first the sorted ones, then the unsorted. */
+  private static final class IndexChanges {
+    final ArrayDeque<QueuedChange> sorted = new ArrayDeque<>();
+    final ArrayDeque<QueuedChange> unsorted = new ArrayDeque<>();
+    final TreeMap<byte[], NetChange> netChanges = new TreeMap<>(Keys.ORDER);
+
+    NavigableMap<byte[], NetChange> sortChanges() {
+      for (QueuedChange queued = unsorted.poll(); queued != null; queued = unsorted.poll()) {
+        NetChange net = new NetChange(queued.change().delta(), queued.revision());
+        netChanges.merge(queued.change().buildPosition(), net, NetChange::add);
+        sorted.add(queued);
+      }
+      return netChanges;
+    }
+
+    /** Drops the changes up to {@code revision} and returns whether none is left. */
+    boolean discardThrough(long revision) {
+      while (!sorted.isEmpty() && sorted.getFirst().revision() <= revision) {
+        QueuedChange oldest = sorted.removeFirst();
+        netChanges.computeIfPresent(
+            oldest.change().buildPosition(), (_, net) -> net.subtract(oldest));
+      }
+      while (!unsorted.isEmpty() && unsorted.getFirst().revision() <= revision) {
+        unsorted.removeFirst();
+      }
+      return sorted.isEmpty() && unsorted.isEmpty();
+    }
+  }
+
+  private final Map<Integer, IndexChanges> changesByIndexId = new HashMap<>();
+
+  /** Adds a change whose revision is at least that of every earlier one. */
+  void addChange(MemberChange change, long revision) {
+    IndexChanges changes =
+        changesByIndexId.computeIfAbsent(change.index().id(), _ -> new IndexChanges());
+    changes.unsorted.add(new QueuedChange(change, revision));
+  }
+
+  void discardThrough(long appliedRevision) {
+    changesByIndexId.values().removeIf(changes -> changes.discardThrough(appliedRevision));
   }
 
   long sumDeltas(int indexId, KeyRange positions) {
@@ -67,9 +97,9 @@ final class MemberOverlay {
   }
 
   private NavigableMap<byte[], NetChange> selectChanges(int indexId, KeyRange positions) {
-    TreeMap<byte[], NetChange> changes = changesByIndexId.get(indexId);
+    IndexChanges changes = changesByIndexId.get(indexId);
     return changes == null
         ? Collections.emptyNavigableMap()
-        : SortedMaps.selectRange(changes, positions);
+        : SortedMaps.selectRange(changes.sortChanges(), positions);
   }
 }

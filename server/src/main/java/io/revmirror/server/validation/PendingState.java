@@ -7,7 +7,6 @@ import io.revmirror.engine.model.KeyRange;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.server.index.IndexDeriver;
 import io.revmirror.server.index.MemberChange;
-import java.util.ArrayDeque;
 import java.util.List;
 
 /**
@@ -19,7 +18,7 @@ public final class PendingState {
   private final Engine engine;
   private final RowOverlay rows;
   private final MemberOverlay members = new MemberOverlay();
-  private final ArrayDeque<ChangeSet> unappliedCommits = new ArrayDeque<>();
+
   private IndexCatalog catalog;
   private List<IndexDeriver> derivers;
 
@@ -40,7 +39,7 @@ public final class PendingState {
 
   /** Makes {@code commit}, which must have the next revision, visible to later validation. */
   public void addCommit(ChangeSet commit) {
-    unappliedCommits.add(commit);
+
     rows.setRevision(commit.revision());
     for (RowChange change : commit.rowChanges()) {
       rows.writeRow(change.key(), change.row(), commit.revision());
@@ -58,16 +57,8 @@ public final class PendingState {
    * Drops the commits up to {@code appliedRevision}. Call it right after the engine applies them.
    */
   public void discardApplied(long appliedRevision) {
-    while (!unappliedCommits.isEmpty()
-        && unappliedCommits.getFirst().revision() <= appliedRevision) {
-      ChangeSet commit = unappliedCommits.removeFirst();
-      for (RowChange change : commit.rowChanges()) {
-        rows.discardWrite(change.key(), commit.revision());
-      }
-      for (MemberChange change : commit.memberChanges()) {
-        members.discardChange(change, commit.revision());
-      }
-    }
+    rows.discardThrough(appliedRevision);
+    members.discardThrough(appliedRevision);
   }
 
   RowOverlay getRows() {

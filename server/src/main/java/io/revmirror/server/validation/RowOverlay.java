@@ -6,20 +6,32 @@ import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.server.state.RecentChange;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Row writes layered over base rows that do not include them yet. */
+/**
+ * Row writes layered over base rows that do not include them yet. They are hashed at once, and
+ * sorted only when something queries a range.
+ */
 final class RowOverlay implements RowReader {
-  /** The newest write of a key. A null row is a delete. */
+  /** A write of one key. A null row is a delete. */
   private record RowWrite(byte[] key, @Nullable StoredRow row, long revision) {}
 
-  private final TreeMap<byte[], RowWrite> writes = new TreeMap<>(Keys.ORDER);
+  private final Map<HashedKey, RowWrite> writes = new HashMap<>();
+
+  // All writes in revision order: first those that are in sortedWrites, then the others.
+  private final ArrayDeque<RowWrite> sortedQueue = new ArrayDeque<>(0);
+  private final ArrayDeque<RowWrite> unsortedQueue = new ArrayDeque<>();
+  private final TreeMap<byte[], RowWrite> sortedWrites = new TreeMap<>(Keys.ORDER);
+
   private final Supplier<RowReader> base;
   private long revision;
 
@@ -37,23 +49,34 @@ final class RowOverlay implements RowReader {
     this.revision = revision;
   }
 
-  void writeRow(byte[] key, @Nullable StoredRow row, long writeRevision) {
-    writes.put(key, new RowWrite(key, row, writeRevision));
+  /** Adds a write, and returns whether it is the only one of {@code key} in this overlay. */
+  boolean writeRow(byte[] key, @Nullable StoredRow row, long writeRevision) {
+    RowWrite write = new RowWrite(key, row, writeRevision);
     revision = writeRevision;
+    unsortedQueue.add(write);
+    return writes.put(new HashedKey(key), write) == null;
   }
 
-  /** Drops the write of {@code key} unless it is newer than the base's {@code appliedRevision}. */
-  void discardWrite(byte[] key, long appliedRevision) {
-    writes.computeIfPresent(key, (_, write) -> write.revision() > appliedRevision ? write : null);
+  /** Drops the writes that the base includes once it is at {@code appliedRevision}. */
+  void discardThrough(long appliedRevision) {
+    while (!sortedQueue.isEmpty() && sortedQueue.getFirst().revision() <= appliedRevision) {
+      RowWrite write = sortedQueue.removeFirst();
+      sortedWrites.remove(write.key(), write);
+      writes.remove(new HashedKey(write.key()), write);
+    }
+    while (!unsortedQueue.isEmpty() && unsortedQueue.getFirst().revision() <= appliedRevision) {
+      RowWrite write = unsortedQueue.removeFirst();
+      writes.remove(new HashedKey(write.key()), write);
+    }
   }
 
   @Nullable RecentChange findChange(byte[] key, long readRevision) {
-    return toChange(writes.get(key), readRevision);
+    return toChange(writes.get(new HashedKey(key)), readRevision);
   }
 
   @Nullable RecentChange findChange(KeyRange range, long readRevision) {
     RecentChange newest = null;
-    for (RowWrite write : SortedMaps.selectRange(writes, range).values()) {
+    for (RowWrite write : selectWrites(range).values()) {
       newest = RecentChange.selectLater(newest, toChange(write, readRevision));
     }
     return newest;
@@ -61,14 +84,14 @@ final class RowOverlay implements RowReader {
 
   @Override
   public @Nullable StoredRow getRow(byte[] key) {
-    RowWrite write = writes.get(key);
+    RowWrite write = writes.get(new HashedKey(key));
     return write != null ? write.row() : base.get().getRow(key);
   }
 
   @Override
   public long countRows(KeyRange range) {
     long rowCount = base.get().countRows(range);
-    for (RowWrite write : SortedMaps.selectRange(writes, range).values()) {
+    for (RowWrite write : selectWrites(range).values()) {
       rowCount += (write.row() != null ? 1 : 0) - (base.get().getRow(write.key()) != null ? 1 : 0);
     }
     return rowCount;
@@ -76,13 +99,21 @@ final class RowOverlay implements RowReader {
 
   @Override
   public void scanRows(KeyRange range, boolean reverse, long limit, RowVisitor visitor) {
-    NavigableMap<byte[], RowWrite> selected = SortedMaps.selectRange(writes, range);
+    NavigableMap<byte[], RowWrite> selected = selectWrites(range);
     MergingScan scan =
         new MergingScan(reverse ? selected.descendingMap() : selected, limit, visitor);
     // Each write hides at most one base row.
     long baseLimit = Math.min(limit, Long.MAX_VALUE - writes.size()) + writes.size();
     base.get().scanRows(range, reverse, baseLimit, scan::visitBaseRow);
     scan.visitRemainingWrites();
+  }
+
+  private NavigableMap<byte[], RowWrite> selectWrites(KeyRange range) {
+    for (RowWrite write = unsortedQueue.poll(); write != null; write = unsortedQueue.poll()) {
+      sortedWrites.put(write.key(), write);
+      sortedQueue.add(write);
+    }
+    return SortedMaps.selectRange(sortedWrites, range);
   }
 
   private static @Nullable RecentChange toChange(@Nullable RowWrite write, long readRevision) {
