@@ -22,7 +22,7 @@ final class Simulation {
    *
    * @param failure null if the run passed
    */
-  record Result(long seed, long fingerprint, Map<String, Long> counters, Throwable failure) {}
+  record Result(long fingerprint, Map<String, Long> counters, Throwable failure) {}
 
   private final Scheduler scheduler;
   private final ClientHistory history = new ClientHistory();
@@ -48,7 +48,7 @@ final class Simulation {
       } catch (IOException | RuntimeException | AssertionError | StackOverflowError e) {
         failure = e;
       }
-      return new Result(seed, scheduler.getFingerprint(), log.getCounters(), failure);
+      return new Result(scheduler.getFingerprint(), log.getCounters(), failure);
     }
   }
 
