@@ -258,7 +258,10 @@ public final class StoreNode implements AutoCloseable {
       clientLoops.forEach(EventLoop::close);
       adminWorker.close();
       serviceFuture.completeExceptionally(
-          new IllegalStateException("node " + config.nodeId() + " has stopped", failure));
+          failure != null
+              ? failure
+              : new IOException(
+                  "node " + config.nodeId() + " was closed before it had loaded its data"));
       DiskTasks.handleResult(
           closeStorage(),
           coreLoop.getUnguardedLoop(),

@@ -19,9 +19,9 @@ import io.revmirror.client.admin.AdminClient;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.security.TlsConfig;
 import io.revmirror.server.StoreNode;
+import io.revmirror.server.service.ListenAddresses;
 import java.io.IOException;
 import java.net.BindException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -63,14 +63,9 @@ public final class MonitoringServer implements AutoCloseable {
       List<Endpoint> members,
       @Nullable TlsConfig tlsConfig)
       throws IOException {
-    InetAddress address = InetAddress.getAllByName(listenEndpoint.host())[0];
-    if (tlsConfig == null && !address.isLoopbackAddress()) {
-      throw new IllegalArgumentException(
-          listenEndpoint + " is not a loopback address, so it requires TLS");
-    }
+    InetSocketAddress address = ListenAddresses.resolveAddress(listenEndpoint, tlsConfig);
     MonitoringServer server = new MonitoringServer(node, members, tlsConfig);
-    ChannelFuture binding =
-        server.createBootstrap().bind(address, listenEndpoint.port()).awaitUninterruptibly();
+    ChannelFuture binding = server.createBootstrap().bind(address).awaitUninterruptibly();
     if (!binding.isSuccess()) {
       server.close();
       throw new BindException(

@@ -57,7 +57,7 @@ final class NodeMetrics implements AutoCloseable {
         .register(registry);
     DiskTasks.handleResult(
         node.getService(),
-        Thread::startVirtualThread,
+        Runnable::run,
         this::bindService,
         failure -> LOGGER.debug("The node did not start", failure));
   }

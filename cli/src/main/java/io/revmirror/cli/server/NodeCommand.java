@@ -54,6 +54,19 @@ public abstract class NodeCommand extends Subcommand {
   @Nullable Endpoint listenEndpoint;
 
   @Option(
+      names = "--etcd-listen",
+      paramLabel = "HOST:PORT",
+      description = "Address of the etcd API. Default: the port of --listen plus 10.")
+  @Nullable Endpoint etcdEndpoint;
+
+  @Option(
+      names = "--http-listen",
+      paramLabel = "HOST:PORT",
+      description =
+          "Address of metrics, health checks and the status page. Default: the port of --listen plus 20.")
+  @Nullable Endpoint httpEndpoint;
+
+  @Option(
       names = "--marker-dir",
       paramLabel = "DIR",
       description = "A memory-backed directory that a reboot clears. Default: /dev/shm.")

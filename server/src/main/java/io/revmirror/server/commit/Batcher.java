@@ -3,11 +3,13 @@ package io.revmirror.server.commit;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.server.state.BatchMark;
 import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.state.SessionChange;
 import io.revmirror.server.validation.ChangeSet;
+import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.PendingState;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
@@ -31,6 +33,7 @@ final class Batcher {
   private PendingBatch open;
   private long appliedRevision;
   private long bytesSinceCheckpoint;
+  private long compactRevision;
 
   Batcher(
       ReplicatedState state,
@@ -45,6 +48,7 @@ final class Batcher {
     this.open = new PendingBatch(applied.getRevision(), applied.getHistoryHash());
     this.appliedRevision = applied.getRevision();
     this.bytesSinceCheckpoint = state.getBytesSinceCheckpoint();
+    this.compactRevision = state.getCompactRevision();
   }
 
   boolean hasCapacity() {
@@ -62,6 +66,19 @@ final class Batcher {
 
   void raiseMark(BatchMark mark) {
     open.raiseMark(mark);
+  }
+
+  void raiseCompactRevision(long revision) {
+    if (revision <= compactRevision) {
+      throw new CommitException(
+          ErrorCode.COMPACTED, "the compact revision is already " + compactRevision);
+    }
+    if (revision > pending.getRevision()) {
+      throw new CommitException(
+          ErrorCode.FUTURE_REVISION, "revision " + revision + " does not exist yet");
+    }
+    compactRevision = revision;
+    open.setCompactRevision(revision);
   }
 
   /**

@@ -107,12 +107,12 @@ public final class CommitPipeline {
 
   /** Puts {@code mark} on the next batch. The future gives a revision that the mark covers. */
   public CompletableFuture<Long> proposeMark(BatchMark mark) {
-    Procedure<BatchMark> procedure =
-        _ -> {
-          batcher.raiseMark(mark);
-          return mark;
-        };
-    return submitProcedure(ADMIN_CLIENT_ID, 0, procedure).thenApply(ProcedureResult::revision);
+    return changeOpenBatch(() -> batcher.raiseMark(mark));
+  }
+
+  /** Raises {@link ReplicatedState#getCompactRevision}. The future gives the current revision. */
+  public CompletableFuture<Long> proposeCompactRevision(long revision) {
+    return changeOpenBatch(() -> batcher.raiseCompactRevision(revision));
   }
 
   /** Sends the replies that waited for {@code batch}. Call it right after the state applied it. */
@@ -177,5 +177,14 @@ public final class CommitPipeline {
       scheduler.enqueue(BACKFILL_CLIENT_ID, BackfillStep.STEP_BYTES, backfill);
     }
     scheduler.scheduleTask();
+  }
+
+  private CompletableFuture<Long> changeOpenBatch(Runnable change) {
+    Procedure<Long> procedure =
+        draft -> {
+          change.run();
+          return draft.getRevision();
+        };
+    return submitProcedure(ADMIN_CLIENT_ID, 0, procedure).thenApply(ProcedureResult::value);
   }
 }

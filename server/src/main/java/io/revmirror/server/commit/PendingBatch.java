@@ -16,6 +16,7 @@ final class PendingBatch {
   private final List<SessionChange> sessionChanges = new ArrayList<>();
   private final List<BatchWaiter> waiters = new ArrayList<>();
   private BatchMark mark = BatchMark.NONE;
+  private long compactRevision;
 
   PendingBatch(long baseRevision, long baseHistoryHash) {
     builder = new ChangeBatchBuilder(baseRevision, baseHistoryHash);
@@ -40,6 +41,10 @@ final class PendingBatch {
     }
   }
 
+  void setCompactRevision(long compactRevision) {
+    this.compactRevision = compactRevision;
+  }
+
   BatchMark getMark() {
     return mark;
   }
@@ -62,6 +67,7 @@ final class PendingBatch {
   }
 
   ChangeBatch build(long clockMillis) {
-    return builder.build(new BatchMetadata(clockMillis, mark, sessionChanges).encode());
+    return builder.build(
+        new BatchMetadata(clockMillis, mark, compactRevision, sessionChanges).encode());
   }
 }

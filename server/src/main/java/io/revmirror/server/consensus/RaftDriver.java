@@ -218,7 +218,9 @@ public final class RaftDriver {
         context.getNodeId(),
         raft.getTerm(),
         leaderId == 0 ? "none" : leaderId,
-        members.stream().map(Member::id).toList());
+        members.stream()
+            .map(member -> member.id() + (member.voter() ? "" : " (learner)"))
+            .toList());
     peers.updateMembers(members, publishedMembership.removedIds());
     storage.getSnapshotService().setLeader(raft.isLeader());
     topologyListener.run();

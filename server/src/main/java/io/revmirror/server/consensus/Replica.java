@@ -1,5 +1,7 @@
 package io.revmirror.server.consensus;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
@@ -11,7 +13,10 @@ import io.revmirror.server.snapshot.LoadedCheckpoint;
 import io.revmirror.server.state.BatchMark;
 import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.storage.NodeStorage;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,12 +24,17 @@ import org.slf4j.LoggerFactory;
 /** Applies committed entries to the replicated state, streams them and starts checkpoints. */
 public final class Replica {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+  private static final long WAIT_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+  private record RevisionWaiter(long revision, long deadlineNanos, Runnable callback) {}
 
   private final NodeContext context;
   private final RaftNode raft;
   private final NodeStorage storage;
   private final DigestMonitor digestMonitor;
   private final RowHistory rowHistory = new RowHistory();
+  private final Queue<RevisionWaiter> revisionWaiters =
+      new PriorityQueue<>(Comparator.comparingLong(RevisionWaiter::revision));
   private volatile ReplicatedState state;
   private long appliedIndex;
 
@@ -48,14 +58,19 @@ public final class Replica {
     return rowHistory;
   }
 
-  ReplicatedState getState() {
+  public ReplicatedState getState() {
     return state;
   }
 
+  /** Runs {@code callback} once {@code revision} is applied, or after a timeout. */
+  public void waitForRevision(long revision, Runnable callback) {
+    revisionWaiters.add(
+        new RevisionWaiter(revision, context.getNanoTime() + WAIT_TIMEOUT_NANOS, callback));
+    releaseWaiters();
+  }
+
   void applyEntries(List<LogEntry> entries, Consumer<ChangeBatch> onApplied) {
-    if (entries.isEmpty()) {
-      return;
-    }
+
     for (LogEntry entry : entries) {
       appliedIndex = entry.index();
       if (entry.type() == EntryType.COMMAND) {
@@ -63,6 +78,7 @@ public final class Replica {
       }
       digestMonitor.recordDigest(appliedIndex, state.getEngine().getWriterView().getDigest());
     }
+    releaseWaiters();
   }
 
   void installCheckpoint(LoadedCheckpoint checkpoint) {
@@ -114,6 +130,17 @@ public final class Replica {
     if (mark != BatchMark.NONE) {
       writeCheckpoint(mark == BatchMark.COMPACTION);
     }
+  }
+
+  private void releaseWaiters() {
+    while (!revisionWaiters.isEmpty() && canRelease(revisionWaiters.element())) {
+      revisionWaiters.remove().callback().run();
+    }
+  }
+
+  private boolean canRelease(RevisionWaiter waiter) {
+    return waiter.revision() <= state.getEngine().getRevision()
+        || context.getNanoTime() - waiter.deadlineNanos() >= 0;
   }
 
   private ReplicatedState restoreState(LoadedCheckpoint checkpoint) {

@@ -6,9 +6,15 @@ import io.revmirror.engine.Engine;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** Keeps the row versions of recent revisions readable, once a retention period has been set. */
+/**
+ * Keeps the row versions of recent revisions readable, once a retention period has been set. The
+ * engine drops the oldest earlier if they exceed its memory bound.
+ */
 public final class RowHistory {
   private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Kept however old they are, so that a store with few writes keeps a useful history. */
+  private static final long MIN_RETAINED_REVISIONS = 1000;
 
   private record Sample(long timeNanos, long revision) {}
 
@@ -28,20 +34,15 @@ public final class RowHistory {
             && nowNanos - samples.getLast().timeNanos() < SAMPLE_INTERVAL_NANOS)) {
       return;
     }
-    samples.addLast(
-        new Sample(
-            nowNanos,
-            samples.isEmpty()
-                ? engine.getWriterView().getOldestRowRevision()
-                : engine.getRevision()));
+    samples.addLast(new Sample(nowNanos, engine.getRevision()));
     while (nowNanos - samples.getFirst().timeNanos() > retentionNanos) {
-      samples.removeFirst();
+      engine.retainRowHistoryFrom(
+          Math.min(
+              samples.removeFirst().revision(), engine.getRevision() - MIN_RETAINED_REVISIONS));
     }
-    engine.retainRowHistoryFrom(samples.getFirst().revision());
   }
 
   void discardHistory(Engine engine) {
-    samples.clear();
     if (retentionNanos != 0) {
       engine.retainRowHistoryFrom(engine.getRevision());
     }

@@ -14,7 +14,6 @@ import io.revmirror.server.commit.CommitPipeline;
 import io.revmirror.server.commit.Procedure;
 import io.revmirror.server.commit.ProcedureResult;
 import io.revmirror.server.consensus.RaftDriver;
-import io.revmirror.server.state.BatchMark;
 import io.revmirror.server.stream.ChangeFeed;
 import io.revmirror.server.validation.CommitException;
 import java.time.Duration;
@@ -22,6 +21,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operations of a running node, for adapters that serve another protocol in the same process.
@@ -66,9 +66,11 @@ public final class StoreService {
     return clients.getConnectionCount();
   }
 
-  /** Returns false while the node is recovering, when it must not answer clients. */
-  public boolean isVerified() {
-    return driver.isVerified();
+  /** Throws a {@link CommitException} while the node is recovering and must not answer clients. */
+  public void requireVerified() {
+    if (!driver.isVerified()) {
+      throw createRecoveringException();
+    }
   }
 
   /** Returns the stream of committed batches. */
@@ -101,9 +103,7 @@ public final class StoreService {
    * @throws CommitException while the node is recovering
    */
   public EngineView openLocalView() {
-    if (!isVerified()) {
-      throw createRecoveringException();
-    }
+    requireVerified();
     return driver.getEngine().openView();
   }
 
@@ -140,11 +140,31 @@ public final class StoreService {
   }
 
   /**
-   * Makes every node drop its history up to the returned revision, or fails with {@code
-   * NOT_LEADER}.
+   * Replicates a new {@link #getCompactRevision} and yields the current revision, or fails with
+   * {@code NOT_LEADER}. It deletes nothing.
    */
-  public CompletableFuture<Long> compactHistory() {
-    return callPipeline(pipeline -> pipeline.proposeMark(BatchMark.COMPACTION));
+  public CompletableFuture<Long> raiseCompactRevision(long compactRevision) {
+    return callPipeline(pipeline -> pipeline.proposeCompactRevision(compactRevision));
+  }
+
+  /** Completes once this node has applied the committed {@code revision}, or else after 2 s. */
+  public CompletableFuture<@Nullable Void> waitForRevision(long revision) {
+    CompletableFuture<@Nullable Void> result = new CompletableFuture<>();
+    if (getFeed().getRevision() >= revision) {
+      result.complete(null);
+    } else {
+      driver
+          .getContext()
+          .coreLoop()
+          .execute(
+              () -> driver.getReplica().waitForRevision(revision, () -> result.complete(null)));
+    }
+    return result;
+  }
+
+  /** Returns the revision below which adapters refuse to read history, or 0. */
+  public long getCompactRevision() {
+    return driver.getReplica().getState().getCompactRevision();
   }
 
   /**

@@ -9,15 +9,20 @@ import java.util.List;
  *
  * @param clockMillis the cluster clock: the monotonic time that all leaders so far have measured.
  *     It never runs ahead of real time, whatever a wall clock does.
+ * @param compactRevision a new {@link ReplicatedState#getCompactRevision}, or 0
  */
-public record BatchMetadata(long clockMillis, BatchMark mark, List<SessionChange> sessionChanges) {
+public record BatchMetadata(
+    long clockMillis, BatchMark mark, long compactRevision, List<SessionChange> sessionChanges) {
   private static final BatchMark[] MARKS = BatchMark.values();
 
   static BatchMetadata decode(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
     BatchMetadata metadata =
         new BatchMetadata(
-            reader.readVarLong(), reader.readEnum(MARKS), reader.readList(SessionChange::readFrom));
+            reader.readVarLong(),
+            reader.readEnum(MARKS),
+            reader.readVarLong(),
+            reader.readList(SessionChange::readFrom));
     reader.requireEnd();
     return metadata;
   }
@@ -26,6 +31,7 @@ public record BatchMetadata(long clockMillis, BatchMark mark, List<SessionChange
     return new ByteWriter()
         .writeVarLong(clockMillis)
         .writeEnum(mark)
+        .writeVarLong(compactRevision)
         .writeList(sessionChanges, SessionChange::writeTo)
         .toByteArray();
   }

@@ -3,6 +3,8 @@ package io.revmirror.server.state;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeCursor;
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.server.stream.History;
 import java.util.List;
@@ -21,6 +23,7 @@ public final class ReplicatedState {
   private @Nullable ConflictWindow rebuiltWindow;
 
   private long bytesSinceCheckpoint;
+  private volatile long compactRevision;
 
   /**
    * Continues from a checkpoint.
@@ -30,7 +33,9 @@ public final class ReplicatedState {
    */
   public ReplicatedState(Engine engine, byte[] attachment, long conflictWindowBytes) {
     this.engine = engine;
-    this.sessions = new SessionTable(attachment);
+    ByteReader reader = new ByteReader(attachment);
+    this.compactRevision = reader.hasRemaining() ? reader.readVarLong() : 0;
+    this.sessions = new SessionTable(reader.readRaw(reader.getRemaining()));
     this.conflictWindowBytes = conflictWindowBytes;
     this.initialRevision = engine.getWriterView().getRevision();
     this.window = new ConflictWindow(conflictWindowBytes, initialRevision);
@@ -51,6 +56,9 @@ public final class ReplicatedState {
       sessions.recordCommit(cursor.getTransactionId(), cursor.getRevision());
     }
     metadata.sessionChanges().forEach(sessions::applyChange);
+    if (metadata.compactRevision() != 0) {
+      compactRevision = metadata.compactRevision();
+    }
     bytesSinceCheckpoint =
         metadata.mark() == BatchMark.NONE ? bytesSinceCheckpoint + batch.getBytes().length : 0;
     return metadata.mark();
@@ -58,7 +66,12 @@ public final class ReplicatedState {
 
   /** Returns the state that a checkpoint must hold besides the engine's. */
   public byte[] encodeAttachment() {
-    return sessions.encode();
+    return new ByteWriter().writeVarLong(compactRevision).writeRaw(sessions.encode()).toByteArray();
+  }
+
+  /** Returns the revision below which the etcd API refuses to read history, or 0. Thread-safe. */
+  public long getCompactRevision() {
+    return compactRevision;
   }
 
   public Engine getEngine() {

@@ -1,0 +1,183 @@
+package io.revmirror.cli.monitoring;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.revmirror.client.Mirror;
+import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.server.StoreNode;
+import io.revmirror.server.embedded.EmbeddedCluster;
+import java.io.File;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MonitoringServerTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final String MARKUP = "<img src=x onerror=document.body.remove()>";
+  private static final String ESCAPED_MARKUP = MARKUP.replace("<", "&lt;").replace(">", "&gt;");
+
+  @TempDir Path directory;
+  private EmbeddedCluster cluster;
+  private MonitoringServer server;
+  private Mirror mirror;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = EmbeddedCluster.start(directory, 1);
+    server = startServer(cluster.getNode(1));
+    mirror =
+        Mirror.builder().endpoints(cluster.getEndpoints()).clientName("mirror" + MARKUP).connect();
+  }
+
+  @AfterEach
+  void stopCluster() {
+    mirror.close();
+    server.close();
+    cluster.close();
+  }
+
+  @Test
+  void exportsCommitOutcomesAndEveryMetricThatAnAlertUses() throws IOException {
+    mirror.createIndex(IndexSpec.of("by_owner", "devices/", IndexField.ofJson("/owner")));
+    commitAfterConflict("key");
+
+    String metrics = getPath(server, "/metrics");
+    assertThat(metrics)
+        .contains(
+            "\nrevmirror_commit_latency_seconds_count 3\n",
+            "\nrevmirror_commit_failures_total{code=\"CONFLICT\"} 1.0\n",
+            "\nrevmirror_is_leader 1.0\n",
+            "\nrevmirror_rows 1.0\n");
+    String alertRules = Files.readString(Path.of("src/main/dist/conf/prometheus-alerts.yml"));
+    assertThat(Pattern.compile("revmirror_\\w+").matcher(alertRules).results())
+        .isNotEmpty()
+        .allSatisfy(name -> assertThat(metrics).containsPattern("\n" + name.group() + "[ {]"));
+  }
+
+  @Test
+  void nodeThatHasNotJoinedIsHealthyButNotReady() throws IOException {
+    assertThat(getPath(server, "/readyz")).startsWith("HTTP/1.1 200");
+    StoreNode newNode = cluster.startNode(2);
+    try (MonitoringServer newServer = startServer(newNode)) {
+      assertThat(getPath(newServer, "/healthz")).startsWith("HTTP/1.1 200");
+      newNode.getService().join();
+      assertThat(getPath(newServer, "/readyz"))
+          .startsWith("HTTP/1.1 503")
+          .contains("revmirror member add");
+    }
+  }
+
+  @Test
+  void refusesOtherRequests() throws IOException {
+    assertThat(getPath(server, "/../status.js")).startsWith("HTTP/1.1 404");
+    assertThat(getPath(server, "/" + "x".repeat(4200))).startsWith("HTTP/1.1 400");
+    assertThat(sendRequest(server, "POST /metrics HTTP/1.1")).startsWith("HTTP/1.1 405");
+    assertThat(sendRequest(server, "GET /status.json HTTP/1.1\r\nHost: 127.0.0.1.example.com"))
+        .startsWith("HTTP/1.1 403");
+    assertThatThrownBy(
+            () ->
+                MonitoringServer.start(
+                    new Endpoint("0.0.0.0", 0), cluster.getNode(1), List.of(), null))
+        .hasMessageContaining("requires TLS");
+  }
+
+  @Test
+  void browserShowsMarkupAsText() throws IOException {
+    assumeTrue(
+        Stream.of(System.getenv("PATH").split(File.pathSeparator))
+            .anyMatch(path -> Files.isExecutable(Path.of(path, "chromium"))),
+        "chromium is not on the PATH");
+    commitAfterConflict("devices/" + MARKUP);
+    mirror.createIndex(IndexSpec.of("by_owner", "devices/", IndexField.ofJson("/owner")));
+    assertThatThrownBy(() -> mirror.waitForIndex("by_owner", TIMEOUT)).hasMessageContaining(MARKUP);
+
+    String document = renderPage();
+
+    assertThat(document)
+        .doesNotContain("<img")
+        .contains(
+            "<td>leader</td>",
+            "<td>mirror" + ESCAPED_MARKUP + "</td>",
+            "<td>FAILED</td>",
+            "<td>devices/" + ESCAPED_MARKUP + "</td>")
+        .containsPattern("<polyline[^>]* points=\"[\\d.]+,[\\d.]+ [\\d.]+,");
+  }
+
+  /** Commits {@code key} twice, the second time after one conflict. */
+  private void commitAfterConflict(String key) {
+    byte[] rawKey = Keys.fromString(key);
+    mirror.write(
+        transaction -> {
+          if (transaction.get(rawKey).isEmpty()) {
+            mirror.put(rawKey, Keys.fromString("first"));
+          }
+          transaction.put(rawKey, Keys.fromString("second"));
+        });
+  }
+
+  private String renderPage() throws IOException {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                "chromium",
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--user-data-dir=" + directory.resolve("browser"),
+                "--virtual-time-budget=5000",
+                "--dump-dom",
+                "http://127.0.0.1:" + server.getPort()));
+    if (System.getProperty("user.name").equals("root")) {
+      command.add("--no-sandbox"); // Chromium does not start as root otherwise.
+    }
+    Path documentFile = directory.resolve("page.html");
+    Process browser =
+        new ProcessBuilder(command)
+            .redirectOutput(documentFile.toFile())
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    try {
+      assertThat(browser.onExit()).succeedsWithin(TIMEOUT);
+    } finally {
+      browser.destroyForcibly();
+    }
+    return Files.readString(documentFile);
+  }
+
+  private MonitoringServer startServer(StoreNode node) throws IOException {
+    return MonitoringServer.start(new Endpoint("127.0.0.1", 0), node, cluster.getEndpoints(), null);
+  }
+
+  private static String getPath(MonitoringServer target, String path) throws IOException {
+    return sendRequest(target, "GET " + path + " HTTP/1.1\r\nHost: localhost");
+  }
+
+  private static String sendRequest(MonitoringServer target, String requestHead)
+      throws IOException {
+    try (Socket socket = new Socket(InetAddress.ofLiteral("127.0.0.1"), target.getPort())) {
+      socket.getOutputStream().write((requestHead + "\r\n\r\n").getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+}

@@ -1,0 +1,361 @@
+package io.revmirror.cli.server;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Grpc;
+import io.grpc.ManagedChannel;
+import io.grpc.TlsChannelCredentials;
+import io.grpc.stub.BlockingClientCall;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.revmirror.cli.certs.CertificateAuthority;
+import io.revmirror.cli.monitoring.MonitoringServer;
+import io.revmirror.client.Mirror;
+import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.StoreClient;
+import io.revmirror.client.Table;
+import io.revmirror.client.View;
+import io.revmirror.client.admin.AdminClient;
+import io.revmirror.client.internal.Failures;
+import io.revmirror.client.internal.Futures;
+import io.revmirror.engine.model.FieldType;
+import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.TransactionId;
+import io.revmirror.etcd.EtcdServer;
+import io.revmirror.etcd.api.CompactionRequest;
+import io.revmirror.etcd.api.DeleteRangeRequest;
+import io.revmirror.etcd.api.KVGrpc;
+import io.revmirror.etcd.api.PutRequest;
+import io.revmirror.etcd.api.RangeRequest;
+import io.revmirror.etcd.api.TxnRequest;
+import io.revmirror.etcd.api.WatchCreateRequest;
+import io.revmirror.etcd.api.WatchGrpc;
+import io.revmirror.etcd.api.WatchRequest;
+import io.revmirror.etcd.api.WatchResponse;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.Success;
+import io.revmirror.protocol.admin.StatusRequest;
+import io.revmirror.protocol.cluster.ForwardedPayload;
+import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.commit.Conflict;
+import io.revmirror.protocol.commit.Guard;
+import io.revmirror.protocol.commit.ReadRange;
+import io.revmirror.protocol.commit.Write;
+import io.revmirror.protocol.read.CountRequest;
+import io.revmirror.protocol.read.Probe;
+import io.revmirror.protocol.read.ScanRequest;
+import io.revmirror.protocol.rpc.RpcConnection;
+import io.revmirror.protocol.rpc.RpcException;
+import io.revmirror.protocol.rpc.RpcListener;
+import io.revmirror.protocol.runtime.Environment;
+import io.revmirror.protocol.runtime.SystemEnvironment;
+import io.revmirror.protocol.security.Identity;
+import io.revmirror.protocol.security.Role;
+import io.revmirror.protocol.security.TlsConfig;
+import io.revmirror.protocol.snapshot.ManifestRequest;
+import io.revmirror.protocol.stream.Subscribe;
+import io.revmirror.server.embedded.EmbeddedCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.function.UnaryOperator;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Checks roles and key prefixes on the three ports of a node, with real certificates. */
+class AccessControlTest {
+  private static final String HOST = "127.0.0.1";
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final Table<String> INVOICES = Table.ofStrings("invoices/");
+  private static final Table<String> SECRETS = Table.ofStrings("secrets/");
+
+  @TempDir static Path directory;
+  private static CertificateAuthority authority;
+  private static TlsConfig adminTls;
+  private static TlsConfig readerTls;
+  private static TlsConfig billingTls;
+  private static int secretIndexId;
+  @AutoClose static EmbeddedCluster cluster;
+  @AutoClose static Environment environment;
+  @AutoClose static EtcdServer etcdServer;
+  @AutoClose static MonitoringServer monitoringServer;
+
+  @BeforeAll
+  static void startNode() throws Exception {
+    authority = CertificateAuthority.create(directory.resolve("certs"));
+    TlsConfig nodeTls = issueCertificate("node", Role.NODE);
+    adminTls = issueCertificate("admin", Role.ADMIN);
+    readerTls = issueCertificate("reader", Role.READER);
+    billingTls = issueCertificate("billing", Role.WRITER, "invoices/");
+
+    cluster = EmbeddedCluster.start(directory, 1, nodeTls, UnaryOperator.identity());
+    environment = SystemEnvironment.create(nodeTls);
+    etcdServer =
+        EtcdServer.start(
+            new Endpoint(HOST, 0), cluster.getNode(1).getService().join(), environment, nodeTls);
+    monitoringServer =
+        MonitoringServer.start(
+            new Endpoint(HOST, 0), cluster.getNode(1), cluster.getEndpoints(), nodeTls);
+    try (StoreClient admin = connectClient(adminTls)) {
+      for (String name : List.of("secrets", "invoices")) {
+        admin.createIndex(
+            IndexSpec.of(name, name + "/", IndexField.ofKeySegment(0, FieldType.STRING)));
+        admin.waitForIndex(name, TIMEOUT);
+      }
+      admin.put(SECRETS, "key", "secret");
+      secretIndexId = admin.read(View::listIndexes).value().getFirst().id();
+    }
+  }
+
+  @Test
+  void readerCanMirrorButNotWriteOrOperate() {
+    try (Mirror mirror =
+            Mirror.builder().endpoints(cluster.getEndpoints()).tls(readerTls).connect();
+        AdminClient admin = AdminClient.create(cluster.getEndpoints(), readerTls)) {
+      assertThat(mirror.readFresh(view -> view.get(SECRETS, "key")).value()).contains("secret");
+      assertThat(admin.getStatus().join().findLeader()).isPresent();
+      assertDenied(() -> mirror.put(SECRETS, "key", "changed"));
+      assertDenied(admin.compact(TIMEOUT)::join);
+    }
+  }
+
+  @Test
+  void prefixesLimitWritesReadsAndGuards() {
+    try (StoreClient billing = connectClient(billingTls)) {
+      billing.write(
+          transaction ->
+              transaction.put(
+                  INVOICES, "1", "count " + transaction.count(INVOICES.getIndex("invoices"), "1")));
+      assertThat(billing.read(view -> view.get(INVOICES, "1")).value()).contains("count 0");
+
+      assertDenied(() -> billing.put(SECRETS, "key", "changed"));
+      assertDenied(() -> billing.delete(SECRETS, "key"));
+      assertDenied(() -> billing.dropIndex("invoices"));
+      assertDenied(() -> billing.read(view -> view.get(SECRETS, "key")));
+      assertDenied(() -> billing.read(view -> view.count(Table.RAW.selectPrefix("invoices"))));
+      assertDenied(
+          () ->
+              billing.write(
+                  transaction -> {
+                    transaction.requireAbsent(SECRETS, "key");
+                    transaction.put(INVOICES, "2", "");
+                  }));
+      assertThat(billing.read(View::listIndexes).value())
+          .map(index -> index.spec().name())
+          .containsExactly("invoices");
+    }
+  }
+
+  @Test
+  void nodeChecksRequestsThatTheClientLibraryWouldNotSend() {
+    List<Write> allowedWrites = List.of(new Write.Delete(INVOICES.toRawKey("1")));
+    TransactionId id = new TransactionId(1, 1);
+    List<Message> requests =
+        List.of(
+            new Subscribe(1, 0),
+            new Probe(0, "", 0, 0),
+            new ManifestRequest(0, 0),
+            new StatusRequest(),
+            new ScanRequest(1, secretIndexId, KeyRange.ALL, false, 1),
+            new CountRequest(1, secretIndexId, KeyRange.ALL),
+            new CommitRequest(
+                id,
+                0,
+                List.of(),
+                1,
+                List.of(SECRETS.toRawKey("key")),
+                List.of(),
+                List.of(),
+                allowedWrites,
+                Conflict.NO_GRANT),
+            new CommitRequest(
+                id,
+                0,
+                List.of(),
+                1,
+                List.of(),
+                List.of(new ReadRange(secretIndexId, KeyRange.ALL)),
+                List.of(),
+                allowedWrites,
+                Conflict.NO_GRANT),
+            new CommitRequest(
+                id,
+                0,
+                List.of(),
+                1,
+                List.of(),
+                List.of(),
+                List.of(new Guard.IndexCountAtMost(secretIndexId, KeyRange.ALL, 0)),
+                allowedWrites,
+                Conflict.NO_GRANT));
+    Hello hello = Hello.forClient(null, "");
+    requests.forEach(request -> assertDenied(() -> sendRequest(billingTls, hello, request)));
+
+    assertDenied(
+        () ->
+            sendRequest(
+                readerTls,
+                hello,
+                new CommitRequest(
+                    id,
+                    0,
+                    List.of(),
+                    1,
+                    List.of(),
+                    List.of(),
+                    List.of(),
+                    allowedWrites,
+                    Conflict.NO_GRANT)));
+    assertDenied(() -> sendRequest(adminTls, hello, new ForwardedPayload(new byte[0])));
+    assertDenied(
+        () ->
+            sendRequest(
+                adminTls,
+                Hello.forPeer(cluster.getNode(1).getStatus().join().clusterId(), 2),
+                new StatusRequest()));
+  }
+
+  @Test
+  void etcdPortAppliesTheSameRoles() throws Exception {
+    ManagedChannel billingChannel = openChannel(billingTls);
+    ManagedChannel readerChannel = openChannel(readerTls);
+    try {
+      KVGrpc.KVBlockingStub billing = KVGrpc.newBlockingStub(billingChannel);
+      ByteString secretKey = ByteString.copyFromUtf8("secrets/key");
+      PutRequest put =
+          PutRequest.newBuilder().setKey(ByteString.copyFromUtf8("invoices/etcd")).build();
+      assertThat(billing.put(put).getHeader().getRevision()).isPositive();
+
+      TxnRequest.Builder nestedComparison = TxnRequest.newBuilder();
+      nestedComparison
+          .addFailureBuilder()
+          .getRequestTxnBuilder()
+          .addCompareBuilder()
+          .setKey(secretKey);
+      List<ThrowingCallable> calls =
+          List.of(
+              () -> KVGrpc.newBlockingStub(readerChannel).put(put),
+              () -> billing.put(put.toBuilder().setKey(secretKey).build()),
+              () -> billing.range(RangeRequest.newBuilder().setKey(secretKey).build()),
+              () ->
+                  billing.deleteRange(
+                      DeleteRangeRequest.newBuilder()
+                          .setKey(put.getKey())
+                          .setRangeEnd(ByteString.copyFromUtf8("\0"))
+                          .build()),
+              () -> billing.txn(nestedComparison.build()),
+              () -> billing.compact(CompactionRequest.newBuilder().setRevision(1).build()));
+      calls.forEach(
+          call ->
+              assertThatThrownBy(call)
+                  .hasMessage("PERMISSION_DENIED: etcdserver: permission denied"));
+
+      BlockingClientCall<WatchRequest, WatchResponse> watch =
+          WatchGrpc.newBlockingV2Stub(billingChannel).watch();
+      watch.write(
+          WatchRequest.newBuilder()
+              .setCreateRequest(WatchCreateRequest.newBuilder().setKey(secretKey))
+              .build());
+      assertThat(watch.read(1, MINUTES).getCancelReason())
+          .isEqualTo("etcdserver: permission denied");
+    } finally {
+      billingChannel.shutdownNow();
+      readerChannel.shutdownNow();
+    }
+  }
+
+  @Test
+  void monitoringPortAppliesTheSameRoles() throws Exception {
+    assertThat(getHttpStatus(billingTls.createClientContextBuilder(), "/readyz")).isEqualTo(200);
+    for (String path : List.of("/", "/status.json", "/metrics")) {
+      assertThat(getHttpStatus(readerTls.createClientContextBuilder(), path)).isEqualTo(200);
+      assertThat(getHttpStatus(billingTls.createClientContextBuilder(), path)).isEqualTo(403);
+    }
+    SslContextBuilder withoutCertificate =
+        SslContextBuilder.forClient().trustManager(readerTls.caFile().toFile());
+    assertThatThrownBy(() -> getHttpStatus(withoutCertificate, "/healthz"))
+        .isInstanceOf(IOException.class);
+  }
+
+  private static TlsConfig issueCertificate(String name, Role role, String... keyPrefixes)
+      throws Exception {
+    return authority.issueCertificate(
+        new Identity(name, role, List.of(keyPrefixes)),
+        role == Role.NODE ? List.of(HOST) : List.of(),
+        Duration.ofDays(1));
+  }
+
+  private static StoreClient connectClient(TlsConfig tls) {
+    return StoreClient.builder().endpoints(cluster.getEndpoints()).tls(tls).connect();
+  }
+
+  private static void sendRequest(TlsConfig tls, Hello hello, Message request) {
+    try (Environment client = SystemEnvironment.create(tls)) {
+      RpcConnection.connect(
+              client.getNetwork(),
+              client.createEventLoop("raw-client"),
+              cluster.getEndpoints().getFirst(),
+              hello,
+              TIMEOUT.toNanos(),
+              RpcListener.NONE)
+          .join()
+          .call(request, Success.class, TIMEOUT.toNanos())
+          .join();
+    } catch (CompletionException e) {
+      throw Failures.fromRpc(RpcException.from(e));
+    }
+  }
+
+  private static ManagedChannel openChannel(TlsConfig tls) throws IOException {
+    return Grpc.newChannelBuilderForAddress(
+            HOST,
+            etcdServer.getPort(),
+            TlsChannelCredentials.newBuilder()
+                .trustManager(tls.caFile().toFile())
+                .keyManager(tls.certificateFile().toFile(), tls.keyFile().toFile())
+                .build())
+        .build();
+  }
+
+  private static int getHttpStatus(SslContextBuilder tls, String path)
+      throws IOException, InterruptedException {
+    try (HttpClient client =
+        HttpClient.newBuilder()
+            .sslContext(((JdkSslContext) tls.sslProvider(SslProvider.JDK).build()).context())
+            .build()) {
+      return client
+          .send(
+              HttpRequest.newBuilder(
+                      URI.create("https://" + HOST + ":" + monitoringServer.getPort() + path))
+                  .build(),
+              HttpResponse.BodyHandlers.discarding())
+          .statusCode();
+    }
+  }
+
+  private static void assertDenied(ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .extracting(Futures::unwrapFailure)
+        .isInstanceOfSatisfying(
+            RevmirrorException.class,
+            e -> assertThat(e.getCode()).isEqualTo(ErrorCode.PERMISSION_DENIED));
+  }
+}

@@ -1,0 +1,112 @@
+package io.revmirror.etcd;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.grpc.Server;
+import io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.NettyServerBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.revmirror.engine.model.Limits;
+import io.revmirror.etcd.call.CallerInterceptor;
+import io.revmirror.etcd.call.UnaryResponder;
+import io.revmirror.etcd.kv.KvService;
+import io.revmirror.etcd.watch.WatchService;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.runtime.Environment;
+import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.runtime.WorkerPool;
+import io.revmirror.protocol.security.TlsConfig;
+import io.revmirror.server.service.ListenAddresses;
+import io.revmirror.server.service.StoreService;
+import java.io.IOException;
+import java.net.BindException;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the etcd v3 gRPC API of one node, under the access rules of its main port: mutual TLS, or
+ * loopback only. gRPC answers every method that is not registered here with {@code UNIMPLEMENTED}.
+ */
+public final class EtcdServer implements AutoCloseable {
+  private static final int READER_THREAD_COUNT = 4;
+  private static final int WATCH_LOOP_COUNT = 2;
+  private static final int MAX_CALLS_PER_CONNECTION = 1024;
+  private static final int MAX_REQUEST_BYTES = Limits.MAX_COMMIT_BYTES;
+
+  private final WorkerPool readers;
+  private final List<EventLoop> watchLoops;
+  private final Server server;
+
+  private EtcdServer(
+      NettyServerBuilder builder, StoreService store, Environment environment, String urlScheme) {
+    readers = environment.createWorkerPool("etcd-reader", READER_THREAD_COUNT);
+    watchLoops =
+        IntStream.range(0, WATCH_LOOP_COUNT)
+            .mapToObj(index -> environment.createEventLoop("etcd-watch-" + index))
+            .toList();
+    UnaryResponder responder = new UnaryResponder();
+    server =
+        builder
+            .directExecutor() // No handler blocks.
+            .maxInboundMessageSize(MAX_REQUEST_BYTES)
+            .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
+            .keepAliveTime(1, MINUTES)
+            .permitKeepAliveTime(1, SECONDS)
+            .permitKeepAliveWithoutCalls(true)
+            .intercept(new CallerInterceptor(store))
+            .addService(new KvService(store, responder, readers))
+            .addService(new WatchService(store, watchLoops))
+            .addService(new ClusterService(store, responder, urlScheme, this::getPort))
+            .addService(new MaintenanceService(store, responder))
+            .build();
+  }
+
+  /**
+   * Binds {@code listenEndpoint}.
+   *
+   * @param environment supplies the threads of reads and watches
+   */
+  public static EtcdServer start(
+      Endpoint listenEndpoint,
+      StoreService store,
+      Environment environment,
+      @Nullable TlsConfig tlsConfig)
+      throws IOException {
+    NettyServerBuilder builder =
+        NettyServerBuilder.forAddress(ListenAddresses.resolveAddress(listenEndpoint, tlsConfig));
+    if (tlsConfig != null) {
+      builder.sslContext(
+          GrpcSslContexts.configure(tlsConfig.createServerContextBuilder(), SslProvider.JDK)
+              .build());
+    }
+
+    EtcdServer etcd =
+        new EtcdServer(builder, store, environment, tlsConfig == null ? "http" : "https");
+    try {
+      etcd.server.start();
+      return etcd;
+    } catch (IOException e) {
+      etcd.close();
+      throw new BindException(
+          "cannot listen on "
+              + listenEndpoint
+              + ": "
+              + Objects.requireNonNullElse(e.getCause(), e).getMessage());
+    }
+  }
+
+  public int getPort() {
+    return server.getPort();
+  }
+
+  /** Cancels the calls in progress. */
+  @Override
+  public void close() {
+    server.shutdownNow();
+    readers.close();
+    watchLoops.forEach(EventLoop::close);
+  }
+}

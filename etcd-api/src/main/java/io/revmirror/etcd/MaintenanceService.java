@@ -1,0 +1,67 @@
+package io.revmirror.etcd;
+
+import io.grpc.stub.StreamObserver;
+import io.revmirror.etcd.api.AlarmRequest;
+import io.revmirror.etcd.api.AlarmResponse;
+import io.revmirror.etcd.api.MaintenanceGrpc;
+import io.revmirror.etcd.api.MemberStatusRequest;
+import io.revmirror.etcd.api.MemberStatusResponse;
+import io.revmirror.etcd.call.EtcdErrors;
+import io.revmirror.etcd.call.EtcdMessages;
+import io.revmirror.etcd.call.UnaryResponder;
+import io.revmirror.protocol.admin.NodeRole;
+import io.revmirror.protocol.admin.NodeStatus;
+import io.revmirror.protocol.admin.ReplicaStatus;
+import io.revmirror.server.service.StoreService;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Reports the status of this node, and the empty alarm list that etcd's health check asks for. */
+final class MaintenanceService extends MaintenanceGrpc.MaintenanceImplBase {
+  /** The etcd release whose behavior this API follows. Clients choose features by it. */
+  private static final String ETCD_VERSION = "3.5.16";
+
+  private final StoreService store;
+  private final UnaryResponder responder;
+
+  MaintenanceService(StoreService store, UnaryResponder responder) {
+    this.store = store;
+    this.responder = responder;
+  }
+
+  @Override
+  public void status(MemberStatusRequest request, StreamObserver<MemberStatusResponse> observer) {
+    responder.sendResponse(observer, () -> store.getStatus().thenApply(this::toResponse));
+  }
+
+  @Override
+  public void alarm(AlarmRequest request, StreamObserver<AlarmResponse> observer) {
+    responder.sendResponse(
+        observer,
+        () -> {
+          if (request.getAction() != AlarmRequest.AlarmAction.GET) {
+            throw EtcdErrors.createUnimplemented("alarm action " + request.getAction());
+          }
+          return CompletableFuture.completedFuture(
+              AlarmResponse.newBuilder()
+                  .setHeader(EtcdMessages.createHeader(store, store.getFeed().getRevision()))
+                  .build());
+        });
+  }
+
+  private MemberStatusResponse toResponse(NodeStatus status) {
+    ReplicaStatus replica = status.replica();
+    return MemberStatusResponse.newBuilder()
+        .setHeader(EtcdMessages.createHeader(store, replica.revision()))
+        .setVersion(ETCD_VERSION)
+        .setDbSize(replica.diskBytes())
+        .setDbSizeInUse(replica.diskBytes())
+        .setLeader(status.topology().leaderId())
+        .setRaftTerm(status.topology().term())
+        .setRaftIndex(replica.appliedIndex())
+        .setRaftAppliedIndex(replica.appliedIndex())
+        .setIsLearner(status.role() == NodeRole.LEARNER)
+        .addAllErrors(status.detail().isEmpty() ? List.of() : List.of(status.detail()))
+        .build();
+  }
+}

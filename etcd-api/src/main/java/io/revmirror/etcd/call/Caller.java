@@ -1,0 +1,19 @@
+package io.revmirror.etcd.call;
+
+import io.grpc.Context;
+import io.revmirror.protocol.security.Identity;
+
+/**
+ * The sender of a call.
+ *
+ * @param clientId identifies the connection for fair admission on the leader
+ * @param requiresLeader whether the caller asked to be refused while this node knows no leader
+ */
+public record Caller(Identity identity, long clientId, boolean requiresLeader) {
+  static final Context.Key<Caller> CONTEXT_KEY = Context.key("caller");
+
+  /** Returns the caller of the service method that is running on this thread. */
+  public static Caller getCurrent() {
+    return CONTEXT_KEY.get();
+  }
+}

@@ -1,0 +1,80 @@
+package io.revmirror.etcd.call;
+
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.revmirror.protocol.Failure;
+import io.revmirror.server.consensus.FailureReplies;
+
+/** gRPC statuses. etcd's clients recognize an error by its exact description. */
+public final class EtcdErrors {
+  public static final Status EMPTY_KEY =
+      Status.INVALID_ARGUMENT.withDescription("etcdserver: key is not provided");
+
+  public static final Status VALUE_PROVIDED =
+      Status.INVALID_ARGUMENT.withDescription("etcdserver: value is provided");
+  public static final Status INVALID_SORT_OPTION =
+      Status.INVALID_ARGUMENT.withDescription("etcdserver: invalid sort option");
+  public static final Status TOO_MANY_OPERATIONS =
+      Status.INVALID_ARGUMENT.withDescription("etcdserver: too many operations in txn request");
+  public static final Status DUPLICATE_KEY =
+      Status.INVALID_ARGUMENT.withDescription("etcdserver: duplicate key given in txn request");
+  private static final Status COMPACTED =
+      Status.OUT_OF_RANGE.withDescription("etcdserver: mvcc: required revision has been compacted");
+  private static final Status FUTURE_REVISION =
+      Status.OUT_OF_RANGE.withDescription(
+          "etcdserver: mvcc: required revision is a future revision");
+  public static final Status PERMISSION_DENIED =
+      Status.PERMISSION_DENIED.withDescription("etcdserver: permission denied");
+  public static final Status NO_LEADER =
+      Status.UNAVAILABLE.withDescription("etcdserver: no leader");
+  static final Status TOO_MANY_REQUESTS =
+      Status.RESOURCE_EXHAUSTED.withDescription("etcdserver: too many requests");
+  private static final Status REQUEST_TOO_LARGE =
+      Status.INVALID_ARGUMENT.withDescription("etcdserver: request is too large");
+  private static final Status OUTCOME_UNKNOWN =
+      Status.UNAVAILABLE.withDescription(
+          "etcdserver: request timed out, possibly due to previous leader failure");
+
+  private EtcdErrors() {}
+
+  public static StatusRuntimeException createUnimplemented(String feature) {
+    return Status.UNIMPLEMENTED
+        .withDescription("revmirror does not implement " + feature)
+        .asRuntimeException();
+  }
+
+  /** Throws {@code error} unless {@code condition} holds. */
+  public static void requireCondition(boolean condition, Status error) {
+    if (!condition) {
+      throw error.asRuntimeException();
+    }
+  }
+
+  public static Status fromException(Throwable exception) {
+    Status status = Status.fromThrowable(exception);
+    return status.getCode() != Status.Code.UNKNOWN
+        ? status
+        : fromFailure(FailureReplies.fromException(exception));
+  }
+
+  /** Uses etcd's error where it has one, and otherwise the code and message of {@code failure}. */
+  public static Status fromFailure(Failure failure) {
+    String description = failure.code() + ": " + failure.message();
+    return switch (failure.code()) {
+      case NO_QUORUM, NOT_LEADER -> NO_LEADER;
+      case OUTCOME_UNKNOWN -> OUTCOME_UNKNOWN;
+      case OVERLOADED -> TOO_MANY_REQUESTS;
+      case COMPACTED -> COMPACTED;
+      case FUTURE_REVISION -> FUTURE_REVISION;
+      case VALUE_TOO_LARGE, COMMIT_TOO_LARGE -> REQUEST_TOO_LARGE;
+      case INVALID_REQUEST -> Status.INVALID_ARGUMENT.withDescription(failure.message());
+      case INVALID_KEY, INVALID_VALUE, KEY_TOO_LARGE ->
+          Status.INVALID_ARGUMENT.withDescription(description);
+      case UNIQUE_VIOLATION -> Status.FAILED_PRECONDITION.withDescription(description);
+      case LIMIT_EXCEEDED -> Status.RESOURCE_EXHAUSTED.withDescription(description);
+      case NOT_READY, VIEW_EXPIRED, STORAGE_FAILURE ->
+          Status.UNAVAILABLE.withDescription(description);
+      default -> Status.INTERNAL.withDescription(description);
+    };
+  }
+}

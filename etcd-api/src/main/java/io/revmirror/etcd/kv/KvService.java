@@ -1,0 +1,148 @@
+package io.revmirror.etcd.kv;
+
+import io.grpc.stub.StreamObserver;
+import io.revmirror.engine.EngineView;
+import io.revmirror.etcd.api.CompactionRequest;
+import io.revmirror.etcd.api.CompactionResponse;
+import io.revmirror.etcd.api.DeleteRangeRequest;
+import io.revmirror.etcd.api.DeleteRangeResponse;
+import io.revmirror.etcd.api.KVGrpc;
+import io.revmirror.etcd.api.LeaderRequest;
+import io.revmirror.etcd.api.PutRequest;
+import io.revmirror.etcd.api.PutResponse;
+import io.revmirror.etcd.api.RangeRequest;
+import io.revmirror.etcd.api.RangeResponse;
+import io.revmirror.etcd.api.RequestOp;
+import io.revmirror.etcd.api.TxnRequest;
+import io.revmirror.etcd.api.TxnResponse;
+import io.revmirror.etcd.call.Caller;
+import io.revmirror.etcd.call.EtcdErrors;
+import io.revmirror.etcd.call.EtcdMessages;
+import io.revmirror.etcd.call.UnaryResponder;
+import io.revmirror.protocol.security.Role;
+import io.revmirror.server.service.StoreService;
+import io.revmirror.server.validation.CommitDraft;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Validates and authorizes each request, then runs it on this node or, if it writes, on the leader.
+ */
+public final class KvService extends KVGrpc.KVImplBase {
+  private static final Duration ROW_HISTORY_RETENTION = Duration.ofMinutes(1);
+  private static final int SMALL_RESPONSE_BYTES = 16 << 10;
+
+  private final StoreService store;
+  private final UnaryResponder responder;
+  private final Executor readers;
+  private final PageCounts pageCounts = new PageCounts();
+  private final LeaderWrites writes;
+
+  public KvService(StoreService store, UnaryResponder responder, Executor readers) {
+    this.store = store;
+    this.responder = responder;
+    this.readers = readers;
+    writes = new LeaderWrites(store, this::executeWrite);
+    store.setLeaderHandler(writes::executeOnLeader);
+    store.retainRowHistory(ROW_HISTORY_RETENTION);
+  }
+
+  @Override
+  public void range(RangeRequest request, StreamObserver<RangeResponse> observer) {
+    responder.sendResponse(
+        observer,
+        () ->
+            runOperation(RequestOp.newBuilder().setRequestRange(request))
+                .thenApply(
+                    txn ->
+                        txn.getResponses(0).getResponseRange().toBuilder()
+                            .setHeader(txn.getHeader())
+                            .build()));
+  }
+
+  @Override
+  public void put(PutRequest request, StreamObserver<PutResponse> observer) {
+    responder.sendResponse(
+        observer,
+        () ->
+            runOperation(RequestOp.newBuilder().setRequestPut(request))
+                .thenApply(
+                    txn ->
+                        txn.getResponses(0).getResponsePut().toBuilder()
+                            .setHeader(txn.getHeader())
+                            .build()));
+  }
+
+  @Override
+  public void deleteRange(
+      DeleteRangeRequest request, StreamObserver<DeleteRangeResponse> observer) {
+    responder.sendResponse(
+        observer,
+        () ->
+            runOperation(RequestOp.newBuilder().setRequestDeleteRange(request))
+                .thenApply(
+                    txn ->
+                        txn.getResponses(0).getResponseDeleteRange().toBuilder()
+                            .setHeader(txn.getHeader())
+                            .build()));
+  }
+
+  @Override
+  public void txn(TxnRequest request, StreamObserver<TxnResponse> observer) {
+    responder.sendResponse(observer, () -> runTransaction(request));
+  }
+
+  @Override
+  public void compact(CompactionRequest request, StreamObserver<CompactionResponse> observer) {
+    responder.sendResponse(
+        observer,
+        () -> {
+          EtcdErrors.requireCondition(
+              Caller.getCurrent().identity().hasRole(Role.ADMIN), EtcdErrors.PERMISSION_DENIED);
+          return writes
+              .submitRequest(LeaderRequest.newBuilder().setCompaction(request).build())
+              .thenApply(txn -> CompactionResponse.newBuilder().setHeader(txn.getHeader()).build());
+        });
+  }
+
+  private CompletableFuture<TxnResponse> runOperation(RequestOp.Builder operation) {
+    return runTransaction(TxnRequest.newBuilder().addSuccess(operation).build());
+  }
+
+  private CompletableFuture<TxnResponse> runTransaction(TxnRequest request) {
+    Caller caller = Caller.getCurrent();
+    return switch (TxnValidator.validateRequest(request, caller.identity())) {
+      case WRITE -> {
+        responder.requireCapacity();
+        yield writes.submitRequest(
+            LeaderRequest.newBuilder().setClientId(caller.clientId()).setTxn(request).build());
+      }
+      case LINEARIZABLE_READ ->
+          store.openLinearizableView().thenApplyAsync(view -> executeRead(request, view), readers);
+      case LOCAL_READ ->
+          CompletableFuture.supplyAsync(() -> executeRead(request, store.openLocalView()), readers);
+    };
+  }
+
+  private TxnResponse.Builder executeWrite(TxnRequest request, CommitDraft draft) {
+    try (EngineView view = store.openLocalView()) {
+      return new TxnExecutor(view, draft, store.getCompactRevision(), pageCounts)
+          .executeTransaction(request);
+    }
+  }
+
+  private TxnResponse executeRead(TxnRequest request, EngineView view) {
+    try (view) {
+      TxnResponse response =
+          new TxnExecutor(view, null, store.getCompactRevision(), pageCounts)
+              .executeTransaction(request)
+              .setHeader(EtcdMessages.createHeader(store, view.getRevision()))
+              .build();
+      if (response.getSerializedSize() > SMALL_RESPONSE_BYTES) {
+        responder.requireCapacity();
+      }
+      return response;
+    }
+  }
+}

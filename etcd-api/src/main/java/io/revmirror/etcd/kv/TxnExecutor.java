@@ -1,0 +1,190 @@
+package io.revmirror.etcd.kv;
+
+import static java.util.Objects.requireNonNull;
+
+import io.revmirror.engine.EngineView;
+import io.revmirror.engine.RowReader;
+import io.revmirror.engine.model.StoredRow;
+import io.revmirror.etcd.api.DeleteRangeRequest;
+import io.revmirror.etcd.api.DeleteRangeResponse;
+import io.revmirror.etcd.api.KeyValue;
+import io.revmirror.etcd.api.PutRequest;
+import io.revmirror.etcd.api.PutResponse;
+import io.revmirror.etcd.api.RangeRequest;
+import io.revmirror.etcd.api.RangeResponse;
+import io.revmirror.etcd.api.RequestOp;
+import io.revmirror.etcd.api.ResponseHeader;
+import io.revmirror.etcd.api.ResponseOp;
+import io.revmirror.etcd.api.TxnRequest;
+import io.revmirror.etcd.api.TxnResponse;
+import io.revmirror.etcd.call.EtcdMessages;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.server.validation.CommitDraft;
+import io.revmirror.server.validation.CommitException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes one validated transaction. It fails only with {@link CommitException}, which keeps its
+ * code and message when the leader returns it to another node.
+ */
+final class TxnExecutor {
+  private static final long MAX_READ_RESPONSE_BYTES = 64 << 20;
+
+  /** The leader builds this response on its core loop, and it must fit in one frame. */
+  private static final long MAX_WRITE_RESPONSE_BYTES = 16 << 20;
+
+  /** Counting rows at an old revision is a scan, which the core loop must not spend long on. */
+  private static final long MAX_HISTORICAL_ROWS_IN_WRITE = 1000;
+
+  private final EngineView view;
+  private final PageCounts pageCounts;
+  private final @Nullable CommitDraft draft;
+  private final RowReader rows;
+  private final long compactRevision;
+  private final ResponseBudget budget;
+  private final Deque<Boolean> branchChoices = new ArrayDeque<>();
+
+  /**
+   * Prepares one execution.
+   *
+   * @param view the applied state, which also serves reads of older revisions
+   * @param draft the pending state, or null if the transaction writes nothing
+   */
+  TxnExecutor(
+      EngineView view, @Nullable CommitDraft draft, long compactRevision, PageCounts pageCounts) {
+    this.pageCounts = pageCounts;
+    this.view = view;
+    this.draft = draft;
+    this.compactRevision = compactRevision;
+    rows = draft != null ? draft : view;
+    budget =
+        new ResponseBudget(
+            draft != null ? MAX_WRITE_RESPONSE_BYTES : MAX_READ_RESPONSE_BYTES, draft == null);
+  }
+
+  static CommitException createKeyNotFound() {
+    return new CommitException(ErrorCode.INVALID_REQUEST, "etcdserver: key not found");
+  }
+
+  TxnResponse.Builder executeTransaction(TxnRequest request) {
+    chooseBranches(request);
+    return executeBranch(request);
+  }
+
+  /** As in etcd, nested comparisons and all checks see the state before the first write. */
+  private void chooseBranches(TxnRequest request) {
+    boolean succeeded =
+        request.getCompareList().stream()
+            .allMatch(compare -> Comparisons.evaluateComparison(compare, rows));
+    branchChoices.addLast(succeeded);
+    for (RequestOp operation : getBranch(request, succeeded)) {
+      if (operation.hasRequestTxn()) {
+        chooseBranches(operation.getRequestTxn());
+      }
+      PutRequest put = operation.getRequestPut();
+      if ((put.getIgnoreValue() || put.getIgnoreLease())
+          && rows.getRow(put.getKey().toByteArray()) == null) {
+        throw createKeyNotFound();
+      }
+    }
+  }
+
+  private TxnResponse.Builder executeBranch(TxnRequest request) {
+    boolean succeeded = branchChoices.removeFirst();
+    TxnResponse.Builder response =
+        TxnResponse.newBuilder()
+            .setHeader(ResponseHeader.getDefaultInstance())
+            .setSucceeded(succeeded);
+    getBranch(request, succeeded)
+        .forEach(operation -> response.addResponses(executeOperation(operation)));
+    return response;
+  }
+
+  private ResponseOp.Builder executeOperation(RequestOp operation) {
+    ResponseOp.Builder response = ResponseOp.newBuilder();
+    return switch (operation.getRequestCase()) {
+      case REQUEST_RANGE ->
+          response.setResponseRange(
+              readRange(operation.getRequestRange()).setHeader(createHeader()));
+      case REQUEST_PUT ->
+          response.setResponsePut(putRow(operation.getRequestPut()).setHeader(createHeader()));
+      case REQUEST_DELETE_RANGE ->
+          response.setResponseDeleteRange(
+              deleteRange(operation.getRequestDeleteRange()).setHeader(createHeader()));
+      case REQUEST_TXN -> response.setResponseTxn(executeBranch(operation.getRequestTxn()));
+      case REQUEST_NOT_SET -> throw createKeyNotFound();
+    };
+  }
+
+  private RangeResponse.Builder readRange(RangeRequest request) {
+    long revision = request.getRevision();
+    if (revision > view.getRevision()) {
+      throw new CommitException(
+          ErrorCode.FUTURE_REVISION, "revision " + revision + " does not exist yet");
+    }
+    if (revision > 0 && revision < Math.max(compactRevision, view.getOldestRowRevision())) {
+      throw new CommitException(
+          ErrorCode.COMPACTED, "revision " + revision + " is no longer retained");
+    }
+    if (revision > 0
+        && draft != null
+        && view.countRows(EtcdMessages.toKeyRange(request.getKey(), request.getRangeEnd()))
+            > MAX_HISTORICAL_ROWS_IN_WRITE) {
+      throw new CommitException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "in a transaction that writes, a range with a revision may cover at most "
+              + MAX_HISTORICAL_ROWS_IN_WRITE
+              + " rows");
+    }
+    return new RangeReader(request, budget)
+        .readRange(
+            revision > 0 ? view.getRowsAt(revision) : rows, draft == null ? pageCounts : null);
+  }
+
+  private PutResponse.Builder putRow(PutRequest request) {
+    byte[] key = request.getKey().toByteArray();
+    StoredRow previous = request.getPrevKv() || request.getIgnoreValue() ? rows.getRow(key) : null;
+    requireNonNull(draft)
+        .putRow(
+            key,
+            request.getIgnoreValue()
+                ? requireNonNull(previous).value()
+                : request.getValue().toByteArray());
+    PutResponse.Builder response = PutResponse.newBuilder();
+    return request.getPrevKv() && previous != null
+        ? response.setPrevKv(toChargedKeyValue(previous))
+        : response;
+  }
+
+  private DeleteRangeResponse.Builder deleteRange(DeleteRangeRequest request) {
+    List<StoredRow> deletedRows = new ArrayList<>();
+    rows.scanRows(
+        EtcdMessages.toKeyRange(request.getKey(), request.getRangeEnd()), false, deletedRows::add);
+    DeleteRangeResponse.Builder response =
+        DeleteRangeResponse.newBuilder().setDeleted(deletedRows.size());
+    for (StoredRow row : deletedRows) {
+      requireNonNull(draft).deleteRow(row.key());
+      if (request.getPrevKv()) {
+        response.addPrevKvs(toChargedKeyValue(row));
+      }
+    }
+    return response;
+  }
+
+  private KeyValue toChargedKeyValue(StoredRow row) {
+    budget.chargeRow(row);
+    return EtcdMessages.toKeyValue(row);
+  }
+
+  private ResponseHeader.Builder createHeader() {
+    return ResponseHeader.newBuilder().setRevision(rows.getRevision());
+  }
+
+  private static List<RequestOp> getBranch(TxnRequest request, boolean succeeded) {
+    return succeeded ? request.getSuccessList() : request.getFailureList();
+  }
+}

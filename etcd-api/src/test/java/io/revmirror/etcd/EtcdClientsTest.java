@@ -1,0 +1,142 @@
+package io.revmirror.etcd;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.etcd.jetcd.ByteSequence;
+import io.etcd.jetcd.Client;
+import io.etcd.jetcd.KV;
+import io.etcd.jetcd.op.Cmp;
+import io.etcd.jetcd.op.CmpTarget;
+import io.etcd.jetcd.op.Op;
+import io.etcd.jetcd.options.GetOption;
+import io.etcd.jetcd.options.PutOption;
+import io.etcd.jetcd.options.WatchOption;
+import io.etcd.jetcd.watch.WatchEvent;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs unmodified etcd clients against a follower. */
+class EtcdClientsTest {
+  @TempDir static Path directory;
+  @AutoClose static EtcdCluster cluster;
+  private static String address;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster = new EtcdCluster(directory, 3);
+    address = cluster.getAddress(cluster.getFollowerId());
+  }
+
+  @Test
+  void servesEtcdctl() throws IOException {
+    assertThat(runEtcdctl("put ctl/a first")).isEqualTo("OK\n");
+    long revision =
+        Long.parseLong(
+            runEtcdctl("get ctl/a -w json").replaceAll("(?s).*\"mod_revision\":(\\d+).*", "$1"));
+    assertThat(
+            runEtcdctl(
+                "txn", "value(\"ctl/a\") = \"first\"\n\nput ctl/a second\nput ctl/b other\n\n\n"))
+        .startsWith("SUCCESS");
+    assertThat(runEtcdctl("get --prefix ctl/")).isEqualTo("ctl/a\nsecond\nctl/b\nother\n");
+    assertThat(runEtcdctl("get --prefix ctl/ --rev " + revision)).isEqualTo("ctl/a\nfirst\n");
+    assertThat(runEtcdctl("del --prefix ctl/")).isEqualTo("2\n");
+
+    assertThat(runEtcdctl("compaction " + (revision + 1))).startsWith("compacted revision");
+    assertThat(runEtcdctl("get ctl/a --rev " + revision))
+        .contains("required revision has been compacted");
+    assertThat(runEtcdctl("watch ctl/a --rev " + revision))
+        .contains("required revision has been compacted");
+    assertThat(runEtcdctl("member list").lines())
+        .hasSize(3)
+        .anyMatch(line -> line.contains("http://" + address));
+    assertThat(runEtcdctl("endpoint status")).contains("3.5.");
+    assertThat(runEtcdctl("endpoint health")).contains("is healthy");
+    assertThat(runEtcdctl("lease grant 10")).contains("Unimplemented", "LeaseGrant");
+    assertThat(runEtcdctl("user list")).contains("Unimplemented", "UserList");
+  }
+
+  @Test
+  void servesJetcd() {
+    try (Client client = Client.builder().endpoints("http://" + address).build()) {
+      KV kv = client.getKVClient();
+      ByteSequence key = toSequence("jetcd/a");
+      long revision = kv.put(key, toSequence("first")).join().getHeader().getRevision();
+      Queue<WatchEvent> events = new ConcurrentLinkedQueue<>();
+      client
+          .getWatchClient()
+          .watch(
+              toSequence("jetcd/"),
+              WatchOption.builder().isPrefix(true).withRevision(revision).build(),
+              response -> events.addAll(response.getEvents()));
+
+      BooleanSupplier compareAndSet =
+          () ->
+              kv.txn()
+                  .If(new Cmp(key, Cmp.Op.EQUAL, CmpTarget.modRevision(revision)))
+                  .Then(Op.put(key, toSequence("second"), PutOption.DEFAULT))
+                  .commit()
+                  .join()
+                  .isSucceeded();
+      assertThat(compareAndSet.getAsBoolean()).isTrue();
+      assertThat(compareAndSet.getAsBoolean()).isFalse();
+      assertThat(
+              kv.get(key, GetOption.builder().withRevision(revision).build())
+                  .join()
+                  .getKvs()
+                  .getFirst()
+                  .getValue())
+          .isEqualTo(toSequence("first"));
+      assertThat(kv.delete(key).join().getDeleted()).isEqualTo(1);
+
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(
+              () ->
+                  assertThat(events)
+                      .map(event -> event.getEventType() + " " + event.getKeyValue().getValue())
+                      .containsExactly("PUT first", "PUT second", "DELETE "));
+      assertThat(client.getClusterClient().listMember().join().getMembers()).hasSize(3);
+      assertThat(client.getMaintenanceClient().statusMember("http://" + address).join().getLeader())
+          .isEqualTo(cluster.getStore().waitUntilReady());
+      assertThatThrownBy(client.getLeaseClient().grant(10)::join)
+          .hasMessageContaining("LeaseGrant");
+    }
+  }
+
+  @Test
+  void servesNpmEtcd3() throws IOException {
+    assumeTrue(
+        Files.exists(Path.of("../node_modules/etcd3")), "run `npm install` in the repository root");
+    assertThat(Programs.runProgram(List.of("node", "src/test/js/etcd3-client.mjs", address), ""))
+        .endsWith("passed\n");
+  }
+
+  private static ByteSequence toSequence(String text) {
+    return ByteSequence.from(text, UTF_8);
+  }
+
+  private static String runEtcdctl(String arguments) throws IOException {
+    return runEtcdctl(arguments, "");
+  }
+
+  private static String runEtcdctl(String arguments, String input) throws IOException {
+    return Programs.runProgram(
+        List.of(
+            ("etcdctl --command-timeout=50s --endpoints " + address + " " + arguments).split(" ")),
+        input);
+  }
+}

@@ -1,0 +1,48 @@
+package io.revmirror.etcd;
+
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.runtime.Environment;
+import io.revmirror.protocol.runtime.SystemEnvironment;
+import io.revmirror.server.embedded.EmbeddedCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** An embedded cluster whose nodes serve the etcd API. */
+final class EtcdCluster implements AutoCloseable {
+  private final EmbeddedCluster store;
+  private final Environment environment = SystemEnvironment.create(null);
+  private final List<EtcdServer> servers = new ArrayList<>();
+
+  EtcdCluster(Path directory, int nodeCount) throws IOException {
+    store = EmbeddedCluster.start(directory, nodeCount);
+    for (int nodeId = 1; nodeId <= nodeCount; nodeId++) {
+      servers.add(
+          EtcdServer.start(
+              new Endpoint("127.0.0.1", 0),
+              store.getNode(nodeId).getService().join(),
+              environment,
+              null));
+    }
+  }
+
+  EmbeddedCluster getStore() {
+    return store;
+  }
+
+  String getAddress(int nodeId) {
+    return "127.0.0.1:" + servers.get(nodeId - 1).getPort();
+  }
+
+  int getFollowerId() {
+    return store.waitUntilReady() % servers.size() + 1;
+  }
+
+  @Override
+  public void close() {
+    servers.forEach(EtcdServer::close);
+    store.close();
+    environment.close();
+  }
+}

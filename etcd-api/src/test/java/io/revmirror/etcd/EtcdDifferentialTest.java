@@ -1,0 +1,184 @@
+package io.revmirror.etcd;
+
+import static io.revmirror.etcd.EtcdConnection.toBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.grpc.StatusRuntimeException;
+import io.revmirror.etcd.api.CompactionRequest;
+import io.revmirror.etcd.api.DeleteRangeRequest;
+import io.revmirror.etcd.api.Event;
+import io.revmirror.etcd.api.KVGrpc;
+import io.revmirror.etcd.api.RangeRequest;
+import io.revmirror.etcd.api.WatchCancelRequest;
+import io.revmirror.etcd.api.WatchCreateRequest;
+import io.revmirror.etcd.api.WatchRequest;
+import io.revmirror.etcd.api.WatchResponse;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Sends the same seeded requests to a real etcd and to a follower, and compares every response,
+ * error and watch event. The system properties {@code etcd.seed} and {@code etcd.requestCount} vary
+ * the run.
+ */
+class EtcdDifferentialTest {
+  private static final long SEED = Long.getLong("etcd.seed", 1);
+  private static final int REQUEST_COUNT = Integer.getInteger("etcd.requestCount", 2000);
+  private static final int REQUESTS_PER_ROUND = 200;
+  private static final int WATCHERS_PER_ROUND = 16;
+
+  @TempDir Path directory;
+  private final Random random = new Random(SEED);
+  private final RandomRequests requests = new RandomRequests(random);
+  private EtcdConnection etcd;
+  private EtcdConnection revmirror;
+  private long revision = 1;
+  private long lastWatchId;
+  private int openWatcherCount;
+  private int eventCount;
+
+  @Test
+  void answersAsEtcdDoes() throws IOException, InterruptedException {
+    String etcdAddress = findFreeAddress();
+    Process process =
+        Programs.createProcess(
+                List.of(
+                    "etcd",
+                    "--data-dir=" + directory.resolve("etcd"),
+                    "--listen-peer-urls=http://" + findFreeAddress(),
+                    "--listen-client-urls=http://" + etcdAddress,
+                    "--advertise-client-urls=http://" + etcdAddress))
+            .redirectOutput(directory.resolve("etcd.log").toFile())
+            .start();
+    try (EtcdCluster cluster = new EtcdCluster(directory, 3);
+        EtcdConnection etcdConnection = new EtcdConnection(etcdAddress);
+        EtcdConnection revmirrorConnection =
+            new EtcdConnection(cluster.getAddress(cluster.getFollowerId()))) {
+      etcd = etcdConnection;
+      revmirror = revmirrorConnection;
+      for (int round = 0; round < REQUEST_COUNT / REQUESTS_PER_ROUND; round++) {
+        runRound();
+      }
+      assertThat(revision).isGreaterThan(REQUEST_COUNT / 4);
+      assertThat(eventCount).isGreaterThan(REQUEST_COUNT / 4);
+    } finally {
+      process.destroyForcibly().waitFor();
+    }
+  }
+
+  /** Half of the watchers follow the requests live; the others replay them from history. */
+  private void runRound() throws InterruptedException {
+    long firstRevision = revision + 1;
+    IntStream.range(0, WATCHERS_PER_ROUND / 2)
+        .forEach(_ -> createWatcher(firstRevision + random.nextInt(3)));
+    IntStream.range(0, REQUESTS_PER_ROUND).forEach(_ -> sendRandomRequest());
+    IntStream.range(0, WATCHERS_PER_ROUND / 2)
+        .forEach(_ -> createWatcher(random.nextLong(firstRevision, revision)));
+    compareWatchers();
+    for (int index = 0; index < 2; index++) {
+      compareCall(
+          CompactionRequest.newBuilder().setRevision(requests.pickRevision(revision)).build(),
+          KVGrpc.KVBlockingStub::compact);
+    }
+    createWatcher(firstRevision);
+  }
+
+  private void sendRandomRequest() {
+    switch (random.nextInt(10)) {
+      case 0, 1, 2 -> compareCall(requests.createRange(revision), KVGrpc.KVBlockingStub::range);
+      case 3, 4 -> compareCall(requests.createPut(), KVGrpc.KVBlockingStub::put);
+      case 5 -> compareCall(requests.createDelete(), KVGrpc.KVBlockingStub::deleteRange);
+      default -> compareCall(requests.createTransaction(revision, 2), KVGrpc.KVBlockingStub::txn);
+    }
+  }
+
+  private <Q> void compareCall(Q request, BiFunction<KVGrpc.KVBlockingStub, Q, ?> method) {
+    assertThat(describeOutcome(() -> method.apply(revmirror.getKv(), request)))
+        .as("seed %d, revision %d, request %s", SEED, revision, request)
+        .isEqualTo(describeOutcome(() -> method.apply(etcd.getKv(), request)));
+    revision =
+        etcd.getKv()
+            .range(RangeRequest.newBuilder().setKey(toBytes("any")).setSerializable(true).build())
+            .getHeader()
+            .getRevision();
+  }
+
+  private void createWatcher(long startRevision) {
+    WatchCreateRequest.Builder watcher =
+        requests.createWatcher().setStartRevision(startRevision).setWatchId(++lastWatchId);
+    openWatcherCount++;
+    etcd.createWatcher(watcher);
+    revmirror.createWatcher(watcher);
+  }
+
+  /**
+   * Puts and then deletes every key, so each watcher has a last event whatever its range and
+   * filter.
+   */
+  private void compareWatchers() throws InterruptedException {
+    compareCall(RandomRequests.createPutOfAllKeys(), KVGrpc.KVBlockingStub::txn);
+    compareCall(
+        DeleteRangeRequest.newBuilder().setKey(toBytes("\0")).setRangeEnd(toBytes("\0")).build(),
+        KVGrpc.KVBlockingStub::deleteRange);
+    Map<Long, List<Object>> expected = collectWatchResults(etcd);
+    assertThat(collectWatchResults(revmirror))
+        .as("seed %d, revision %d", SEED, revision)
+        .isEqualTo(expected);
+    eventCount += expected.values().stream().mapToInt(List::size).sum();
+    openWatcherCount = 0;
+  }
+
+  /** Returns the events and the ending of each watcher, and cancels each after its last event. */
+  private Map<Long, List<Object>> collectWatchResults(EtcdConnection connection)
+      throws InterruptedException {
+    Map<Long, List<Object>> resultsByWatchId = new TreeMap<>();
+    Set<Long> finishedIds = new TreeSet<>();
+    int canceledCount = 0;
+    while (canceledCount < openWatcherCount) {
+      WatchResponse response = connection.takeWatchResponse();
+      long watchId = response.getWatchId();
+      List<Object> results = resultsByWatchId.computeIfAbsent(watchId, _ -> new ArrayList<>());
+      for (Event event : response.getEventsList()) {
+        if (event.getKv().getModRevision() < revision - 1) {
+          results.add(event);
+        } else if (finishedIds.add(watchId)) {
+          connection.sendWatchRequest(
+              WatchRequest.newBuilder()
+                  .setCancelRequest(WatchCancelRequest.newBuilder().setWatchId(watchId)));
+        }
+      }
+      if (response.getCanceled()) {
+        canceledCount++;
+        results.add(response.toBuilder().clearHeader().build());
+      }
+    }
+    return resultsByWatchId;
+  }
+
+  private static String describeOutcome(Supplier<?> call) {
+    try {
+      return call.get().toString().replaceAll(" *(cluster_id|member_id|raft_term): \\d+\n", "");
+    } catch (StatusRuntimeException e) {
+      return e.getMessage();
+    }
+  }
+
+  private static String findFreeAddress() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0)) {
+      return "127.0.0.1:" + socket.getLocalPort();
+    }
+  }
+}

@@ -1,0 +1,238 @@
+package io.revmirror.etcd;
+
+import static io.revmirror.etcd.EtcdConnection.toBytes;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.grpc.StatusException;
+import io.grpc.stub.BlockingClientCall;
+import io.revmirror.client.CommitResult;
+import io.revmirror.client.Mirror;
+import io.revmirror.client.Table;
+import io.revmirror.client.View;
+import io.revmirror.client.admin.AdminClient;
+import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.Limits;
+import io.revmirror.etcd.api.PutRequest;
+import io.revmirror.etcd.api.RangeRequest;
+import io.revmirror.etcd.api.RangeResponse;
+import io.revmirror.etcd.api.TxnRequest;
+import io.revmirror.etcd.api.WatchCreateRequest;
+import io.revmirror.etcd.api.WatchGrpc;
+import io.revmirror.etcd.api.WatchProgressRequest;
+import io.revmirror.etcd.api.WatchRequest;
+import io.revmirror.etcd.api.WatchResponse;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Tests what a comparison with etcd cannot: indexes, mirrors, limits and failures. */
+class EtcdServerTest {
+  private static final Table<String> DEVICES = Table.ofStrings("devices/");
+
+  @TempDir Path directory;
+  private EtcdCluster cluster;
+  private int followerId;
+  private EtcdConnection etcd;
+  private Mirror mirror;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = new EtcdCluster(directory, 3);
+    followerId = cluster.getFollowerId();
+    etcd = new EtcdConnection(cluster.getAddress(followerId));
+    mirror = Mirror.builder().endpoints(cluster.getStore().getEndpoints()).connect();
+  }
+
+  @AfterEach
+  void stopCluster() {
+    mirror.close();
+    etcd.close();
+    cluster.close();
+  }
+
+  @Test
+  void writesMaintainIndexesAndConflictWithTransactions() {
+    mirror.createIndex(
+        IndexSpec.of("by_serial", "devices/", IndexField.ofJson("/serial")).asUnique());
+    mirror.waitForIndex("by_serial", Duration.ofMinutes(1));
+
+    CommitResult<Long> result =
+        mirror.transact(
+            transaction -> {
+              long count = transaction.count(DEVICES.getIndex("by_serial"), "s1");
+              if (count == 0) {
+                etcd.putRow("devices/1", "{\"serial\":\"s1\"}");
+              }
+              transaction.put(Keys.fromString("count"), new byte[] {(byte) count});
+              return count;
+            });
+    assertThat(result.value()).isEqualTo(1);
+    assertThatThrownBy(() -> etcd.putRow("devices/2", "{\"serial\":\"s1\"}"))
+        .hasMessageStartingWith("FAILED_PRECONDITION: UNIQUE_VIOLATION");
+    assertThatThrownBy(() -> etcd.putRow("devices/2", "not JSON"))
+        .hasMessageContainingAll("INVALID_ARGUMENT: INVALID_VALUE", "devices/2", "by_serial");
+    assertThat(mirror.readFresh(View::getRevision).value()).isEqualTo(result.revision());
+  }
+
+  @Test
+  void refusesRequestsOverALimitAndChangesNothing() {
+    TxnRequest.Builder manyPuts = TxnRequest.newBuilder();
+    IntStream.range(0, 129)
+        .forEach(
+            index ->
+                manyPuts
+                    .addSuccessBuilder()
+                    .getRequestPutBuilder()
+                    .setKey(toBytes("key" + index))
+                    .setValue(toBytes("v".repeat(20_000))));
+
+    assertThatThrownBy(() -> etcd.getKv().txn(manyPuts.build()))
+        .hasMessageContaining("too many operations");
+    assertThatThrownBy(() -> etcd.getKv().txn(manyPuts.removeSuccess(0).build()))
+        .hasMessageContaining("request is too large");
+    assertThatThrownBy(() -> etcd.putRow("key", "v".repeat(Limits.MAX_VALUE_BYTES + 1)))
+        .hasMessageContaining("request is too large");
+    assertThatThrownBy(() -> etcd.putRow("k".repeat(Limits.MAX_KEY_BYTES + 1), ""))
+        .hasMessageContaining("KEY_TOO_LARGE");
+    assertThatThrownBy(
+            () ->
+                etcd.getKv()
+                    .put(PutRequest.newBuilder().setKey(toBytes("key")).setLease(1).build()))
+        .hasMessageContainingAll("UNIMPLEMENTED", "leases");
+    assertThat(mirror.readFresh(View::getRevision).value()).isEqualTo(1);
+  }
+
+  @Test
+  void pagesAtOneRevisionWhileRowsChange() {
+    List<String> expectedKeys =
+        IntStream.range(100, 200).mapToObj(index -> "devices/" + index).toList();
+    long revision =
+        mirror
+            .write(
+                transaction ->
+                    expectedKeys.forEach(key -> transaction.put(Keys.fromString(key), new byte[0])))
+            .revision();
+
+    RangeRequest.Builder request =
+        RangeRequest.newBuilder()
+            .setKey(toBytes("devices/"))
+            .setRangeEnd(toBytes("devices0"))
+            .setLimit(7)
+            .setRevision(revision);
+    List<String> keys = new ArrayList<>();
+    RangeResponse page;
+    do {
+      mirror.delete(DEVICES, String.valueOf(101 + keys.size()));
+      etcd.putRow("devices/" + (102 + keys.size()) + "x", "");
+      page = etcd.getKv().range(request.build());
+      assertThat(page.getCount()).isEqualTo(expectedKeys.size() - keys.size());
+      page.getKvsList().forEach(row -> keys.add(row.getKey().toStringUtf8()));
+      request.setKey(toBytes(keys.getLast() + "\0"));
+    } while (page.getMore());
+    assertThat(keys).isEqualTo(expectedKeys);
+  }
+
+  @Test
+  void watcherThatStopsReadingMissesNoEvent()
+      throws InterruptedException, StatusException, TimeoutException {
+    BlockingClientCall<WatchRequest, WatchResponse> stream =
+        WatchGrpc.newBlockingV2Stub(etcd.getChannel()).watch();
+    stream.write(
+        WatchRequest.newBuilder()
+            .setCreateRequest(WatchCreateRequest.newBuilder().setKey(toBytes("large")))
+            .build());
+    assertThat(stream.read(1, MINUTES).getCreated()).isTrue();
+    List<Long> expectedRevisions =
+        IntStream.range(0, 60).mapToObj(_ -> etcd.putRow("large", "v".repeat(400_000))).toList();
+
+    List<Long> revisions = new ArrayList<>();
+    while (revisions.size() < expectedRevisions.size()) {
+      stream
+          .read(1, MINUTES)
+          .getEventsList()
+          .forEach(event -> revisions.add(event.getKv().getModRevision()));
+    }
+    assertThat(revisions).isEqualTo(expectedRevisions);
+  }
+
+  @Test
+  void fragmentsALargeRevisionAndThenReportsProgress() throws InterruptedException {
+    mirror.write(
+        transaction ->
+            Stream.of("1", "2", "3")
+                .forEach(key -> transaction.put(DEVICES, key, "v".repeat(600_000))));
+    long lastRevision = etcd.putRow("unwatched", "");
+    etcd.createWatcher(
+        WatchCreateRequest.newBuilder()
+            .setKey(toBytes("devices/"))
+            .setRangeEnd(toBytes("devices0"))
+            .setStartRevision(1)
+            .setFragment(true));
+    assertThat(etcd.takeWatchResponse().getCreated()).isTrue();
+    assertThat(etcd.takeWatchResponse())
+        .matches(response -> response.getFragment() && response.getEventsCount() == 2);
+    assertThat(etcd.takeWatchResponse())
+        .matches(response -> !response.getFragment() && response.getEventsCount() == 1);
+
+    etcd.sendWatchRequest(
+        WatchRequest.newBuilder().setProgressRequest(WatchProgressRequest.getDefaultInstance()));
+    WatchResponse progress = etcd.takeWatchResponse();
+    assertThat(progress.getWatchId()).isEqualTo(-1);
+    assertThat(progress.getHeader().getRevision()).isBetween(lastRevision - 1, lastRevision);
+  }
+
+  @Test
+  void watcherIsCanceledAfterANativeCompaction() throws InterruptedException {
+    long revision = etcd.putRow("key", "");
+    try (AdminClient admin = AdminClient.create(cluster.getStore().getEndpoints(), null)) {
+      admin.compact(Duration.ofMinutes(1)).join();
+    }
+    etcd.createWatcher(
+        WatchCreateRequest.newBuilder().setKey(toBytes("key")).setStartRevision(revision));
+    assertThat(etcd.takeWatchResponse().getCreated()).isTrue();
+    assertThat(etcd.takeWatchResponse())
+        .matches(
+            response -> response.getCanceled() && response.getCompactRevision() == revision + 1);
+  }
+
+  @Test
+  void minorityServesOnlySerializableReads() {
+    etcd.putRow("key", "saved");
+    IntStream.of(1, 2, 3)
+        .filter(nodeId -> nodeId != followerId)
+        .forEach(cluster.getStore()::stopNode);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () ->
+                cluster.getStore().getNode(followerId).getStatus().join().topology().leaderId()
+                    == 0);
+
+    RangeRequest.Builder range = RangeRequest.newBuilder().setKey(toBytes("key"));
+    assertThatThrownBy(() -> etcd.putRow("key", "refused"))
+        .hasMessage("UNAVAILABLE: etcdserver: no leader");
+    assertThatThrownBy(() -> etcd.getKv().range(range.build()))
+        .hasMessage("UNAVAILABLE: etcdserver: no leader");
+    assertThat(
+            etcd.getKv()
+                .range(range.setSerializable(true).build())
+                .getKvs(0)
+                .getValue()
+                .toStringUtf8())
+        .isEqualTo("saved");
+  }
+}
