@@ -41,6 +41,12 @@ Seconds / store copies. In the fault columns 6 of the 60 mirrors fail after 0.5 
   serves stays in front, so each faulty mirror in front costs a whole copy; and every mirror found each faulty peer by its own
   timeouts. Changes 7 and 8 address those two causes.
 
+## On real processes
+
+One run of 16 cold mirror JVMs with peers against five nodes on loopback, without TLS or writes: 3.0 million rows in a snapshot
+of 111 MB. The followers sent 1.02 copies and the leader none, and every mirror had the store's row count. The machine's load
+average was 120 on 32 cores, so the load times (13 to 19 s) are not performance figures.
+
 ## Still open
 
 A peer that is slow but inside the 3 s timeout holds the fleet to about its own upload rate (15 s against 4.6 s).
