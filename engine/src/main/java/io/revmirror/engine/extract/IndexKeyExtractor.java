@@ -30,11 +30,20 @@ public final class IndexKeyExtractor {
    * @throws InvalidValueException if the index cannot interpret the row
    */
   public List<byte[]> extractIndexKeys(byte[] key, byte[] value) {
+    return extractKeys(key, value, /* isAccepted= */ false);
+  }
+
+  /** A faster {@link #extractIndexKeys} for a row that it has accepted before. */
+  public List<byte[]> extractAcceptedIndexKeys(byte[] key, byte[] value) {
+    return extractKeys(key, value, /* isAccepted= */ true);
+  }
+
+  private List<byte[]> extractKeys(byte[] key, byte[] value, boolean isAccepted) {
     if (!spec.coversKey(key)) {
       return List.of();
     }
     try {
-      List<List<byte[]>> valuesByField = readFields(key, value);
+      List<List<byte[]>> valuesByField = readFields(key, value, isAccepted);
       if (valuesByField.contains(List.of())) {
         return List.of();
       }
@@ -51,7 +60,7 @@ public final class IndexKeyExtractor {
     }
   }
 
-  private List<List<byte[]>> readFields(byte[] key, byte[] value) {
+  private List<List<byte[]>> readFields(byte[] key, byte[] value, boolean isAccepted) {
     List<List<byte[]>> valuesByField = new ArrayList<>(spec.fields().size());
     for (IndexField field : spec.fields()) {
       List<byte[]> fieldValues = new ArrayList<>(1);
@@ -63,7 +72,7 @@ public final class IndexKeyExtractor {
       }
       valuesByField.add(fieldValues);
     }
-    jsonReader.collectValues(value, valuesByField);
+    jsonReader.collectValues(value, isAccepted, valuesByField);
     return valuesByField;
   }
 

@@ -27,15 +27,37 @@ final class JsonFieldReader {
     }
   }
 
-  /** Adds the encoded values of each JSON field to its list in {@code valuesByField}. */
-  void collectValues(byte[] document, List<List<byte[]>> valuesByField) {
-    if (!rootTargets.isEmpty()) {
+  /**
+   * Adds the encoded values of each JSON field to its list in {@code valuesByField}.
+   *
+   * @param isAccepted whether the document passed validation before, so that parsing can stop after
+   *     the last field
+   */
+  void collectValues(byte[] document, boolean isAccepted, List<List<byte[]>> valuesByField) {
+    if (rootTargets.isEmpty()) {
+      return;
+    }
+    if (isAccepted) {
+      StrictJson.parseAcceptedDocument(
+          document, parser -> visitRootUntilMatched(parser, valuesByField));
+    } else {
       StrictJson.parseDocument(
-          document,
-          parser -> {
-            visitValue(parser, rootTargets, List.of(), valuesByField);
-            return valuesByField;
-          });
+          document, parser -> visitValue(parser, rootTargets, List.of(), valuesByField));
+    }
+  }
+
+  private void visitRootUntilMatched(JsonParser parser, List<List<byte[]>> valuesByField)
+      throws IOException {
+    if (!parser.isExpectedStartObjectToken()) {
+      visitValue(parser, rootTargets, List.of(), valuesByField);
+      return;
+    }
+    int unmatchedCount = rootTargets.size();
+    while (unmatchedCount > 0 && parser.nextFieldName() != null) {
+      List<Target> matches = matchChild(rootTargets, parser.currentName(), -1);
+      unmatchedCount -= matches.size();
+      parser.nextToken();
+      visitValue(parser, matches, List.of(), valuesByField);
     }
   }
 

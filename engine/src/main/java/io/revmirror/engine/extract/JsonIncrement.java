@@ -12,6 +12,8 @@ import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Adds to an integer member of a JSON value and leaves every other byte unchanged. */
@@ -33,7 +35,9 @@ public final class JsonIncrement {
     byte[] document = value != null ? value : new byte[] {'{', '}'};
     try {
       JsonPointer path = compilePointer(pointer);
-      Edit edit = StrictJson.parseDocument(document, parser -> findEdit(parser, path, delta));
+      List<Edit> edits = new ArrayList<>(1);
+      StrictJson.parseDocument(document, parser -> edits.add(findEdit(parser, path, delta)));
+      Edit edit = edits.getFirst();
       return new ByteWriter(document.length + edit.text().length())
           .writeRaw(document, 0, edit.start())
           .writeRaw(edit.text().getBytes(UTF_8))

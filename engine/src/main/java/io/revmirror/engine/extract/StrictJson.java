@@ -25,24 +25,34 @@ final class StrictJson {
 
   /** Consumes the JSON value that starts at the parser's current token. */
   @FunctionalInterface
-  interface ValueReader<T> {
-    T readValue(JsonParser parser) throws IOException;
+  interface ValueReader {
+    void readValue(JsonParser parser) throws IOException;
   }
 
   private StrictJson() {}
 
-  static <T> T parseDocument(byte[] document, ValueReader<T> rootReader) {
+  static void parseDocument(byte[] document, ValueReader rootReader) {
     try (JsonParser parser = FACTORY.createParser(document)) {
       if (parser.nextToken() == null) {
         throw new InvalidValueException("invalid JSON: the value is empty");
       }
-      T result = rootReader.readValue(parser);
+      rootReader.readValue(parser);
       if (parser.nextToken() != null) {
         throw new InvalidValueException("invalid JSON: content follows the root value");
       }
-      return result;
+
     } catch (JsonProcessingException e) {
       throw new InvalidValueException("invalid JSON: " + e.getOriginalMessage(), e);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Parses only what {@code rootReader} consumes of a document that was accepted before. */
+  static void parseAcceptedDocument(byte[] document, ValueReader rootReader) {
+    try (JsonParser parser = FACTORY.createParser(document)) {
+      parser.disable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION).nextToken();
+      rootReader.readValue(parser);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

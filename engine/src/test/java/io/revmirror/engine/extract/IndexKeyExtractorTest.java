@@ -108,6 +108,10 @@ class IndexKeyExtractorTest {
   private static List<List<Object>> extractValues(IndexSpec spec, String key, String value) {
     List<byte[]> indexKeys =
         new IndexKeyExtractor(spec).extractIndexKeys(Keys.fromString(key), Keys.fromString(value));
+    assertThat(
+            new IndexKeyExtractor(spec)
+                .extractAcceptedIndexKeys(Keys.fromString(key), Keys.fromString(value)))
+        .containsExactlyElementsOf(indexKeys);
     return indexKeys.stream().map(bytes -> IndexKeyBuilder.decodeValues(spec, bytes)).toList();
   }
 }

@@ -50,7 +50,8 @@ public final class IndexDeriver {
     }
     List<byte[]> newKeys = extractIndexKeys(newRow);
     if (isIndexed(key)) {
-      List<byte[]> oldKeys = extractIndexKeys(oldRow);
+      List<byte[]> oldKeys =
+          oldRow == null ? List.of() : extractor.extractAcceptedIndexKeys(key, oldRow.value());
       emitDifference(oldKeys, newKeys, key, -1, sink);
       emitDifference(newKeys, oldKeys, key, 1, sink);
     }
