@@ -7,7 +7,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -34,7 +33,8 @@ public final class LocalDisk implements Disk {
 
   @Override
   public boolean exists(Path path) {
-    return Files.exists(path);
+    // Files.exists is also false on an I/O or permission error, which must not pass for absence.
+    return !Files.notExists(path);
   }
 
   @Override
@@ -73,20 +73,10 @@ public final class LocalDisk implements Disk {
 
   @Override
   public Closeable acquireLock(Path path) throws IOException {
-    FileChannel channel = openWritableChannel(path);
-    try {
-      if (channel.tryLock() != null) {
-        return channel;
-      }
-    } catch (OverlappingFileLockException e) {
-      channel.close();
-      throw new IOException(path + " is already locked by this process", e);
-    }
-    channel.close();
-    throw new IOException(path + " is locked by another process");
+    return LocalFileLock.acquire(path);
   }
 
-  private static FileChannel openWritableChannel(Path path) throws IOException {
+  static FileChannel openWritableChannel(Path path) throws IOException {
     return FileChannel.open(path, EnumSet.of(CREATE, READ, WRITE), OWNER_ONLY);
   }
 }

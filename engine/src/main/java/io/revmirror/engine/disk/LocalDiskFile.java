@@ -8,6 +8,9 @@ import java.nio.file.Path;
 
 /** A file of {@link LocalDisk}. */
 final class LocalDiskFile implements DiskFile {
+  /** The JDK copies through a direct buffer of the size of the call, which each thread keeps. */
+  private static final int MAX_CALL_BYTES = 1 << 20;
+
   private final Path path;
   private final FileChannel channel;
 
@@ -24,20 +27,26 @@ final class LocalDiskFile implements DiskFile {
   @Override
   public byte[] read(long position, int length) throws IOException {
     byte[] bytes = new byte[length];
-    ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    while (buffer.hasRemaining()) {
-      if (channel.read(buffer, position + buffer.position()) < 0) {
+    int readBytes = 0;
+    while (readBytes < length) {
+      int count =
+          channel.read(wrapSlice(bytes, readBytes, length - readBytes), position + readBytes);
+      if (count < 0) {
         throw new EOFException(path + " ends before offset " + (position + length));
       }
+      readBytes += count;
     }
     return bytes;
   }
 
   @Override
   public void write(long position, byte[] source, int offset, int length) throws IOException {
-    ByteBuffer buffer = ByteBuffer.wrap(source, offset, length);
-    while (buffer.hasRemaining()) {
-      channel.write(buffer, position + buffer.position() - offset);
+    int writtenBytes = 0;
+    while (writtenBytes < length) {
+      writtenBytes +=
+          channel.write(
+              wrapSlice(source, offset + writtenBytes, length - writtenBytes),
+              position + writtenBytes);
     }
   }
 
@@ -54,5 +63,9 @@ final class LocalDiskFile implements DiskFile {
   @Override
   public void close() throws IOException {
     channel.close();
+  }
+
+  private static ByteBuffer wrapSlice(byte[] bytes, int offset, int length) {
+    return ByteBuffer.wrap(bytes, offset, Math.min(length, MAX_CALL_BYTES));
   }
 }

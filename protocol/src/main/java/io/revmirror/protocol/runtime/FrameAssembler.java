@@ -81,7 +81,10 @@ final class FrameAssembler {
               .formatted(bodyBytes, maxBodyBytes));
     }
     if (bodyBytes > MAX_UNBUDGETED_BYTES) {
-      budget.reserveBytes(bodyBytes);
+      if (!budget.tryReserveBytes(bodyBytes)) {
+        throw new IOException(
+            "a frame of " + bodyBytes + " bytes exceeds the budget for incomplete frames");
+      }
       chargedBudget = budget;
     }
     return new byte[bodyBytes];

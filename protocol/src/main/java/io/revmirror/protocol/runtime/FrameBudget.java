@@ -1,10 +1,8 @@
 package io.revmirror.protocol.runtime;
 
-import io.revmirror.protocol.wire.FrameCodec;
-import java.io.IOException;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Bounds the memory that several connections hold in incomplete frames. Thread-safe. */
+/** Bounds the memory that several connections hold in incomplete or unsent frames. Thread-safe. */
 final class FrameBudget {
   private final long maxBytes;
   private final AtomicLong reservedBytes = new AtomicLong();
@@ -13,21 +11,20 @@ final class FrameBudget {
     this.maxBytes = maxBytes;
   }
 
-  /** Returns a budget for one connection alone, which any valid frame fits. */
+  /** Returns a budget for one connection alone, which only its own limits bound. */
   static FrameBudget createExclusive() {
-    return new FrameBudget(FrameCodec.MAX_BODY_BYTES);
+    return new FrameBudget(Long.MAX_VALUE);
   }
 
-  void reserveBytes(int byteCount) throws IOException {
+  boolean tryReserveBytes(long byteCount) {
     if (reservedBytes.addAndGet(byteCount) > maxBytes) {
       releaseBytes(byteCount);
-      throw new IOException(
-          "a frame of %d bytes exceeds the rest of the %d-byte budget for incomplete frames"
-              .formatted(byteCount, maxBytes));
+      return false;
     }
+    return true;
   }
 
-  void releaseBytes(int byteCount) {
+  void releaseBytes(long byteCount) {
     reservedBytes.addAndGet(-byteCount);
   }
 }

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -27,6 +28,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
+import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +45,9 @@ import org.slf4j.LoggerFactory;
 final class NettyConnection implements Connection {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyConnection.class);
   private static final long HELLO_TIMEOUT_SECONDS = 30;
+
+  /** By default the kernel keeps the connection of a machine that lost power for two hours. */
+  private static final int KEEPALIVE_IDLE_SECONDS = 60;
 
   private final SocketChannel channel;
   private final Endpoint remoteEndpoint;
@@ -64,22 +69,28 @@ final class NettyConnection implements Connection {
       SocketChannel channel,
       Endpoint remoteEndpoint,
       NettyEventLoop loop,
-      FrameAssembler assembler,
+      int maxFirstBodyBytes,
+      FrameBudget budget,
       Function<Connection, ConnectionHandler> handlerFactory) {
     this.channel = channel;
     this.remoteEndpoint = remoteEndpoint;
     this.loop = loop;
-    this.assembler = assembler;
+    this.assembler = new FrameAssembler(maxFirstBodyBytes, budget);
     this.handlerFactory = handlerFactory;
-    this.outbound = new OutboundQueue(channel.alloc());
+    this.outbound = new OutboundQueue(channel.alloc(), budget);
   }
 
   static NettyConnection createOutbound(
       SocketChannel channel, Endpoint server, NettyEventLoop loop, ConnectionHandler handler) {
-    FrameAssembler assembler =
-        new FrameAssembler(FrameCodec.MAX_BODY_BYTES, FrameBudget.createExclusive());
+
     NettyConnection connection =
-        new NettyConnection(channel, server, loop, assembler, opened -> handler);
+        new NettyConnection(
+            channel,
+            server,
+            loop,
+            FrameCodec.MAX_BODY_BYTES,
+            FrameBudget.createExclusive(),
+            opened -> handler);
     connection.handler = handler;
     return connection;
   }
@@ -94,13 +105,17 @@ final class NettyConnection implements Connection {
         channel,
         new Endpoint(client.getHostString(), client.getPort()),
         loop,
-        new FrameAssembler(FrameCodec.MAX_HELLO_BODY_BYTES, budget),
+        FrameCodec.MAX_HELLO_BODY_BYTES,
+        budget,
         handlerFactory);
   }
 
   /** Configures the channel and registers it with the event loop. */
   void register(Runnable onRegistered) {
     channel.config().setTcpNoDelay(true).setKeepAlive(true);
+    channel
+        .config()
+        .setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), KEEPALIVE_IDLE_SECONDS);
     channel.pipeline().addLast(new InboundHandler());
     channel.closeFuture().addListener(closed -> close());
     loop.getExecutor()
@@ -133,7 +148,7 @@ final class NettyConnection implements Connection {
       case CLOSE_CONNECTION ->
           closeWithCause(
               new IOException(
-                  "unsent frames exceed free memory or the limit of "
+                  "unsent frames exceed the free budget or the limit of "
                       + OutboundQueue.MAX_UNSENT_BYTES
                       + " bytes"));
       case NOTHING -> {}
@@ -161,6 +176,7 @@ final class NettyConnection implements Connection {
     handler = newHandler;
     // Clients that exhaust the budget of the listener must not be able to break a peer link.
     assembler.setBudget(FrameBudget.createExclusive());
+    outbound.setBudget(FrameBudget.createExclusive());
     channel
         .deregister()
         .addListener(
@@ -362,7 +378,7 @@ final class NettyConnection implements Connection {
     }
 
     private void openConnection(Identity remoteIdentity) {
-      if (closing) {
+      if (closing || identity != null) {
         return;
       }
       identity = remoteIdentity;

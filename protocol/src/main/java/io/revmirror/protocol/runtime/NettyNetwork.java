@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Listeners handle the failures of channel futures.
 final class NettyNetwork implements Network {
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
-  private static final long MAX_PARTIAL_FRAME_BYTES = 256 << 20;
+  private static final long LISTENER_BUDGET_BYTES = 256 << 20;
 
   private final @Nullable TlsContexts tls;
 
@@ -53,7 +53,7 @@ final class NettyNetwork implements Network {
       Endpoint endpoint,
       List<EventLoop> loops,
       Function<Connection, ConnectionHandler> handlerFactory) {
-    FrameBudget budget = new FrameBudget(MAX_PARTIAL_FRAME_BYTES);
+    FrameBudget budget = new FrameBudget(LISTENER_BUDGET_BYTES);
     try {
       return new NettyListener(
           endpoint.host(),

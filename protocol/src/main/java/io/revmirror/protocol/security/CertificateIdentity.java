@@ -32,7 +32,10 @@ public final class CertificateIdentity {
   /** Returns the identity in the certificate that the other side of {@code session} presented. */
   public static Identity fromSession(SSLSession session) throws SSLPeerUnverifiedException {
     try {
-      return fromCertificate((X509Certificate) session.getPeerCertificates()[0]);
+      X509Certificate certificate = (X509Certificate) session.getPeerCertificates()[0];
+      // The JDK does not check the certificate again when it resumes a session.
+      certificate.checkValidity();
+      return fromCertificate(certificate);
     } catch (CertificateException e) {
       throw (SSLPeerUnverifiedException)
           new SSLPeerUnverifiedException(e.getMessage()).initCause(e);
