@@ -51,4 +51,23 @@ queue is the largest item, at 12%.
 
 ## Can the checks fail?
 
-MUTATIONS
+Each defect below was planted in a copy of one class, and seeds 0 to 99 were run.
+
+| Planted defect | Failed seeds | Reported as |
+|---|---|---|
+| Acknowledge without a log sync | 24 | No progress; a revision above the store's |
+| Skip an index removal on update | 99 | The engine's own checks, the digest, `verify` |
+| Skip range validation | 99 | P3, P4 |
+| Answer a probe from local state | 72 | P7; a revision above the store's |
+| Confirm a read on the leader without a heartbeat round | 2 | P7; a revision above the store's |
+| Vote from an old disk | 0, then 10 | P1; a revision above the store's; the digest |
+| No staleness check after the read callback | 75 | P8 |
+| Do not wait for an own commit | 99 | P6 |
+| A fresh read sends no probe | 84 | P5, P6, P7 |
+| A direct read does not raise the process's floor | 54 | P5 |
+| Resolve without a fence | 12 | P2, P9 |
+| Report a lost reply as a refusal | 6 | P9 |
+
+Wrong guess: we expected independent random faults to expose a vote from an old disk. They did not,
+because it takes four steps in order: isolate a minority, commit, roll back one of the others, and
+isolate the rest. That sequence is now a fault type of its own.
