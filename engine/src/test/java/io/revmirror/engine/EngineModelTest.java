@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the engine with plain maps over seeded random histories. */
 class EngineModelTest {
@@ -83,6 +84,27 @@ class EngineModelTest {
       EngineView lastView = view;
       assertThatIllegalArgumentException()
           .isThrownBy(() -> lastView.getRowsAt(lastView.getOldestRowRevision() - 1));
+    }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {8, 9})
+  void overlappingAscendingLoadsMatchTheModel(long seed) {
+    RandomHistory history = new RandomHistory(seed, KeyShape.DECIMAL, 20_000);
+    SplittableRandom random = new SplittableRandom(seed);
+    history.commitCreateIndex(3);
+    try (Engine engine = Engine.createEmpty(1, 0)) {
+      for (int step = 0; step < 150; step++) {
+        int firstKey = random.nextInt(20_000);
+        int endKey = firstKey + random.nextInt(400);
+        for (int keyNumber = firstKey; keyNumber < endKey; keyNumber++) {
+          history.commitPut(keyNumber, 8);
+        }
+        history.commitDelete(endKey - 2);
+        history.publishTo(engine);
+        assertRandomReads(history, engine.getWriterView(), random);
+      }
+      history.getModel().assertMatches(engine.openView());
     }
   }
 

@@ -9,7 +9,8 @@ import java.util.Map;
 
 /**
  * A single-threaded, constant-time, segregated-fit allocator. A freed block is coalesced with its
- * free neighbors, so its memory can serve any other size, and an empty region is released.
+ * free neighbors, so its memory can serve any other size, and an empty region is released. Small
+ * blocks first pass through a bounded {@link BlockCache}.
  *
  * <p>A block's address is a multiple of 8. The four bytes before it hold its size, those four bytes
  * included, and two flags. A free block repeats its size in its last four bytes. A region ends with
@@ -26,8 +27,11 @@ public final class BlockAllocator {
   private static final int PREVIOUS_FREE = 2;
   private static final int MIN_REGION_BYTES = 128 << 10;
   private static final int MAX_REGION_BYTES = 32 << 20;
+  private static final int MAX_CACHED_BYTES = 4 << 20;
+  private static final int ALLOCATED_BYTES_PER_CACHED_BYTE = 16;
 
   private final FreeLists freeLists = new FreeLists();
+  private final BlockCache cache = new BlockCache();
   private final Map<Long, Integer> regionSizes = new HashMap<>();
   private long newestRegion;
   private long reservedBytes;
@@ -37,46 +41,26 @@ public final class BlockAllocator {
   public long allocateBlock(int payloadBytes) {
     int size =
         Math.max(MIN_BLOCK_BYTES, (payloadBytes + HEADER_BYTES + ALIGNMENT - 1) & -ALIGNMENT);
-    long block = freeLists.findBlock(size);
+    long block = cache.takeBlock(size);
     if (block == NULL) {
-      block = addRegion(size);
+      return allocateFromFreeLists(size);
     }
-    int availableBytes = getBlockBytes(block);
-    freeLists.removeBlock(block, availableBytes);
-    if (availableBytes - size >= MIN_BLOCK_BYTES) {
-      addFreeBlock(block + size, availableBytes - size);
-    } else {
-      size = availableBytes;
-      setHeader(block + size, getHeader(block + size) & ~PREVIOUS_FREE);
-    }
-    setHeader(block, size);
     allocatedBytes += size;
     return block;
   }
 
   public void freeBlock(long block) {
-    int header = getHeader(block);
-    if ((header & FREE) != 0) {
-      throw new IllegalStateException("block " + Long.toHexString(block) + " is already free");
-    }
-    long start = block;
-    long end = block + getBlockBytes(block);
-    allocatedBytes -= end - start;
-    if ((header & PREVIOUS_FREE) != 0) {
-      int previousBytes = getInt(getFooterAddress(block));
-      start -= previousBytes;
-      freeLists.removeBlock(start, previousBytes);
-    }
-    if ((getHeader(end) & FREE) != 0) {
-      int nextBytes = getBlockBytes(end);
-      freeLists.removeBlock(end, nextBytes);
-      end += nextBytes;
+    int size = getBlockBytes(block);
+    allocatedBytes -= size;
+    if (size < BlockCache.SIZE_LIMIT_BYTES) {
+      cache.addBlock(block, size);
     } else {
-      setHeader(end, getHeader(end) | PREVIOUS_FREE);
+      coalesceBlock(block);
     }
-    int size = (int) (end - start);
-    if (!releaseRegionIfEmpty(start, size)) {
-      addFreeBlock(start, size);
+    long maxCachedBytes =
+        Math.min(MAX_CACHED_BYTES, allocatedBytes / ALLOCATED_BYTES_PER_CACHED_BYTE);
+    while (cache.getTotalBytes() > maxCachedBytes) {
+      coalesceBlock(cache.evictBlock());
     }
   }
 
@@ -111,6 +95,50 @@ public final class BlockAllocator {
 
   public long getAllocatedBytes() {
     return allocatedBytes;
+  }
+
+  private long allocateFromFreeLists(int minBlockBytes) {
+    int size = minBlockBytes;
+    long block = freeLists.findBlock(size);
+    if (block == NULL) {
+      block = addRegion(size);
+    }
+    int availableBytes = getBlockBytes(block);
+    freeLists.removeBlock(block, availableBytes);
+    if (availableBytes - size >= MIN_BLOCK_BYTES) {
+      addFreeBlock(block + size, availableBytes - size);
+    } else {
+      size = availableBytes;
+      setHeader(block + size, getHeader(block + size) & ~PREVIOUS_FREE);
+    }
+    setHeader(block, size);
+    allocatedBytes += size;
+    return block;
+  }
+
+  private void coalesceBlock(long block) {
+    int header = getHeader(block);
+    if ((header & FREE) != 0) {
+      throw new IllegalStateException("block " + Long.toHexString(block) + " is already free");
+    }
+    long start = block;
+    long end = block + getBlockBytes(block);
+    if ((header & PREVIOUS_FREE) != 0) {
+      int previousBytes = getInt(getFooterAddress(block));
+      start -= previousBytes;
+      freeLists.removeBlock(start, previousBytes);
+    }
+    if ((getHeader(end) & FREE) != 0) {
+      int nextBytes = getBlockBytes(end);
+      freeLists.removeBlock(end, nextBytes);
+      end += nextBytes;
+    } else {
+      setHeader(end, getHeader(end) | PREVIOUS_FREE);
+    }
+    int size = (int) (end - start);
+    if (!releaseRegionIfEmpty(start, size)) {
+      addFreeBlock(start, size);
+    }
   }
 
   /** Doubles the reserved memory, up to the maximum region size, and returns the new free block. */

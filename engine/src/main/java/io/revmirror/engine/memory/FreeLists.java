@@ -4,8 +4,6 @@ import static io.revmirror.engine.memory.NativeMemory.NULL;
 import static io.revmirror.engine.memory.NativeMemory.getLong;
 import static io.revmirror.engine.memory.NativeMemory.putLong;
 
-import java.util.BitSet;
-
 /**
  * Free blocks by size class, doubly linked through their first 16 bytes. Below 2 KiB each multiple
  * of 8 is a class; above, each power of two has 16 classes.
@@ -19,12 +17,21 @@ final class FreeLists {
   private static final int PREVIOUS_OFFSET = 8;
 
   private final long[] heads = new long[CLASS_COUNT];
-  private final BitSet nonEmptyClasses = new BitSet(CLASS_COUNT);
+
+  /** A bitmap. {@code BitSet.clear} would rescan its words on every call. */
+  private final long[] nonEmptyClasses = new long[CLASS_COUNT / Long.SIZE + 1];
 
   /** Returns a block from the lowest class whose blocks all have {@code sizeBytes}, or NULL. */
   long findBlock(int sizeBytes) {
-    int sizeClass = nonEmptyClasses.nextSetBit(getSizeClass(sizeBytes - 1) + 1);
-    return sizeClass < 0 ? NULL : heads[sizeClass];
+    int minClass = getSizeClass(sizeBytes - 1) + 1;
+    long mask = -1L << minClass;
+    for (int word = minClass / Long.SIZE; word < nonEmptyClasses.length; word++, mask = -1L) {
+      long bits = nonEmptyClasses[word] & mask;
+      if (bits != 0) {
+        return heads[word * Long.SIZE + Long.numberOfTrailingZeros(bits)];
+      }
+    }
+    return NULL;
   }
 
   void addBlock(long block, int sizeBytes) {
@@ -32,7 +39,7 @@ final class FreeLists {
     long head = heads[sizeClass];
     putLong(block + NEXT_OFFSET, head);
     if (head == NULL) {
-      nonEmptyClasses.set(sizeClass);
+      nonEmptyClasses[sizeClass / Long.SIZE] |= 1L << sizeClass;
     } else {
       putLong(head + PREVIOUS_OFFSET, block);
     }
@@ -46,7 +53,7 @@ final class FreeLists {
     if (heads[sizeClass] == block) {
       heads[sizeClass] = next;
       if (next == NULL) {
-        nonEmptyClasses.clear(sizeClass);
+        nonEmptyClasses[sizeClass / Long.SIZE] &= ~(1L << sizeClass);
       }
       return;
     }

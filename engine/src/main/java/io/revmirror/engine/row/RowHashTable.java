@@ -3,7 +3,6 @@ package io.revmirror.engine.row;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.revmirror.engine.memory.BlockAllocator;
-import io.revmirror.engine.memory.NativeMemory;
 import io.revmirror.engine.reclaim.GarbageKind;
 import io.revmirror.engine.reclaim.Reclaimer;
 import java.lang.invoke.MethodHandles;
@@ -25,6 +24,7 @@ public final class RowHashTable {
 
   private static final VarHandle DIRECTORY_ENTRY =
       MethodHandles.arrayElementVarHandle(long[].class);
+  private static final int REHASH_BATCH_SIZE = 64;
   private static final int MAX_USED_SLOTS = HashSegment.SLOT_COUNT * 82 / 100;
 
   /** A full segment with fewer entries is only cleared of its removal markers. */
@@ -126,12 +126,9 @@ public final class RowHashTable {
       HashSegment.createSegment(allocator, depth + 1),
       HashSegment.createSegment(allocator, depth + 1)
     };
-    for (long entry : entries) {
-      NativeMemory.prefetchLine(HashSegment.getVersion(entry));
-    }
-    for (long entry : entries) {
-      byte[] key = RowVersion.copyKey(HashSegment.getVersion(entry));
-      HashSegment.insertEntry(halves[(int) (hashKey(key, 0, key.length) >>> depth) & 1], entry);
+    for (int from = 0; from < entries.length; from += REHASH_BATCH_SIZE) {
+      rehashEntries(
+          entries, from, Math.min(entries.length, from + REHASH_BATCH_SIZE), halves, depth);
     }
     long[] segments = directory;
     if (splitBit == segments.length) {
@@ -141,6 +138,18 @@ public final class RowHashTable {
     }
     publishSegment(halves[0], hashSuffix);
     publishSegment(halves[1], hashSuffix | splitBit);
+  }
+
+  /** Slots do not hold the hash bit that splits a segment, so each row's key is read again. */
+  private static void rehashEntries(long[] entries, int from, int to, long[] halves, int depth) {
+    for (int index = from; index < to; index++) {
+      RowVersion.prefetchKey(HashSegment.getVersion(entries[index]));
+    }
+    for (int index = from; index < to; index++) {
+      byte[] key = RowVersion.copyKey(HashSegment.getVersion(entries[index]));
+      HashSegment.insertEntry(
+          halves[(int) (hashKey(key, 0, key.length) >>> depth) & 1], entries[index]);
+    }
   }
 
   private void publishSegment(long segment, int hashSuffix) {

@@ -39,6 +39,16 @@ public final class RowIdTable {
     NativeMemory.prefetchLine(getEntryAddress(rowId));
   }
 
+  /** Prefetches the keys of the first {@code rowCount} of {@code rowIds}, overlapping misses. */
+  public void prefetchKeys(int[] rowIds, int rowCount) {
+    for (int index = 0; index < rowCount; index++) {
+      prefetchEntry(rowIds[index]);
+    }
+    for (int index = 0; index < rowCount; index++) {
+      RowVersion.prefetchKey(getNewestVersion(rowIds[index]));
+    }
+  }
+
   public void setNewestVersion(int rowId, long version) {
     NativeMemory.putLongRelease(getEntryAddress(rowId), version);
   }

@@ -6,6 +6,7 @@ import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.batch.ChangeType;
 import io.revmirror.engine.row.RowHashTable;
 import io.revmirror.engine.row.RowVersion;
+import io.revmirror.engine.tree.TreePrefetcher;
 
 /**
  * Reads ahead of the writer in a batch and hashes the keys. A change costs three dependent cache
@@ -16,13 +17,17 @@ final class ChangePrefetcher {
   private static final int WINDOW_SIZE = 64;
 
   private final EngineMemory memory;
+  private final IndexWriter indexes;
+  private final TreePrefetcher treePrefetcher;
   private final long[] hashes = new long[WINDOW_SIZE];
   private final long[] versions = new long[WINDOW_SIZE];
   private int hashCount;
   private int nextIndex;
 
-  ChangePrefetcher(EngineMemory memory) {
+  ChangePrefetcher(EngineMemory memory, IndexWriter indexes) {
     this.memory = memory;
+    this.indexes = indexes;
+    this.treePrefetcher = new TreePrefetcher(memory.rowIds(), WINDOW_SIZE);
   }
 
   /**
@@ -34,6 +39,7 @@ final class ChangePrefetcher {
     if (nextIndex == hashCount) {
       hashWindow(lookahead);
       prefetchWindow();
+      treePrefetcher.prefetchPaths();
     }
     return hashes[nextIndex++];
   }
@@ -47,6 +53,7 @@ final class ChangePrefetcher {
           hashes[hashCount++] =
               RowHashTable.hashKey(
                   cursor.getBuffer(), cursor.getKeyOffset(), cursor.getKeyLength());
+          indexes.addPathTo(treePrefetcher, cursor);
         }
       } else if (!cursor.nextCommit()) {
         return;

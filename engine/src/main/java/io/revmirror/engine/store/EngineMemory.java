@@ -15,8 +15,7 @@ record EngineMemory(
     Reclaimer reclaimer,
     RowHistory history,
     RowHashTable hashTable,
-    RowIdTable rowIds,
-    TreeEditor trees) {
+    RowIdTable rowIds) {
 
   /** Sizes the tables for {@code initialRowCount} rows, which the caller then loads. */
   static EngineMemory create(int initialRowCount) {
@@ -30,8 +29,11 @@ record EngineMemory(
         reclaimer,
         new RowHistory(allocator, reclaimer),
         new RowHashTable(allocator, reclaimer, initialRowCount),
-        rowIds,
-        new TreeEditor(allocator, reclaimer, rowIds));
+        rowIds);
+  }
+
+  TreeEditor createTreeEditor() {
+    return new TreeEditor(allocator, reclaimer, rowIds);
   }
 
   /** Expires all views and frees everything. No new view may be handed out from here on. */

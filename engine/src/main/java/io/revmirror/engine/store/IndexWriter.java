@@ -1,6 +1,7 @@
 package io.revmirror.engine.store;
 
 import io.revmirror.engine.batch.ChangeCursor;
+import io.revmirror.engine.batch.ChangeType;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
@@ -8,11 +9,13 @@ import io.revmirror.engine.model.IndexState;
 import io.revmirror.engine.reclaim.GarbageKind;
 import io.revmirror.engine.tree.Position;
 import io.revmirror.engine.tree.TreeEditor;
+import io.revmirror.engine.tree.TreePrefetcher;
 import java.util.Arrays;
 
 /** Applies changes to the catalog and to the trees of the indexes that have not failed. */
 final class IndexWriter {
   private final EngineMemory memory;
+  private final TreeEditor trees;
   private IndexCatalog catalog;
   private int[] indexIds;
   private long[] roots;
@@ -23,6 +26,7 @@ final class IndexWriter {
   /** {@link #setInitialTree} must follow for each of {@link #getIndexIds}. */
   IndexWriter(EngineMemory memory, IndexCatalog catalog) {
     this.memory = memory;
+    this.trees = memory.createTreeEditor();
     this.catalog = catalog;
     this.indexIds = listIndexesWithTrees(catalog);
     this.roots = new long[indexIds.length];
@@ -47,7 +51,7 @@ final class IndexWriter {
     long[] newDigests = new long[newIds.length];
     for (int slot = 0; slot < newIds.length; slot++) {
       int oldSlot = Arrays.binarySearch(indexIds, newIds[slot]);
-      newRoots[slot] = oldSlot < 0 ? memory.trees().createEmptyTree() : roots[oldSlot];
+      newRoots[slot] = oldSlot < 0 ? trees.createEmptyTree() : roots[oldSlot];
       newDigests[slot] = oldSlot < 0 ? 0 : digests[oldSlot];
     }
     for (int oldSlot = 0; oldSlot < indexIds.length; oldSlot++) {
@@ -65,7 +69,7 @@ final class IndexWriter {
     int slot = Arrays.binarySearch(indexIds, change.getIndexId());
     if (slot >= 0) {
       int keyLength = change.getIndexKeyLength();
-      long root = memory.trees().insertMember(roots[slot], getPosition(change), keyLength, rowId);
+      long root = trees.insertMember(roots[slot], getPosition(change), keyLength, rowId);
       recordEdit(slot, root, computeDigestTerm(change));
     } else if (catalog.findById(change.getIndexId()) == null) {
       throw new MalformedDataException(
@@ -77,8 +81,16 @@ final class IndexWriter {
   void removeMember(ChangeCursor change, int rowId) {
     int slot = Arrays.binarySearch(indexIds, change.getIndexId());
     if (slot >= 0) {
-      long root = memory.trees().removeMember(roots[slot], getPosition(change), rowId);
+      long root = trees.removeMember(roots[slot], getPosition(change), rowId);
       recordEdit(slot, root, -computeDigestTerm(change));
+    }
+  }
+
+  void addPathTo(TreePrefetcher prefetcher, ChangeCursor change) {
+    int slot = Arrays.binarySearch(indexIds, change.getIndexId());
+    if (slot >= 0) {
+      prefetcher.addPath(
+          roots[slot], getPosition(change), change.getType() == ChangeType.ADD_INDEX_MEMBER);
     }
   }
 

@@ -49,7 +49,7 @@ public final class OffHeapEngine implements Engine {
   /** See {@link Engine#createEmpty}. */
   public static Engine createEmpty(long revision, long historyHash) {
     EngineMemory memory = EngineMemory.create(0);
-    RowWriter rows = new RowWriter(memory, memory.trees().createEmptyTree(), 0, 0);
+    RowWriter rows = new RowWriter(memory, memory.createTreeEditor().createEmptyTree(), 0, 0);
     IndexWriter indexes = new IndexWriter(memory, IndexCatalog.EMPTY);
     return new OffHeapEngine(memory, new StateWriter(memory, rows, indexes, revision, historyHash));
   }
@@ -60,8 +60,8 @@ public final class OffHeapEngine implements Engine {
     writer.requireSuccessor(batch);
     hasPartialBatch = true;
     writer.applyBatch(batch);
-    hasPartialBatch = false;
     writerView.setState(writer.captureState());
+    hasPartialBatch = false;
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.revmirror.engine.row.RowHashTable;
 import io.revmirror.engine.row.RowSlice;
 import io.revmirror.engine.row.RowVersion;
 import io.revmirror.engine.tree.Position;
+import io.revmirror.engine.tree.RowTree;
 import io.revmirror.engine.tree.TreeEditor;
 
 /**
@@ -20,15 +21,16 @@ import io.revmirror.engine.tree.TreeEditor;
 final class RowWriter {
   private final EngineMemory memory;
   private final RowBuffer rowBuffer = new RowBuffer();
-  private long root;
-  private long deletedRoot;
+  private final RowTree presentRows;
+  private final RowTree deletedRows;
   private long digest;
   private long dataBytes;
 
   RowWriter(EngineMemory memory, long root, long digest, long dataBytes) {
     this.memory = memory;
-    this.root = root;
-    this.deletedRoot = memory.trees().createEmptyTree();
+    TreeEditor editor = memory.createTreeEditor();
+    this.presentRows = new RowTree(editor, root);
+    this.deletedRows = new RowTree(editor, editor.createEmptyTree());
     this.digest = digest;
     this.dataBytes = dataBytes;
   }
@@ -46,9 +48,9 @@ final class RowWriter {
       return;
     }
     Position key = new Position(row.buffer(), row.keyOffset(), row.keyLength());
-    root = memory.trees().insertMember(root, key, 0, rowId);
+    presentRows.insertRow(key, rowId);
     if (previous != NULL) {
-      removeFromDeletedRows(key, rowId);
+      deletedRows.removeRow(key, rowId);
     }
   }
 
@@ -57,9 +59,9 @@ final class RowWriter {
     int rowId = RowVersion.getRowId(previous);
     long tombstone = RowVersion.createTombstone(memory.allocator(), previous, revision);
     linkVersion(hash, rowId, previous, tombstone);
-    root = memory.trees().removeMember(root, key, rowId);
+    presentRows.removeRow(key, rowId);
     if (memory.history().isEnabled()) {
-      deletedRoot = memory.trees().insertMember(deletedRoot, key, 0, rowId);
+      deletedRows.insertRow(key, rowId);
     }
     retireVersion(previous, Digests.hashBytes(key.buffer(), key.offset(), key.length()), revision);
     memory.history().retireVersion(GarbageKind.LINKED_TOMBSTONE, tombstone, revision);
@@ -75,16 +77,16 @@ final class RowWriter {
     }
     byte[] key = RowVersion.copyKey(tombstone);
     memory.hashTable().removeVersion(RowHashTable.hashKey(key, 0, key.length), tombstone);
-    removeFromDeletedRows(Position.of(key), rowId);
+    deletedRows.removeRow(Position.of(key), rowId);
     memory.reclaimer().retireBlock(GarbageKind.UNLINKED_TOMBSTONE, tombstone);
   }
 
   long getRoot() {
-    return root;
+    return presentRows.getRoot();
   }
 
   long getDeletedRoot() {
-    return deletedRoot;
+    return deletedRows.getRoot();
   }
 
   long getDigest() {
@@ -109,12 +111,5 @@ final class RowWriter {
     digest -= Digests.computeRowTerm(keyHash, row);
     dataBytes -= row.getDataBytes();
     memory.history().retireVersion(GarbageKind.PLAIN_BLOCK, version, endRevision);
-  }
-
-  private void removeFromDeletedRows(Position key, int rowId) {
-    long newRoot = memory.trees().removeMember(deletedRoot, key, rowId);
-    if (newRoot != TreeEditor.UNCHANGED) {
-      deletedRoot = newRoot;
-    }
   }
 }

@@ -26,7 +26,7 @@ final class StateWriter {
     this.memory = memory;
     this.rows = rows;
     this.indexes = indexes;
-    this.prefetcher = new ChangePrefetcher(memory);
+    this.prefetcher = new ChangePrefetcher(memory, indexes);
     this.revision = revision;
     this.historyHash = historyHash;
   }

@@ -28,6 +28,9 @@ public final class TreeEditor {
   private final int[] pathEntries = new int[MAX_HEIGHT];
   private int pathLength;
 
+  /** Whether the last insertion ended its run, as they do when keys are loaded in order. */
+  private boolean isAppending;
+
   private record Split(long left, byte[] separator, long right) {}
 
   public TreeEditor(BlockAllocator allocator, Reclaimer reclaimer, RowIdTable rowIds) {
@@ -44,7 +47,9 @@ public final class TreeEditor {
   /** Returns the new root, or {@link #UNCHANGED} if the member is present. */
   public long insertMember(long root, Position position, int indexKeyLength, int rowId) {
     long leaf = descendToLeaf(root, position);
-    int rank = TreeSearch.countLeafMembersBelow(leaf, position, rowIds);
+    int run = TreeSearch.findRun(leaf, position);
+    int rank = TreeSearch.findRank(leaf, run, position, rowIds, isAppending);
+    isAppending = run < 0 ? isAppending : rank == TreeNode.getFirstRank(leaf, run + 1);
     if (rank < TreeNode.getMemberCount(leaf)
         && TreeNode.getRowId(leaf, rank) == rowId
         && TreeSearch.findMember(leaf, position, rowId) == rank) {
@@ -54,6 +59,29 @@ public final class TreeEditor {
     builder.appendMember(position.buffer(), position.offset(), indexKeyLength, rowId);
     builder.appendItemsFrom(leaf, rank);
     return rebuildPath(buildReplacement(leaf), 1);
+  }
+
+  /**
+   * Inserts absent rows with ascending keys from {@code first} to {@code last} in one edit.
+   *
+   * @return the new root, or {@link #UNCHANGED} unless all of them fall into one gap of one leaf
+   */
+  long tryInsertAdjacentRows(
+      long root, Position first, Position last, int[] newRowIds, int rowCount) {
+    long leaf = descendToLeaf(root, first);
+    if (descendToLeaf(root, last) != leaf) {
+      return UNCHANGED;
+    }
+    int rank = TreeSearch.countLeafMembersBelow(leaf, first, rowIds);
+    if (TreeSearch.countLeafMembersBelow(leaf, last, rowIds) != rank) {
+      return UNCHANGED;
+    }
+    builder.appendItems(leaf, 0, rank);
+    for (int index = 0; index < rowCount; index++) {
+      builder.appendMember(first.buffer(), 0, 0, newRowIds[index]);
+    }
+    builder.appendItemsFrom(leaf, rank);
+    return rebuildPath(buildReplacement(leaf), rowCount);
   }
 
   /** Returns the new root, or {@link #UNCHANGED} if the member is absent. */

@@ -2,7 +2,6 @@ package io.revmirror.engine.tree;
 
 import io.revmirror.engine.memory.BlockAllocator;
 import io.revmirror.engine.row.RowIdTable;
-import io.revmirror.engine.row.RowVersion;
 import java.util.stream.LongStream;
 
 /** Builds a tree bottom up from sorted members. Nodes are left with room for later insertions. */
@@ -74,12 +73,7 @@ public final class TreeLoader {
       boundaryRowIds[index] = TreeNode.getRowId(leaf, 0);
       boundaryRowIds[index + 1] = TreeNode.getRowId(leaf, TreeNode.getMemberCount(leaf) - 1);
     }
-    for (int rowId : boundaryRowIds) {
-      rowIds.prefetchEntry(rowId);
-    }
-    for (int rowId : boundaryRowIds) {
-      RowVersion.prefetchKey(rowIds.getNewestVersion(rowId));
-    }
+    rowIds.prefetchKeys(boundaryRowIds, boundaryRowIds.length);
   }
 
   private static byte[] computeLowerBound(long[] nodes, int index, RowIdTable rowIds) {

@@ -53,7 +53,17 @@ final class TreeSearch {
   }
 
   static int countLeafMembersBelow(long leaf, Position position, RowIdTable rowIds) {
-    int run = findRun(leaf, position);
+    return findRank(leaf, findRun(leaf, position), position, rowIds, false);
+  }
+
+  /**
+   * Returns the number of members of {@code leaf} below {@code position}.
+   *
+   * @param run the result of {@link #findRun}
+   * @param isRunEndLikely whether to compare with the run's last row before any other
+   */
+  static int findRank(
+      long leaf, int run, Position position, RowIdTable rowIds, boolean isRunEndLikely) {
     if (run < 0) {
       return TreeNode.getFirstRank(leaf, -run - 1);
     }
@@ -63,8 +73,9 @@ final class TreeSearch {
     int low = TreeNode.getFirstRank(leaf, run);
     int high = keyLength == 0 ? low : TreeNode.getFirstRank(leaf, run + 1);
     // Each round narrows the range to one gap between evenly spaced pivots.
-    while (low < high) {
-      int stride = Math.ceilDiv(high - low + 1, MAX_PIVOTS + 1);
+    for (int round = 0; low < high; round++) {
+      int stride =
+          round == 0 && isRunEndLikely ? high - low : Math.ceilDiv(high - low + 1, MAX_PIVOTS + 1);
       prefetchPivots(leaf, low + stride - 1, high, stride, rowIds);
       for (int pivotCount = (high - low) / stride; pivotCount > 0; ) {
         int lowerCount = pivotCount >>> 1;
@@ -130,7 +141,7 @@ final class TreeSearch {
   }
 
   /** Returns the run whose key is a prefix of {@code position}, or {@code -insertionIndex - 1}. */
-  private static int findRun(long leaf, Position position) {
+  static int findRun(long leaf, Position position) {
     int low = 0;
     int high = TreeNode.getEntryCount(leaf);
     while (low < high) {
