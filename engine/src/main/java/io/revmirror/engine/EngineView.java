@@ -2,6 +2,7 @@ package io.revmirror.engine;
 
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.KeyRange;
+import java.util.List;
 
 /**
  * The rows and indexes of one revision. Any number of threads may read from a view, and any thread
@@ -29,6 +30,9 @@ public interface EngineView extends RowReader, AutoCloseable {
 
   /** Returns the {@code modRevision} of the row without copying it, or 0 if it is absent. */
   long getModRevision(byte[] key);
+
+  /** Loads the rows of up to about 100 keys into the processor's cache, overlapping the misses. */
+  void prefetchRows(List<byte[]> keys);
 
   /** Visits at most {@code limit} members in order of position (index key, then row key). */
   void scanIndex(

@@ -118,6 +118,7 @@ class EngineModelTest {
     ModelState model = history.getModel();
     byte[] key = history.nextKey();
     StoredRow expected = model.rows.get(key);
+    view.prefetchRows(List.of(key, new byte[] {7}));
     assertThat(view.getRow(key)).isEqualTo(expected);
     assertThat(view.getModRevision(key)).isEqualTo(expected == null ? 0 : expected.modRevision());
     model.assertRowRange(view, history.nextKeyRange(), random.nextBoolean(), random.nextInt(80));

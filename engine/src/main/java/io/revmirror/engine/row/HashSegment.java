@@ -71,7 +71,7 @@ final class HashSegment {
 
   static long findCandidateVersion(long segment, long hash) {
     for (int index = getFirstIndex(hash); ; index++) {
-      long entry = getLong(getSlotAddress(segment, index));
+      long entry = NativeMemory.getLongAcquire(getSlotAddress(segment, index));
       if (entry == EMPTY || hasTag(entry, hash)) {
         return getVersion(entry);
       }

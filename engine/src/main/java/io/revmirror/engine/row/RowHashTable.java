@@ -3,6 +3,7 @@ package io.revmirror.engine.row;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.revmirror.engine.memory.BlockAllocator;
+import io.revmirror.engine.memory.NativeMemory;
 import io.revmirror.engine.reclaim.GarbageKind;
 import io.revmirror.engine.reclaim.Reclaimer;
 import java.lang.invoke.MethodHandles;
@@ -54,9 +55,26 @@ public final class RowHashTable {
     return HashSegment.findVersion(getSegment(hash), hash, buffer, offset, length);
   }
 
-  /** Returns the version that a key with {@code hash} most likely has, unread, or NULL. */
-  public long findCandidateVersion(long hash) {
-    return HashSegment.findCandidateVersion(getSegment(hash), hash);
+  /**
+   * Prefetches the slots of {@code hashCount} hashes, and then the versions whose tags match.
+   *
+   * @return the number of those versions, which are stored in {@code versions}
+   */
+  public int prefetchVersions(long[] hashes, int hashCount, long[] versions) {
+    for (int index = 0; index < hashCount; index++) {
+      prefetchSlot(hashes[index]);
+    }
+    int versionCount = 0;
+    for (int index = 0; index < hashCount; index++) {
+      long version = HashSegment.findCandidateVersion(getSegment(hashes[index]), hashes[index]);
+      if (version != NativeMemory.NULL) {
+        versions[versionCount++] = version;
+      }
+    }
+    for (int index = 0; index < versionCount; index++) {
+      RowVersion.prefetchVersion(versions[index]);
+    }
+    return versionCount;
   }
 
   public void prefetchSlot(long hash) {

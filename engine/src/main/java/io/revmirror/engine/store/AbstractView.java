@@ -16,6 +16,7 @@ import io.revmirror.engine.row.RowIdTable;
 import io.revmirror.engine.row.RowVersion;
 import io.revmirror.engine.tree.TreeCursor;
 import java.lang.ref.Reference;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,6 +122,21 @@ abstract sealed class AbstractView implements EngineView permits PinnedView, Wri
     try {
       long version = findVersion(key, state.revision());
       return version == NULL ? 0 : RowVersion.getModRevision(version);
+    } finally {
+      endAccess();
+    }
+  }
+
+  @Override
+  public final void prefetchRows(List<byte[]> keys) {
+    long[] hashes = new long[keys.size()];
+    int hashCount = 0;
+    for (byte[] key : keys) {
+      hashes[hashCount++] = RowHashTable.hashKey(key, 0, key.length);
+    }
+    beginAccess(getState());
+    try {
+      engine.getMemory().hashTable().prefetchVersions(hashes, hashCount, new long[hashCount]);
     } finally {
       endAccess();
     }

@@ -1,7 +1,5 @@
 package io.revmirror.engine.store;
 
-import static io.revmirror.engine.memory.NativeMemory.NULL;
-
 import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.batch.ChangeType;
 import io.revmirror.engine.row.RowHashTable;
@@ -62,20 +60,7 @@ final class ChangePrefetcher {
   }
 
   private void prefetchWindow() {
-    RowHashTable hashTable = memory.hashTable();
-    for (int index = 0; index < hashCount; index++) {
-      hashTable.prefetchSlot(hashes[index]);
-    }
-    int versionCount = 0;
-    for (int index = 0; index < hashCount; index++) {
-      long version = hashTable.findCandidateVersion(hashes[index]);
-      if (version != NULL) {
-        versions[versionCount++] = version;
-      }
-    }
-    for (int index = 0; index < versionCount; index++) {
-      RowVersion.prefetchVersion(versions[index]);
-    }
+    int versionCount = memory.hashTable().prefetchVersions(hashes, hashCount, versions);
     for (int index = 0; index < versionCount; index++) {
       memory.rowIds().prefetchEntry(RowVersion.getRowId(versions[index]));
     }
