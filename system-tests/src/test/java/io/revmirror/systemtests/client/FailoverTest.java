@@ -1,22 +1,36 @@
 package io.revmirror.systemtests.client;
 
 import static io.revmirror.systemtests.client.ClientFixture.DEVICES;
+import static io.revmirror.systemtests.client.ClientFixture.TEXT;
 import static io.revmirror.systemtests.client.ClientFixture.TIMEOUT;
+import static io.revmirror.systemtests.client.ClientFixture.assertFailsWith;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.revmirror.client.Client;
 import io.revmirror.client.Mirror;
+import io.revmirror.client.Row;
+import io.revmirror.client.StoreClient;
 import io.revmirror.client.UnavailableException;
+import io.revmirror.engine.disk.LocalDisk;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.server.NodeConfig;
+import io.revmirror.server.StoreNode;
+import io.revmirror.server.embedded.EmbeddedCluster;
 import io.revmirror.systemtests.client.ClientFixture.Device;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,6 +68,33 @@ class FailoverTest {
       assertThat(mirror.readFresh(view -> view.get(DEVICES, "counter")).value())
           .contains(new Device("acme", commitCount.get()));
       assertThat(mirror.getStatistics().reloadCount()).isZero();
+    }
+  }
+
+  @Test
+  void replacedClusterIsServedOnlyAboveTheOldRevision(@TempDir Path directory) throws IOException {
+    AtomicReference<NodeConfig> nodeConfig = new AtomicReference<>();
+    try (EmbeddedCluster cluster =
+            EmbeddedCluster.start(
+                directory, 1, null, config -> nodeConfig.updateAndGet(_ -> config));
+        Mirror mirror = Mirror.builder().endpoints(cluster.getEndpoints()).connect()) {
+      IntStream.range(0, 3).forEach(index -> mirror.put(TEXT, "old", "v" + index));
+      cluster.stopNode(1);
+      Files.move(cluster.getDataDirectory(1), directory.resolve("old-data"));
+      StoreNode.format(nodeConfig.get(), new LocalDisk(), UUID.randomUUID());
+      cluster.startNode(1);
+      cluster.waitUntilReady();
+
+      try (StoreClient writer = StoreClient.builder().endpoints(cluster.getEndpoints()).connect()) {
+        long lowRevision = writer.put(TEXT, "new", "").revision();
+        await().atMost(TIMEOUT).until(() -> mirror.getStatistics().revision() == lowRevision);
+        assertFailsWith(ErrorCode.STALE, () -> mirror.waitUntilReady(Duration.ofMillis(300)));
+        IntStream.range(0, 3).forEach(index -> writer.put(TEXT, "new", "v" + index));
+      }
+      mirror.waitUntilReady(TIMEOUT);
+      assertThat(mirror.read(view -> view.find(TEXT.selectAll())).value())
+          .extracting(Row::key)
+          .containsExactly("new");
     }
   }
 

@@ -19,7 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Sends read requests, and blocks the calling thread until their replies. */
+/** Sends read requests to store nodes. Thread-safe; futures complete on the event loop. */
 @SuppressWarnings("CollectionUndefinedEquality") // Futures are tracked by identity.
 final class ReadRouter {
   /** How long one node may take to open a view before the next is asked as well. */
@@ -43,8 +43,9 @@ final class ReadRouter {
   }
 
   /** Sends the first request of a view to one node after another, until one answers. */
-  <R extends Message> OpenedView<R> openView(long viewId, Message request, Class<R> replyType) {
-    return waitForReply(
+  <R extends Message> CompletableFuture<OpenedView<R>> openView(
+      long viewId, Message request, Class<R> replyType) {
+    return startOperation(
         future -> {
           ViewOpening<R> opening = new ViewOpening<>(viewId, request, replyType, future);
           openings.add(opening);
@@ -54,9 +55,9 @@ final class ReadRouter {
   }
 
   /** Sends a request on the connection that holds its view. */
-  <R extends Message> R continueView(
+  <R extends Message> CompletableFuture<R> continueView(
       RpcConnection connection, Message request, Class<R> replyType) {
-    return waitForReply(
+    return startOperation(
         future ->
             Futures.handleReply(
                 connection.call(request, replyType, context.getConfig().readTimeoutNanos()),
@@ -68,14 +69,13 @@ final class ReadRouter {
                             failure.getMessage()))));
   }
 
-  private <T> T waitForReply(Consumer<CompletableFuture<T>> operation) {
-    return Futures.joinFuture(
-        context.<T>callOnLoop(
-            future -> {
-              pendingReplies.add(future);
-              Futures.addCallback(future, (_, _) -> pendingReplies.remove(future));
-              operation.accept(future);
-            }));
+  private <T> CompletableFuture<T> startOperation(Consumer<CompletableFuture<T>> operation) {
+    return context.callOnLoop(
+        future -> {
+          pendingReplies.add(future);
+          Futures.addCallback(future, (_, _) -> pendingReplies.remove(future));
+          operation.accept(future);
+        });
   }
 
   private void advanceOpenings() {

@@ -1,6 +1,9 @@
 package io.revmirror.client.internal.remote;
 
+import static java.util.Objects.requireNonNull;
+
 import io.revmirror.client.internal.Failures;
+import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.read.RowSource;
 import io.revmirror.client.internal.read.SourceView;
 import io.revmirror.engine.IndexMemberVisitor;
@@ -25,6 +28,7 @@ import io.revmirror.protocol.rpc.RpcConnection;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -96,28 +100,27 @@ final class RemoteView implements SourceView {
   @Override
   public void scanMembers(
       int space, KeyRange range, boolean reverse, long limit, IndexMemberVisitor visitor) {
-    KeyRange remainingRange = range;
-    long remainingCount = limit;
-    while (remainingCount > 0) {
-      int pageLimit = (int) Math.min(remainingCount, MAX_PAGE_ROWS);
-      ScanReply page =
-          sendRequest(
-              new ScanRequest(viewId, space, remainingRange, reverse, pageLimit),
-              ScanReply.class,
-              ScanReply::revision);
-      if (page.hasMore()) {
-        ScannedRow last = page.rows().getLast();
-        remainingRange =
-            range.getRemainingRange(Keys.concat(last.indexKey(), last.row().key()), reverse);
+    ScanReply page =
+        sendRequest(
+            createPageRequest(space, range, reverse, limit), ScanReply.class, ScanReply::revision);
+    long remainingCount = limit - page.rows().size();
+    while (page.hasMore() && remainingCount > 0) {
+      ScannedRow last = page.rows().getLast();
+      KeyRange remainingRange =
+          range.getRemainingRange(Keys.concat(last.indexKey(), last.row().key()), reverse);
+      // The node prepares the next page while the visitor consumes this one.
+      CompletableFuture<ScanReply> nextPage =
+          router.continueView(
+              requireNonNull(connection),
+              createPageRequest(space, remainingRange, reverse, remainingCount),
+              ScanReply.class);
+      if (!visitPage(page, visitor)) {
+        return;
       }
-      remainingCount = page.hasMore() ? remainingCount - page.rows().size() : 0;
-      for (ScannedRow member : page.rows()) {
-        cacheRow(member.row());
-        if (!visitor.visitMember(member.indexKey(), member.row())) {
-          return;
-        }
-      }
+      page = waitForReply(nextPage, ScanReply::revision);
+      remainingCount -= page.rows().size();
     }
+    visitPage(page, visitor);
   }
 
   @Override
@@ -143,19 +146,38 @@ final class RemoteView implements SourceView {
       Message request, Class<R> replyType, ToLongFunction<R> revisionGetter) {
     requireOpen();
     if (connection == null) {
-      ReadRouter.OpenedView<R> opened = router.openView(viewId, request, replyType);
+      ReadRouter.OpenedView<R> opened =
+          Futures.joinFuture(router.openView(viewId, request, replyType));
       connection = opened.connection();
       long openedRevision = revisionGetter.applyAsLong(opened.reply());
       openHandler.accept(openedRevision);
       revision = openedRevision;
       return opened.reply();
     }
-    R reply = router.continueView(connection, request, replyType);
+    return waitForReply(router.continueView(connection, request, replyType), revisionGetter);
+  }
+
+  private <R> R waitForReply(CompletableFuture<R> call, ToLongFunction<R> revisionGetter) {
+    R reply = Futures.joinFuture(call);
     if (revisionGetter.applyAsLong(reply) != revision) {
       throw Failures.fromCode(
           ErrorCode.VIEW_EXPIRED, "the node no longer holds the view of revision " + revision);
     }
     return reply;
+  }
+
+  private ScanRequest createPageRequest(int space, KeyRange range, boolean reverse, long limit) {
+    return new ScanRequest(viewId, space, range, reverse, (int) Math.min(limit, MAX_PAGE_ROWS));
+  }
+
+  private boolean visitPage(ScanReply page, IndexMemberVisitor visitor) {
+    for (ScannedRow member : page.rows()) {
+      cacheRow(member.row());
+      if (!visitor.visitMember(member.indexKey(), member.row())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void cacheRow(StoredRow row) {
