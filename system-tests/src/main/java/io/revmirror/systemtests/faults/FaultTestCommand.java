@@ -70,11 +70,6 @@ public final class FaultTestCommand implements Callable<Integer> {
   @Nullable String endpoints;
 
   @Option(
-      names = "--etcd-endpoints",
-      description = "With --endpoints: also record through the etcd API.")
-  @Nullable String etcdEndpoints;
-
-  @Option(
       names = "--tls-dir",
       description = "With --endpoints: the directory of an admin certificate.")
   @Nullable Path tlsDirectory;
@@ -112,11 +107,7 @@ public final class FaultTestCommand implements Callable<Integer> {
       runLocalClusters(directory, verdict);
     } else {
       ClusterAddress address =
-          new ClusterAddress(
-              Endpoint.parseList(endpoints),
-              etcdEndpoints == null ? List.of() : Endpoint.parseList(etcdEndpoints),
-              tlsDirectory,
-              _ -> Map.of());
+          new ClusterAddress(Endpoint.parseList(endpoints), List.of(), tlsDirectory, _ -> Map.of());
       FaultRun.runOnExternalCluster(
           new RunSettings(directory, mirrorCount, transactionsPerSecond, seed, null),
           address,

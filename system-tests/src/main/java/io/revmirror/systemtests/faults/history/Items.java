@@ -1,6 +1,8 @@
 package io.revmirror.systemtests.faults.history;
 
+import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * The rows of the workload. Keys and index entries are partitioned into small groups, and an
@@ -57,7 +59,12 @@ public final class Items {
     return chooseVariant(Selection.ofPrefix(getGroupPrefix()));
   }
 
-  public Mutation chooseMutation(String key) {
+  /** Returns a write to {@code key} and, usually, one to another key. */
+  public List<Mutation> chooseWrites(String key) {
+    return Stream.of(key, chooseKey()).distinct().map(this::chooseMutation).toList();
+  }
+
+  private Mutation chooseMutation(String key) {
     return random.nextInt(3) == 0
         ? Mutation.ofDelete(key)
         : Mutation.ofPut(

@@ -3,6 +3,8 @@ package io.revmirror.systemtests.faults.worker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.revmirror.client.RevmirrorException;
+import io.revmirror.protocol.ErrorCode;
 import io.revmirror.systemtests.faults.history.Checksums;
 import io.revmirror.systemtests.faults.history.HistoryFile;
 import java.io.BufferedReader;
@@ -11,6 +13,7 @@ import java.io.InputStreamReader;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 
 /** A worker process. It executes {@link WorkerCommand}s until its standard input ends. */
@@ -36,7 +39,15 @@ public final class WorkerMain {
     // The file stays open until the exit, for the calls that end when the client closes.
     HistoryFile history =
         new HistoryFile(WorkerConfig.getHistoryDirectory(config.directory()), process);
-    Thread.setDefaultUncaughtExceptionHandler((_, cause) -> history.appendDefect(cause));
+    AtomicBoolean isClosing = new AtomicBoolean();
+    Thread.setDefaultUncaughtExceptionHandler(
+        (_, cause) -> {
+          if (!(isClosing.get()
+              && cause instanceof RevmirrorException failure
+              && failure.getCode() == ErrorCode.CLOSED)) {
+            history.appendDefect(cause);
+          }
+        });
     try (Workload workload = new JavaWorkload(config, history);
         BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8))) {
       Random random = new Random(Checksums.chainValue(config.seed(), process.hashCode()));
@@ -45,6 +56,7 @@ public final class WorkerMain {
         worker.executeCommand(WorkerCommand.valueOf(line));
         System.out.println(line);
       }
+      isClosing.set(true);
     }
   }
 

@@ -20,7 +20,6 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 
 /** Commits through the Java API, and records each attempt before it is sent. Thread-safe. */
 final class WriteRecorder {
@@ -104,8 +103,7 @@ final class WriteRecorder {
   private Plan choosePlan(RandomGenerator random) {
     Items items = new Items(random);
     String key = items.chooseKey();
-    List<Mutation> writes =
-        Stream.of(key, items.chooseKey()).distinct().map(items::chooseMutation).toList();
+    List<Mutation> writes = items.chooseWrites(key);
     return switch (random.nextInt(10)) {
       case 0 -> new Plan(List.of(), List.of(), List.of(), writes);
       case 1 -> new Plan(List.of(), List.of(readExpectedRow(key)), List.of(), writes);

@@ -1,0 +1,304 @@
+package io.revmirror.systemtests.faults.check;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import io.revmirror.systemtests.faults.history.Checksums;
+import io.revmirror.systemtests.faults.history.CountGuard;
+import io.revmirror.systemtests.faults.history.Event;
+import io.revmirror.systemtests.faults.history.Items;
+import io.revmirror.systemtests.faults.history.Mutation;
+import io.revmirror.systemtests.faults.history.Observation;
+import io.revmirror.systemtests.faults.history.Outcome;
+import io.revmirror.systemtests.faults.history.ReadMode;
+import io.revmirror.systemtests.faults.history.RowState;
+import io.revmirror.systemtests.faults.history.Selection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Shows that each check can fail: every test adds one anomaly to a correct history. */
+final class HistoryTest {
+  private static final String WRITER = "writer.1";
+  private static final String MIRROR = "mirror.1";
+  private static final String KEY = "items/a";
+  private static final String VALUE = Items.formatValue("acme", "red", 1);
+  private static final RowState ROW = new RowState(KEY, VALUE, 2, 2, 1);
+  private static final Selection ENTRY = Selection.ofEntry(Items.OWNER, "acme");
+  private static final long SECOND = 1_000_000_000L;
+
+  private final List<Event> events = new ArrayList<>();
+  private final List<RowState> finalRows = new ArrayList<>(List.of(ROW));
+
+  /** Attempt {@code first} puts {@code ROW} at revision 2, and returns after one second. */
+  @BeforeEach
+  void recordFirstCommit() {
+    addCommit("first", 2, Mutation.ofPut(KEY, VALUE));
+    addWrite(Outcome.COMMITTED, 2, "first");
+  }
+
+  @Test
+  void acceptsCorrectHistory() {
+    addRead(MIRROR, ReadMode.DEFAULT, 2, 1, Observation.ofRows(ENTRY, List.of()));
+    addRead(MIRROR, ReadMode.FRESH, 4, 2, Observation.ofRows(ENTRY, List.of(ROW)));
+    addCommit("insert", 3, Mutation.ofPut("items/b", VALUE));
+    addCommit("delete", 4, Mutation.ofDelete("items/b"));
+    addReadingCommit(5, 2, Observation.ofRows(ENTRY.withLimit(1, false), List.of(ROW)));
+    events.add(new Event.Resolution(WRITER, SECOND, "first", Outcome.COMMITTED, 2));
+    assertViolations();
+  }
+
+  @Test
+  void detectsLostCommit() {
+    addWrite(Outcome.COMMITTED, 3, "lost");
+    assertViolations(Promise.P1_DURABLE);
+  }
+
+  @Test
+  void detectsLostRow() {
+    finalRows.remove(ROW);
+    assertViolations(Promise.P1_DURABLE);
+  }
+
+  @Test
+  void detectsLostBulkRow() {
+    events.add(new Event.BulkWrite(WRITER, SECOND, 2, List.of("items/lost")));
+    assertViolations(Promise.P1_DURABLE);
+  }
+
+  @Test
+  void detectsCommitAppliedTwice() {
+    finalRows.set(1, new RowState("first", "", 2, 3, 2));
+    assertViolations(Promise.P1_DURABLE);
+  }
+
+  @Test
+  void detectsLostRevision() {
+    addRead(MIRROR, ReadMode.DEFAULT, 2, 101);
+    assertViolations(Promise.P1_DURABLE);
+  }
+
+  @Test
+  void detectsWrongResolution() {
+    events.add(new Event.Resolution(MIRROR, SECOND, "first", Outcome.NOT_COMMITTED, 0));
+    assertViolations(Promise.P2_RESOLVABLE);
+  }
+
+  @Test
+  void detectsExpiredUnknownOutcome() {
+    addCommit("unknown", 3);
+    addWrite(Outcome.UNKNOWN, 0, "unknown");
+    events.add(new Event.Resolution(MIRROR, SECOND, "unknown", Outcome.UNKNOWN, 0));
+    assertViolations(Promise.P2_RESOLVABLE);
+  }
+
+  @Test
+  void detectsUnresolvedCommitOfDeadClient() {
+    events.add(new Event.ReplyLoss(WRITER, -1));
+    addCommit("unanswered", 3);
+    assertViolations(Promise.P2_RESOLVABLE);
+  }
+
+  @Test
+  void detectsPhantom() {
+    addReadingCommit(3, 1, Observation.ofRows(ENTRY, List.of()));
+    assertViolations(Promise.P3_SERIALIZABLE);
+  }
+
+  @Test
+  void detectsLostUpdate() {
+    addCommit("update", 3, Mutation.ofPut(KEY, VALUE));
+    finalRows.set(0, new RowState(KEY, VALUE, 2, 3, 2));
+    addReadingCommit(4, 2, Observation.ofRows(Selection.ofKey(KEY), List.of(ROW)));
+    assertViolations(Promise.P3_SERIALIZABLE);
+  }
+
+  @Test
+  void detectsChangeThatWasUndone() {
+    addCommit("delete", 3, Mutation.ofDelete(KEY));
+    finalRows.remove(ROW);
+    addReadingCommit(4, 1, Observation.ofCount(ENTRY.asCount(), 0));
+    assertViolations(Promise.P3_SERIALIZABLE);
+  }
+
+  @Test
+  void detectsFalseComparison() {
+    addAttempt(
+        "guarded",
+        3,
+        0,
+        List.of(),
+        List.of(Observation.ofRows(Selection.ofKey(KEY), List.of())),
+        List.of());
+    assertViolations(Promise.P3_SERIALIZABLE);
+  }
+
+  @Test
+  void detectsExceededCountGuard() {
+    addAttempt("guarded", 3, 0, List.of(), List.of(), List.of(new CountGuard(ENTRY, 0)));
+    assertViolations(Promise.P3_SERIALIZABLE);
+  }
+
+  @Test
+  void detectsSharedRevision() {
+    addCommit("second", 2);
+    assertViolations(Promise.P3_SERIALIZABLE);
+  }
+
+  @Test
+  void detectsIndexThatLagsBehindRows() {
+    addRead(MIRROR, ReadMode.DEFAULT, 2, 2, Observation.ofRows(ENTRY, List.of()));
+    assertViolations(Promise.P4_ONE_REVISION);
+  }
+
+  @Test
+  void detectsRowFromLaterRevision() {
+    addRead(MIRROR, ReadMode.DEFAULT, 2, 1, Observation.ofRows(Selection.ofKey(KEY), List.of(ROW)));
+    assertViolations(Promise.P4_ONE_REVISION);
+  }
+
+  @Test
+  void detectsOlderRevisionAfterRestart() {
+    addRead(MIRROR, ReadMode.DEFAULT, 1, 2);
+    addRead("mirror.2", ReadMode.DEFAULT, 2, 1);
+    assertViolations(Promise.P5_MONOTONIC);
+  }
+
+  @Test
+  void detectsMissingOwnCommit() {
+    addRead(WRITER, ReadMode.DEFAULT, 2, 1);
+    assertViolations(Promise.P6_OWN_COMMITS);
+  }
+
+  @Test
+  void detectsStaleFreshRead() {
+    addRead(MIRROR, ReadMode.FRESH, 2, 1);
+    assertViolations(Promise.P7_FRESH_READS);
+  }
+
+  @Test
+  void detectsReadBelowRequestedRevision() {
+    events.add(new Event.Read(MIRROR, ReadMode.AT_LEAST, 0, 0, 0, 2, 1, List.of()));
+    assertViolations(Promise.P7_FRESH_READS);
+  }
+
+  @Test
+  void detectsFreshReadWithoutMajority() {
+    events.add(new Event.QuorumLoss(2 * SECOND, 4 * SECOND));
+    addRead(MIRROR, ReadMode.FRESH, 3, 2);
+    assertViolations(Promise.P7_FRESH_READS);
+  }
+
+  @Test
+  void detectsReadPastStalenessBound() {
+    addRead(MIRROR, ReadMode.DEFAULT, 4, 1);
+    assertViolations(Promise.P8_BOUNDED_STALENESS);
+  }
+
+  @Test
+  void detectsRefusedReadOfIdleStore() {
+    events.add(new Event.IdlePeriod(2 * SECOND, 6 * SECOND));
+    events.add(new Event.Failure(MIRROR, ReadMode.DEFAULT.name(), 5 * SECOND, "STALE"));
+    assertViolations(Promise.P8_BOUNDED_STALENESS);
+  }
+
+  @Test
+  void detectsRefusedWriteThatTookEffect() {
+    addCommit("refused", 3);
+    addWrite(Outcome.NOT_COMMITTED, 0, "refused");
+    assertViolations(Promise.P9_NO_QUEUEING);
+  }
+
+  @Test
+  void detectsRerunOfCommittedAttempt() {
+    addCommit("original", 3);
+    addCommit("rerun", 4);
+    addWrite(Outcome.COMMITTED, 4, "original", "rerun");
+    assertViolations(Promise.P9_NO_QUEUEING);
+  }
+
+  @Test
+  void detectsCommitWithoutMajority() {
+    events.add(new Event.QuorumLoss(-SECOND, 2 * SECOND));
+    assertViolations(Promise.P9_NO_QUEUEING);
+  }
+
+  @Test
+  void detectsMissedNotification() {
+    addCommit("second", 3);
+    long checksum = Checksums.chainValue(0, Checksums.hashCommit(List.of(finalRows.getLast())));
+    events.add(new Event.Notifications(MIRROR, 2, 3, checksum));
+    assertViolations();
+    events.add(new Event.Notifications(MIRROR, 1, 3, checksum));
+    assertViolations(Promise.COMPLETE_NOTIFICATIONS);
+  }
+
+  @Test
+  void failsOnDefect() {
+    events.add(new Event.Defect(MIRROR, "no progress"));
+    assertThat(checkHistory().isClean()).isFalse();
+  }
+
+  @Test
+  void checkerUsesNoProductCode() {
+    String[] packages = {History.class.getPackageName(), Event.class.getPackageName()};
+    classes()
+        .should()
+        .onlyDependOnClassesThat(
+            resideInAnyPackage(packages).or(resideOutsideOfPackage("io.revmirror..")))
+        .check(new ClassFileImporter().importPackages(packages));
+  }
+
+  private void addCommit(String receiptKey, long revision, Mutation... writes) {
+    addAttempt(receiptKey, revision, 0, List.of(), List.of(), List.of(), writes);
+  }
+
+  private void addReadingCommit(long revision, long readRevision, Observation read) {
+    addAttempt("reader", revision, readRevision, List.of(read), List.of(), List.of());
+  }
+
+  private void addAttempt(
+      String receiptKey,
+      long revision,
+      long readRevision,
+      List<Observation> reads,
+      List<Observation> comparisons,
+      List<CountGuard> guards,
+      Mutation... writes) {
+    List<Mutation> allWrites = new ArrayList<>(List.of(writes));
+    allWrites.add(Mutation.ofPut(receiptKey, ""));
+    events.add(
+        new Event.Attempt(
+            WRITER, 0, receiptKey, "id", readRevision, reads, comparisons, guards, allWrites));
+    finalRows.add(new RowState(receiptKey, "", revision, revision, 1));
+  }
+
+  private void addWrite(Outcome outcome, long revision, String... receiptKeys) {
+    events.add(new Event.Write(WRITER, 0, SECOND, outcome, revision, List.of(receiptKeys)));
+  }
+
+  private void addRead(
+      String process, ReadMode mode, int second, long revision, Observation... results) {
+    long nanos = second * SECOND;
+    events.add(new Event.Read(process, mode, nanos, nanos, nanos, 0, revision, List.of(results)));
+  }
+
+  private Verdict checkHistory() {
+    Verdict verdict = new Verdict();
+    new History(
+            Stream.concat(events.stream(), Stream.of(new Event.FinalRows(100, finalRows))).toList())
+        .checkPromises(verdict);
+    return verdict;
+  }
+
+  private void assertViolations(Promise... expected) {
+    Verdict verdict = checkHistory();
+    assertThat(verdict.getViolatedPromises()).as("%s", verdict).containsExactlyInAnyOrder(expected);
+    assertThat(verdict.isClean()).isEqualTo(expected.length == 0);
+  }
+}
