@@ -19,6 +19,11 @@
       <artifactId>revmirror-cli</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.etcd</groupId>
+      <artifactId>jetcd-core</artifactId>
+      <version>0.8.7</version>
+    </dependency>
+    <dependency>
       <groupId>io.revmirror</groupId>
       <artifactId>revmirror-engine</artifactId>
       <version>${project.version}</version>

@@ -121,6 +121,7 @@ final class PromiseTest {
   @Test
   void p7FreshReadsIgnoreDeposedLeader() throws Exception {
     injector.injectFault(FaultType.ISOLATE_LEADER_WITH_MIRROR, SEED);
+    injector.injectFault(FaultType.ISOLATE_ALL_NODES, SEED);
     assertPromiseHeld(Promise.P7_FRESH_READS, "reads: FRESH");
   }
 

@@ -351,6 +351,9 @@ final class ReportedBugTest {
   }
 
   private long commitAndCompactBehindMirror(Consumer<Transaction> writes) throws IOException {
+    // Nodes keep the history after a recently loaded snapshot, so the mirror must first leave it.
+    commitWrites(transaction -> transaction.put(Table.RAW, "unrelated", new byte[0]));
+    Progress.retryOperation("a fresh read", () -> mirror.readFresh(View::getRevision));
     ProxyNetwork.Partition partition = blockMirrorInput(getNodeNames());
     long revision = commitWrites(writes);
     cluster.compactHistory();

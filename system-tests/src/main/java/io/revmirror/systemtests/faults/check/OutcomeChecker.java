@@ -2,7 +2,6 @@ package io.revmirror.systemtests.faults.check;
 
 import io.revmirror.systemtests.faults.history.Event;
 import io.revmirror.systemtests.faults.history.Outcome;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -75,35 +74,19 @@ final class OutcomeChecker {
     }
   }
 
-  /**
-   * The store may forget an outcome once the client library has acknowledged it. So an answer is
-   * required where the library cannot have known the outcome: it said so, or it received nothing.
-   */
   private void checkAmbiguousAttempts() {
     Set<String> resolvedKeys =
         history.getEvents(Event.Resolution.class).stream()
             .filter(resolution -> resolution.outcome() != Outcome.UNKNOWN)
             .map(Event.Resolution::receiptKey)
             .collect(Collectors.toSet());
-    Set<String> unknownKeys =
-        history.getEvents(Event.Write.class).stream()
-            .filter(write -> write.outcome() == Outcome.UNKNOWN)
-            .map(write -> write.receiptKeys().getLast())
-            .collect(Collectors.toSet());
-    Map<String, Long> replyLossNanos =
-        history.getEvents(Event.ReplyLoss.class).stream()
-            .collect(Collectors.toMap(Event.ReplyLoss::process, Event.ReplyLoss::timeNanos));
     for (Event.Attempt attempt : history.findAmbiguousAttempts()) {
-      boolean isResolved = resolvedKeys.contains(attempt.receiptKey());
-      verdict.addStatistic("ambiguous attempts: " + (isResolved ? "resolved" : "expired"), 1);
-      if (unknownKeys.contains(attempt.receiptKey())
-          || attempt.timeNanos() > replyLossNanos.getOrDefault(attempt.process(), Long.MAX_VALUE)) {
-        verdict.recordCheck(
-            Promise.P2_RESOLVABLE,
-            isResolved,
-            "an ambiguous commit could not be resolved",
-            attempt);
-      }
+      verdict.addStatistic("ambiguous attempts", 1);
+      verdict.recordCheck(
+          Promise.P2_RESOLVABLE,
+          resolvedKeys.contains(attempt.receiptKey()),
+          "an ambiguous commit could not be resolved",
+          attempt);
     }
   }
 }

@@ -90,9 +90,6 @@ public sealed interface Event {
   /** An interval without faults or writes. */
   record IdlePeriod(long startNanos, long endNanos) implements Event {}
 
-  /** From {@code timeNanos} until its death, {@code process} received nothing. */
-  record ReplyLoss(String process, long timeNanos) implements Event {}
-
   /** A part of the store's content, read after all writes have ended. */
   record FinalRows(long revision, List<RowState> rows) implements Event {}
 }

@@ -1,6 +1,5 @@
 package io.revmirror.systemtests.faults.inject;
 
-import io.revmirror.systemtests.faults.history.Event;
 import io.revmirror.systemtests.faults.testbed.ChildProcess;
 import io.revmirror.systemtests.faults.testbed.ProxyNetwork;
 import io.revmirror.systemtests.faults.testbed.WorkerProcess;
@@ -64,7 +63,7 @@ final class ClientFaults {
   static void killBeforeReply(FaultContext fault) throws IOException, InterruptedException {
     WorkerProcess worker = fault.getWorker();
     ProxyNetwork.Partition partition = fault.blockInput(worker.getName());
-    fault.recordEvent(new Event.ReplyLoss(worker.getHistoryName(), System.nanoTime()));
+
     Thread.sleep(REQUEST_BACKLOG_TIME);
     killClient(fault);
     fault.healPartition(partition);

@@ -25,6 +25,13 @@ final class ClusterFaults {
     fault.healPartition(partition);
   }
 
+  /** Ends the majority at a known instant, while the leader still believes that it leads. */
+  static void isolateAllNodes(FaultContext fault) throws IOException, InterruptedException {
+    ProxyNetwork.Partition partition = fault.separateNodes(fault.nodes(), fault.nodes());
+    fault.recordQuorumLoss();
+    fault.healPartition(partition);
+  }
+
   static void pauseMajority(FaultContext fault) throws IOException, InterruptedException {
     List<ServerProcess> majority = fault.nodes().subList(0, 3);
     for (ServerProcess node : majority) {

@@ -29,6 +29,7 @@ public enum FaultType {
   COMPACT_BEHIND_MIRRORS(Scope.ALL_CLIENTS, ClientFaults::compactBehindMirrors),
 
   ISOLATE_LEADER_WITH_MIRROR(Scope.ALL_NODES, ClusterFaults::isolateLeaderWithMirror),
+  ISOLATE_ALL_NODES(Scope.ALL_NODES, ClusterFaults::isolateAllNodes),
   PAUSE_MAJORITY(Scope.ALL_NODES, ClusterFaults::pauseMajority),
   KILL_MAJORITY(Scope.ALL_NODES, ClusterFaults::killMajority),
   REBOOT_ALL_NODES(Scope.ALL_NODES, ClusterFaults::rebootAllNodes),

@@ -42,6 +42,13 @@ public final class Fleet implements Closeable {
           1.0 / settings.mirrorCount());
     }
     addWorker("writer", WorkerConfig.Role.DIRECT_WRITER, address.endpoints(), DIRECT_WRITER_SHARE);
+    if (!address.etcdEndpoints().isEmpty()) {
+      addWorker(
+          "etcd-writer",
+          WorkerConfig.Role.ETCD_WRITER,
+          address.etcdEndpoints(),
+          DIRECT_WRITER_SHARE);
+    }
   }
 
   /** Creates the indexes, and returns once every worker has committed and read. */

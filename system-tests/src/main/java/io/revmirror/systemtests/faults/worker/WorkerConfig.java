@@ -25,7 +25,8 @@ public record WorkerConfig(
     MIRROR,
     /** A mirror with a cache directory and a peer listen address. */
     CACHING_MIRROR,
-    DIRECT_WRITER
+    DIRECT_WRITER,
+    ETCD_WRITER
   }
 
   public static Path getHistoryDirectory(Path runDirectory) {

@@ -48,7 +48,10 @@ public final class WorkerMain {
             history.appendDefect(cause);
           }
         });
-    try (Workload workload = new JavaWorkload(config, history);
+    try (Workload workload =
+            config.role() == WorkerConfig.Role.ETCD_WRITER
+                ? new EtcdWorkload(config, history)
+                : new JavaWorkload(config, history);
         BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8))) {
       Random random = new Random(Checksums.chainValue(config.seed(), process.hashCode()));
       WorkerMain worker = new WorkerMain(workload, random, config.transactionsPerSecond());

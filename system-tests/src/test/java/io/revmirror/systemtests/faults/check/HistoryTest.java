@@ -91,7 +91,7 @@ final class HistoryTest {
 
   @Test
   void detectsExpiredUnknownOutcome() {
-    addCommit("unknown", 3);
+    addAnnouncedAttempt("unknown");
     addWrite(Outcome.UNKNOWN, 0, "unknown");
     events.add(new Event.Resolution(MIRROR, SECOND, "unknown", Outcome.UNKNOWN, 0));
     assertViolations(Promise.P2_RESOLVABLE);
@@ -99,8 +99,7 @@ final class HistoryTest {
 
   @Test
   void detectsUnresolvedCommitOfDeadClient() {
-    events.add(new Event.ReplyLoss(WRITER, -1));
-    addCommit("unanswered", 3);
+    addAnnouncedAttempt("unanswered");
     assertViolations(Promise.P2_RESOLVABLE);
   }
 
@@ -274,8 +273,14 @@ final class HistoryTest {
     allWrites.add(Mutation.ofPut(receiptKey, ""));
     events.add(
         new Event.Attempt(
-            WRITER, 0, receiptKey, "id", readRevision, reads, comparisons, guards, allWrites));
+            WRITER, 0, receiptKey, null, readRevision, reads, comparisons, guards, allWrites));
     finalRows.add(new RowState(receiptKey, "", revision, revision, 1));
+  }
+
+  private void addAnnouncedAttempt(String receiptKey) {
+    events.add(
+        new Event.Attempt(
+            WRITER, 0, receiptKey, "id", 0, List.of(), List.of(), List.of(), List.of()));
   }
 
   private void addWrite(Outcome outcome, long revision, String... receiptKeys) {

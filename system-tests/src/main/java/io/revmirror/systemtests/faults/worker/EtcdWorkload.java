@@ -1,0 +1,205 @@
+package io.revmirror.systemtests.faults.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.etcd.jetcd.ByteSequence;
+import io.etcd.jetcd.Client;
+import io.etcd.jetcd.kv.TxnResponse;
+import io.etcd.jetcd.op.Cmp;
+import io.etcd.jetcd.op.CmpTarget;
+import io.etcd.jetcd.op.Op;
+import io.etcd.jetcd.options.DeleteOption;
+import io.etcd.jetcd.options.GetOption;
+import io.etcd.jetcd.options.PutOption;
+import io.grpc.Status;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.systemtests.faults.history.Event;
+import io.revmirror.systemtests.faults.history.HistoryFile;
+import io.revmirror.systemtests.faults.history.Items;
+import io.revmirror.systemtests.faults.history.Mutation;
+import io.revmirror.systemtests.faults.history.Observation;
+import io.revmirror.systemtests.faults.history.Outcome;
+import io.revmirror.systemtests.faults.history.ReadMode;
+import io.revmirror.systemtests.faults.history.RowState;
+import io.revmirror.systemtests.faults.history.Selection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+
+/** The load of a direct writer that uses the etcd API through jetcd. */
+final class EtcdWorkload implements Workload {
+  private static final long CALL_TIMEOUT_SECONDS = 3;
+
+  private final HistoryFile history;
+  private final EtcdNamespace namespace;
+  private final Client client;
+  private final EtcdWatch watch;
+  private final AtomicLong lastSequence = new AtomicLong();
+
+  EtcdWorkload(WorkerConfig config, HistoryFile history) {
+    this.history = history;
+    namespace = new EtcdNamespace(config.namespace() + "/");
+    client =
+        Client.builder()
+            .endpoints(
+                Endpoint.parseList(config.endpoints()).stream()
+                    .map(
+                        endpoint ->
+                            "http://"
+                                + new Endpoint(
+                                    endpoint.host(),
+                                    requireNonNull(config.proxyPorts().get(endpoint.port()))))
+                    .toArray(String[]::new))
+            .loadBalancerPolicy("round_robin")
+            .waitForReady(false)
+            .retryMaxAttempts(0)
+            .maxInboundMessageSize(Integer.MAX_VALUE)
+            .build();
+    watch = new EtcdWatch(client.getWatchClient(), namespace, history);
+  }
+
+  @Override
+  public List<LoadGenerator> createWriteLoad(RandomGenerator seeds, double transactionsPerSecond) {
+    return List.of(new LoadGenerator(transactionsPerSecond, seeds.nextLong(), this::commitAndRead));
+  }
+
+  @Override
+  public List<LoadGenerator> createReadLoad(RandomGenerator seeds) {
+    return List.of(
+        new LoadGenerator(
+            100, seeds.nextLong(), random -> recordRange(new Items(random).chooseKeySelection())),
+        new LoadGenerator(5, seeds.nextLong(), _ -> watch.startUnlessRunning()));
+  }
+
+  /** Reads a row, and writes two rows on the condition that it is unchanged. */
+  @Override
+  public boolean commitAndRead(RandomGenerator random) {
+    Items items = new Items(random);
+    Selection selection = Selection.ofKey(items.chooseKey());
+    return recordRange(selection)
+        .map(rows -> recordTransaction(selection, rows, items.chooseWrites(selection.operand())))
+        .orElse(false);
+  }
+
+  @Override
+  public boolean readEverything() {
+    return recordRange(Selection.ofPrefix("").asCount()).isPresent();
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private Optional<List<RowState>> recordRange(Selection selection) {
+    long startNanos = System.nanoTime();
+    return waitForReply(
+            "ETCD_RANGE",
+            client
+                .getKVClient()
+                .get(namespace.encodeKey(selection.operand()), createGetOption(selection)))
+        .map(
+            response -> {
+              List<RowState> rows = response.getKvs().stream().map(namespace::decodeRow).toList();
+              Observation observation =
+                  selection.type() == Selection.Type.COUNT
+                      ? Observation.ofCount(selection, response.getCount())
+                      : Observation.ofRows(selection, rows);
+              history.appendEvent(
+                  new Event.Read(
+                      history.getProcess(),
+                      ReadMode.FRESH,
+                      startNanos,
+                      startNanos,
+                      System.nanoTime(),
+                      0,
+                      response.getHeader().getRevision(),
+                      List.of(observation)));
+              return rows;
+            });
+  }
+
+  private boolean recordTransaction(
+      Selection selection, List<RowState> rows, List<Mutation> itemWrites) {
+    String receiptKey = "receipts/" + history.getProcess() + "-" + lastSequence.incrementAndGet();
+    List<Mutation> writes = new ArrayList<>(itemWrites);
+    writes.add(Mutation.ofPut(receiptKey, ""));
+    long startNanos = System.nanoTime();
+    history.appendEvent(
+        new Event.Attempt(
+            history.getProcess(),
+            startNanos,
+            receiptKey,
+            null,
+            0,
+            List.of(),
+            List.of(Observation.ofRows(selection, rows)),
+            List.of(),
+            writes));
+    long modRevision = rows.isEmpty() ? 0 : rows.getFirst().modRevision();
+    Optional<TxnResponse> response =
+        waitForReply(
+            "ETCD_TXN",
+            client
+                .getKVClient()
+                .txn()
+                .If(
+                    new Cmp(
+                        namespace.encodeKey(selection.operand()),
+                        Cmp.Op.EQUAL,
+                        CmpTarget.modRevision(modRevision)))
+                .Then(writes.stream().map(this::createOperation).toArray(Op[]::new))
+                .commit());
+    Outcome outcome =
+        response
+            .map(reply -> reply.isSucceeded() ? Outcome.COMMITTED : Outcome.NOT_COMMITTED)
+            .orElse(Outcome.UNKNOWN);
+    long revision = response.map(reply -> reply.getHeader().getRevision()).orElse(0L);
+    history.appendEvent(
+        new Event.Write(
+            history.getProcess(),
+            startNanos,
+            System.nanoTime(),
+            outcome,
+            revision,
+            List.of(receiptKey)));
+    return outcome == Outcome.COMMITTED;
+  }
+
+  private Op createOperation(Mutation write) {
+    String value = write.value();
+    ByteSequence key = namespace.encodeKey(write.key());
+    return value == null
+        ? Op.delete(key, DeleteOption.DEFAULT)
+        : Op.put(key, ByteSequence.from(value, UTF_8), PutOption.DEFAULT);
+  }
+
+  private <T> Optional<T> waitForReply(String operation, CompletableFuture<T> reply) {
+    try {
+      return Optional.of(reply.orTimeout(CALL_TIMEOUT_SECONDS, SECONDS).join());
+    } catch (CompletionException e) {
+      history.appendFailure(
+          operation,
+          e.getCause() instanceof TimeoutException
+              ? "TIMEOUT"
+              : Status.fromThrowable(e).getCode().name());
+      return Optional.empty();
+    }
+  }
+
+  private static GetOption createGetOption(Selection selection) {
+    return GetOption.builder()
+        .isPrefix(selection.type() != Selection.Type.GET)
+        .withCountOnly(selection.type() == Selection.Type.COUNT)
+        .withLimit(selection.limit() == Selection.NO_LIMIT ? 0 : selection.limit())
+        .withSortOrder(selection.reverse() ? GetOption.SortOrder.DESCEND : GetOption.SortOrder.NONE)
+        .build();
+  }
+}
