@@ -20,7 +20,8 @@ public final class WorkerProcess {
           "-XX:+UseSerialGC",
           "-XX:ActiveProcessorCount=3",
           "-XX:TieredStopAtLevel=1",
-          "-XX:-UsePerfData");
+          "-XX:-UsePerfData",
+          "-Dorg.slf4j.simpleLogger.log.io.etcd=error");
 
   private final WorkerConfig config;
   private final ChildProcess process;

@@ -27,6 +27,7 @@ import io.revmirror.systemtests.faults.history.Selection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
@@ -36,6 +37,8 @@ import java.util.random.RandomGenerator;
 /** The load of a direct writer that uses the etcd API through jetcd. */
 final class EtcdWorkload implements Workload {
   private static final long CALL_TIMEOUT_SECONDS = 3;
+  private static final Set<String> REFUSALS =
+      Set.of("etcdserver: no leader", "etcdserver: too many requests");
 
   private final HistoryFile history;
   private final EtcdNamespace namespace;
@@ -144,23 +147,22 @@ final class EtcdWorkload implements Workload {
             List.of(),
             writes));
     long modRevision = rows.isEmpty() ? 0 : rows.getFirst().modRevision();
-    Optional<TxnResponse> response =
-        waitForReply(
-            "ETCD_TXN",
-            client
-                .getKVClient()
-                .txn()
-                .If(
-                    new Cmp(
-                        namespace.encodeKey(selection.operand()),
-                        Cmp.Op.EQUAL,
-                        CmpTarget.modRevision(modRevision)))
-                .Then(writes.stream().map(this::createOperation).toArray(Op[]::new))
-                .commit());
+    CompletableFuture<TxnResponse> call =
+        client
+            .getKVClient()
+            .txn()
+            .If(
+                new Cmp(
+                    namespace.encodeKey(selection.operand()),
+                    Cmp.Op.EQUAL,
+                    CmpTarget.modRevision(modRevision)))
+            .Then(writes.stream().map(this::createOperation).toArray(Op[]::new))
+            .commit();
+    Optional<TxnResponse> response = waitForReply("ETCD_TXN", call);
     Outcome outcome =
         response
             .map(reply -> reply.isSucceeded() ? Outcome.COMMITTED : Outcome.NOT_COMMITTED)
-            .orElse(Outcome.UNKNOWN);
+            .orElseGet(() -> classifyFailure(call.exceptionNow()));
     long revision = response.map(reply -> reply.getHeader().getRevision()).orElse(0L);
     history.appendEvent(
         new Event.Write(
@@ -192,6 +194,13 @@ final class EtcdWorkload implements Workload {
               : Status.fromThrowable(e).getCode().name());
       return Optional.empty();
     }
+  }
+
+  private static Outcome classifyFailure(Throwable failure) {
+    String description = Status.fromThrowable(failure).getDescription();
+    return description != null && REFUSALS.contains(description)
+        ? Outcome.NOT_COMMITTED
+        : Outcome.UNKNOWN;
   }
 
   private static GetOption createGetOption(Selection selection) {
