@@ -33,9 +33,8 @@ The tree code was not read in this review.
 
 ## Limits that remain
 
-- The marker directory is assumed to be memory-backed. The default, `/dev/shm`, is.
 - `CLOCK_BOOTTIME` follows NTP's rate corrections, and a hypervisor that freezes the guest's clock
   hides a pause from it. Either stretches the 2 s bound.
 - Row addresses are stored in 48 bits, which excludes allocators that tag pointers.
-- gRPC buffers incomplete requests per stream. The etcd port has no shared budget for them, so an
-  authenticated client can hold more memory there than on the main port.
+- gRPC buffers incomplete requests per stream. The etcd port shares 128 MiB among those above 16 KiB,
+  but does not limit the number of authenticated connections.

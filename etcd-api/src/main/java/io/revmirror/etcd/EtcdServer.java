@@ -9,6 +9,7 @@ import io.grpc.netty.NettyServerBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.revmirror.engine.model.Limits;
 import io.revmirror.etcd.call.CallerInterceptor;
+import io.revmirror.etcd.call.RequestBudget;
 import io.revmirror.etcd.call.UnaryResponder;
 import io.revmirror.etcd.kv.KvService;
 import io.revmirror.etcd.watch.WatchService;
@@ -35,6 +36,7 @@ public final class EtcdServer implements AutoCloseable {
   private static final int WATCH_LOOP_COUNT = 2;
   private static final int MAX_CALLS_PER_CONNECTION = 1024;
   private static final int MAX_REQUEST_BYTES = Limits.MAX_COMMIT_BYTES;
+  private static final long MAX_TOTAL_REQUEST_BYTES = 128 << 20;
 
   private final WorkerPool readers;
   private final List<EventLoop> watchLoops;
@@ -48,6 +50,7 @@ public final class EtcdServer implements AutoCloseable {
             .mapToObj(index -> environment.createEventLoop("etcd-watch-" + index))
             .toList();
     UnaryResponder responder = new UnaryResponder();
+    RequestBudget requestBudget = new RequestBudget(MAX_TOTAL_REQUEST_BYTES);
     server =
         builder
             .directExecutor() // No handler blocks.
@@ -56,6 +59,8 @@ public final class EtcdServer implements AutoCloseable {
             .keepAliveTime(1, MINUTES)
             .permitKeepAliveTime(1, SECONDS)
             .permitKeepAliveWithoutCalls(true)
+            .addStreamTracerFactory(requestBudget)
+            .intercept(requestBudget)
             .intercept(new CallerInterceptor(store))
             .addService(new KvService(store, responder, readers))
             .addService(new WatchService(store, watchLoops))

@@ -10,6 +10,8 @@ import io.revmirror.protocol.security.TlsConfig;
 import io.revmirror.server.NodeConfig;
 import io.revmirror.server.StoreNode;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -20,6 +22,7 @@ public final class ServerCommand extends NodeCommand {
   @Override
   protected void run() throws IOException {
     NodeConfig config = createNodeConfig();
+    requireMemoryBacked(config.storage().markerDirectory());
     TlsConfig tlsConfig = getTlsConfig();
     try (Environment environment = SystemEnvironment.create(tlsConfig);
         StoreNode node = StoreNode.start(config, environment)) {
@@ -38,6 +41,16 @@ public final class ServerCommand extends NodeCommand {
                   tlsConfig)) {
         node.getTermination().join();
       }
+    }
+  }
+
+  /** On a disk, an old marker would survive a reboot and make an equally old log look current. */
+  private static void requireMemoryBacked(Path markerDirectory) throws IOException {
+    String fileSystemType = Files.getFileStore(Files.createDirectories(markerDirectory)).type();
+    if (!List.of("tmpfs", "ramfs", "devtmpfs").contains(fileSystemType)) {
+      throw new IllegalArgumentException(
+          "--marker-dir %s is on a file system of type %s; it must be on a tmpfs"
+              .formatted(markerDirectory, fileSystemType));
     }
   }
 

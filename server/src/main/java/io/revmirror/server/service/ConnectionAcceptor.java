@@ -1,14 +1,10 @@
 package io.revmirror.server.service;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.Welcome;
-import io.revmirror.protocol.runtime.Cancellable;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.runtime.ConnectionHandler;
 import io.revmirror.protocol.security.Identity;
@@ -20,7 +16,6 @@ import org.slf4j.LoggerFactory;
 /** Checks the {@link Hello} of each accepted connection, then treats it as a client or a peer. */
 public final class ConnectionAcceptor {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionAcceptor.class);
-  private static final long HELLO_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
   private final int nodeId;
   private volatile String startupPhase = "is starting";
@@ -78,14 +73,9 @@ public final class ConnectionAcceptor {
   }
 
   private final class Handshake implements ConnectionHandler {
-    private @Nullable Cancellable timeout;
+
     private @Nullable ClientConnection client;
     private boolean hasFirstMessage;
-
-    @Override
-    public void onOpen(Connection connection) {
-      timeout = connection.getEventLoop().schedule(HELLO_TIMEOUT_NANOS, connection::close);
-    }
 
     @Override
     public void onMessage(Connection connection, long requestId, Message message) {
@@ -93,7 +83,7 @@ public final class ConnectionAcceptor {
         client.handleRequest(requestId, message);
       } else if (!hasFirstMessage) {
         hasFirstMessage = true;
-        requireNonNull(timeout).cancel();
+
         Failure refusal = tryAccept(connection, requestId, message);
         if (refusal != null) {
           connection.send(requestId, refusal);
@@ -111,9 +101,7 @@ public final class ConnectionAcceptor {
 
     @Override
     public void onClose(Connection connection, @Nullable Throwable cause) {
-      if (timeout != null) {
-        timeout.cancel();
-      }
+
       if (client != null) {
         client.releaseResources();
       }

@@ -1,0 +1,146 @@
+package io.revmirror.etcd.call;
+
+import io.grpc.Context;
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
+import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerStreamTracer;
+import io.grpc.Status;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the request bytes of all open calls; gRPC itself bounds only each message. Register it
+ * both as a stream tracer factory and as an interceptor, on a server with a direct executor.
+ *
+ * <p>A call is refused while its message is still arriving, and the service then never sees that
+ * message, so a refused write has no effect. Small requests are always admitted.
+ */
+public final class RequestBudget extends ServerStreamTracer.Factory implements ServerInterceptor {
+  private static final long SMALL_REQUEST_BYTES = 16 << 10;
+  private static final Context.Key<StreamUsage> USAGE_KEY = Context.key("stream-usage");
+
+  private final long maxBytes;
+  private final AtomicLong totalBytes = new AtomicLong();
+
+  public RequestBudget(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
+  @Override
+  public ServerStreamTracer newServerStreamTracer(String methodName, Metadata headers) {
+    return new StreamUsage();
+  }
+
+  @Override
+  public <Q, R> ServerCall.Listener<Q> interceptCall(
+      ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> handler) {
+    RefusableCall<Q, R> refusable = new RefusableCall<>(call);
+    USAGE_KEY.get().attachCall(refusable);
+    return new SimpleForwardingServerCallListener<>(handler.startCall(refusable, headers)) {
+      @Override
+      public void onMessage(Q message) {
+        if (refusable.acceptMessage()) {
+          super.onMessage(message);
+        }
+      }
+    };
+  }
+
+  private final class StreamUsage extends ServerStreamTracer {
+    private @Nullable RefusableCall<?, ?> call;
+    private long streamBytes;
+    private boolean isClosed;
+
+    synchronized void attachCall(RefusableCall<?, ?> startedCall) {
+      call = startedCall;
+    }
+
+    @Override
+    public Context filterContext(Context context) {
+      return context.withValue(USAGE_KEY, this);
+    }
+
+    @Override
+    public synchronized void inboundWireSize(long byteCount) {
+      if (isClosed) {
+        return;
+      }
+      streamBytes += byteCount;
+      if (totalBytes.addAndGet(byteCount) > maxBytes
+          && streamBytes > SMALL_REQUEST_BYTES
+          && call != null) {
+        call.refuseCall();
+      }
+    }
+
+    @Override
+    public synchronized void inboundMessageRead(
+        int sequence, long wireBytes, long uncompressedBytes) {
+      if (call != null && !call.isUnary()) {
+        releaseBytes();
+      }
+    }
+
+    @Override
+    public synchronized void streamClosed(Status status) {
+      isClosed = true;
+      releaseBytes();
+    }
+
+    private void releaseBytes() {
+      totalBytes.addAndGet(-streamBytes);
+      streamBytes = 0;
+    }
+  }
+
+  /** Serializes a refusal, which comes from the transport's thread, with the service's output. */
+  private static final class RefusableCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
+    private boolean isClosed;
+    private boolean hasAcceptedMessage;
+
+    RefusableCall(ServerCall<Q, R> call) {
+      super(call);
+    }
+
+    boolean isUnary() {
+      return getMethodDescriptor().getType().clientSendsOneMessage();
+    }
+
+    synchronized boolean acceptMessage() {
+      hasAcceptedMessage = true;
+      return !isClosed;
+    }
+
+    synchronized void refuseCall() {
+      if (!isUnary() || !hasAcceptedMessage) {
+        close(EtcdErrors.TOO_MANY_REQUESTS, new Metadata());
+      }
+    }
+
+    @Override
+    public synchronized void sendHeaders(Metadata headers) {
+      if (!isClosed) {
+        super.sendHeaders(headers);
+      }
+    }
+
+    @Override
+    public synchronized void sendMessage(R message) {
+      if (!isClosed) {
+        super.sendMessage(message);
+      }
+    }
+
+    @Override
+    public synchronized void close(Status status, Metadata trailers) {
+      if (!isClosed) {
+        isClosed = true;
+        super.close(status, trailers);
+      }
+    }
+  }
+}
