@@ -28,6 +28,7 @@ public final class NativeMemory {
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN).varHandle();
   private static final VarHandle BIG_ENDIAN_ARRAY_LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final int MIN_VECTORIZED_BYTES = 192;
   private static final int IMPROBABLE_VALUE = 0x9E3779B9;
 
   /** Changes no user-space address, but lets the JIT prove that the bounds check passes. */
@@ -123,7 +124,11 @@ public final class NativeMemory {
     }
     // The last word overlaps its predecessor, which avoids a loop over the trailing bytes.
     int lastIndex = commonLength - Long.BYTES;
-    for (int index = 0; ; index = Math.min(index + Long.BYTES, lastIndex)) {
+    int firstIndex =
+        lastIndex < MIN_VECTORIZED_BYTES
+            ? 0
+            : countEqualBytes(address, other, otherOffset, lastIndex);
+    for (int index = firstIndex; ; index = Math.min(index + Long.BYTES, lastIndex)) {
       long word = getBigEndianLong(address + index);
       long otherWord = (long) BIG_ENDIAN_ARRAY_LONG.get(other, otherOffset + index);
       if (word != otherWord) {
@@ -133,5 +138,17 @@ public final class NativeMemory {
         return length - otherLength;
       }
     }
+  }
+
+  private static int countEqualBytes(long address, byte[] other, long otherOffset, int length) {
+    long index =
+        MemorySegment.mismatch(
+            ALL,
+            address,
+            address + length,
+            MemorySegment.ofArray(other),
+            otherOffset,
+            otherOffset + length);
+    return index < 0 ? length : (int) index;
   }
 }
