@@ -61,6 +61,10 @@ public final class PendingState {
     members.discardThrough(appliedRevision);
   }
 
+  void prefetchRows(List<byte[]> keys) {
+    engine.getWriterView().prefetchRows(keys);
+  }
+
   RowOverlay getRows() {
     return rows;
   }

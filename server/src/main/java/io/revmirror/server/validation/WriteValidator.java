@@ -19,6 +19,8 @@ public final class WriteValidator {
   /** A count guard costs time in proportion to the pending changes in its range. */
   private static final int MAX_COUNT_GUARDS = 256;
 
+  private static final int PREFETCH_KEY_COUNT = 64;
+
   private final PendingState pending;
   private final int maxCommitBytes;
 
@@ -41,8 +43,11 @@ public final class WriteValidator {
   }
 
   private ChangeSet executeWrites(List<Write> writes, CommitDraft draft) {
-    for (Write write : writes) {
-      switch (write) {
+    for (int index = 0; index < writes.size(); index++) {
+      if (index % PREFETCH_KEY_COUNT == 0) {
+        prefetchRows(writes.subList(index, Math.min(writes.size(), index + PREFETCH_KEY_COUNT)));
+      }
+      switch (writes.get(index)) {
         case Write.Put put -> draft.putRow(put.key(), put.value());
         case Write.Delete delete -> draft.deleteRow(delete.key());
         case Write.Increment increment ->
@@ -56,6 +61,20 @@ public final class WriteValidator {
       }
     }
     return draft.buildChangeSet();
+  }
+
+  /** Overlaps the cache misses of reading the rows that {@code writes} replace. */
+  private void prefetchRows(List<Write> writes) {
+    List<byte[]> keys = new ArrayList<>(writes.size());
+    for (Write write : writes) {
+      switch (write) {
+        case Write.Put put -> keys.add(put.key());
+        case Write.Delete delete -> keys.add(delete.key());
+        case Write.Increment increment -> keys.add(increment.key());
+        case Write.CreateIndex _, Write.DropIndex _ -> {}
+      }
+    }
+    pending.prefetchRows(keys);
   }
 
   private ChangeSet changeCatalog(List<Write> writes, CatalogChange change) {
