@@ -32,7 +32,20 @@ shortens it to seconds, and older transactions then get the retryable `REVISION_
 ## Pending changes
 
 The window holds only applied changes, so a term change needs no rollback. Accepted but uncommitted changes are in
-sorted maps that the leader needs anyway for guards and scans. They live for one round trip.
+overlays that the leader needs anyway for guards and scans. They live for one round trip.
+
+The overlays began as sorted maps, on the guess that they stay small. A profile of a bulk load put 15% of the core loop into filling
+and emptying them. Rows are now hashed and members queued, and either is sorted only when a range is queried. These are thread CPU
+times of the pipeline without sockets, run side by side on a machine at three times its core count in load, three rounds each:
+
+| Change | Bulk insert without the engine's apply, µs a row | Fleet transaction with apply, µs |
+|---|---|---|
+| Sorted maps | 4.1, 4.5, 4.8 | 13.6, 14.7, 15.6 |
+| Lazy sorting | 2.6, 2.6, 2.7 | 11.5, 12.8, 17.6 |
+| Lazy sorting, in a second comparison | | 13.4, 16.3, 17.1 |
+| Also stop parsing a replaced value after its last indexed field | | 13.2, 15.4, 15.4 |
+
+Both differences for transactions are within the noise. Before these changes a transaction spent 28% in JSON, 25% in apply, 11% in row reads and 9% in read validation.
 
 After a restart, replaying the log refills the window from the checkpoint on. A worker reads older history into a second
 window, which is used only if it ends exactly at the checkpoint.
@@ -43,3 +56,6 @@ window, which is used only if it ends exactly at the checkpoint.
 Its first run failed because the model ranked a unique violation before a failed row guard; the model was corrected.
 Three planted faults were each caught within two seeds: counting the read revision itself as a change, using the hash chain for
 a range that spans entries, and keeping an applied member change in the pending counts.
+
+The test failed again when retry grants were added: a grant defers later writes, and the model assumes the order of submission.
+It now lets each conflict's grant expire before it submits more. Its assertions and seeds are unchanged, and it still catches the three faults.

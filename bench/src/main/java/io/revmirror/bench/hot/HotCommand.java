@@ -44,8 +44,15 @@ public final class HotCommand extends ScenarioCommand {
       description = "One phase for each of: ${COMPLETION-CANDIDATES}. The last gives the summary.")
   private List<HotCase> hotCases = List.of();
 
+  @Option(
+      names = "--saturation-rate",
+      paramLabel = "R",
+      description = "The hot rate that the cases multiply. Default: 1 / (uncontended latency).")
+  private int saturationRate;
+
   @Override
   protected void validateOptions() {
+    ScenarioOptions.requireAtLeast("--saturation-rate", saturationRate, 0);
     ScenarioOptions.requireAtLeast("--rate", rate, 1);
   }
 
@@ -63,9 +70,10 @@ public final class HotCommand extends ScenarioCommand {
     double uncontendedMillis =
         uncontended.getCommitSummary(HotWorkload.HOT_SERIES).getLatencies().getPercentileMillis(50);
 
+    double baseRate = saturationRate > 0 ? saturationRate : 1000 / uncontendedMillis;
     List<Report> phases = new ArrayList<>();
     for (HotCase hotCase : hotCases) {
-      int hotRate = (int) Math.ceil(hotCase.loadFactor * 1000 / uncontendedMillis);
+      int hotRate = (int) Math.ceil(hotCase.loadFactor * baseRate);
       phases.add(runCase(coordinator, fleet, new HotWorkload(hotCase, hotRate, rate)));
     }
     Report summary = new Report();
