@@ -152,10 +152,15 @@ final class ClientConnection {
   }
 
   private void submitToPipeline(Message request, Consumer<Message> receiver) {
+    Consumer<Message> batchedReceiver =
+        reply ->
+            store
+                .getReplyBatcher()
+                .addReply(connection.getEventLoop(), () -> receiver.accept(reply));
     driver
         .getContext()
         .coreLoop()
-        .execute(() -> driver.getLeadership().submitRequest(clientId, request, receiver));
+        .execute(() -> driver.getLeadership().submitRequest(clientId, request, batchedReceiver));
   }
 
   private void answerProbe(Probe probe, Consumer<Message> receiver) {

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoreService {
   private final RaftDriver driver;
+  private final ReplyBatcher replyBatcher;
   private final AdminService admin;
   private final ClientRegistry clients;
   private final LeaderForwarder forwarder;
@@ -41,6 +42,7 @@ public final class StoreService {
   public StoreService(
       RaftDriver driver, AdminService admin, ClientRegistry clients, EventLoop forwardingLoop) {
     this.driver = driver;
+    replyBatcher = new ReplyBatcher(driver.getContext().coreLoop().getUnguardedLoop());
     this.admin = admin;
     this.clients = clients;
     forwarder = new LeaderForwarder(driver, forwardingLoop);
@@ -206,6 +208,10 @@ public final class StoreService {
 
   RaftDriver getDriver() {
     return driver;
+  }
+
+  ReplyBatcher getReplyBatcher() {
+    return replyBatcher;
   }
 
   AdminService getAdmin() {
