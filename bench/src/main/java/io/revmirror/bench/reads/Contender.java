@@ -1,12 +1,10 @@
 package io.revmirror.bench.reads;
 
 import io.revmirror.bench.driver.revmirror.RevmirrorSystem;
-import io.revmirror.client.StoreClient;
 
 /** The implementations that are compared. */
 enum Contender {
   MIRROR,
-  STORE_CLIENT,
   /** A {@code ConcurrentHashMap}, which has no index. */
   HASH_MAP,
   /** A {@code ConcurrentHashMap} with a {@code ConcurrentSkipListMap} as its index. */
@@ -17,10 +15,9 @@ enum Contender {
   ReadTarget openTarget(DeviceRows rows, String endpoint) {
     return switch (this) {
       case MIRROR ->
-          new ClientTarget(RevmirrorSystem.createMirrorBuilder(endpoint, null).connect());
-      case STORE_CLIENT -> new ClientTarget(StoreClient.builder().endpoints(endpoint).connect());
+          new MirrorTarget(RevmirrorSystem.createMirrorBuilder(endpoint, null).connect());
       case HASH_MAP -> new MapTarget(rows, false);
-      case SKIP_LIST -> new MapTarget(rows, rows.hasJsonValues());
+      case SKIP_LIST -> new MapTarget(rows, true);
       case CQENGINE -> new CqEngineTarget(rows);
     };
   }

@@ -28,9 +28,7 @@ final class CqEngineTarget implements ReadTarget {
 
   CqEngineTarget(DeviceRows rows) {
     devices.addIndex(UniqueIndex.onAttribute(KEY));
-    if (rows.hasJsonValues()) {
-      devices.addIndex(HashIndex.onAttribute(OWNER));
-    }
+    devices.addIndex(HashIndex.onAttribute(OWNER));
     IntStream.range(0, rows.getRowCount()).parallel().forEach(row -> addRow(rows, row));
   }
 

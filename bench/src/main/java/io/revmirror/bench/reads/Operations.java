@@ -58,13 +58,11 @@ final class Operations {
 
   /** Adds the lookup of up to {@link #LOOKUP_LIMIT} rows, checking their count and their owners. */
   <T> void addLookup(Function<String, Iterable<T>> findRows, Function<T, byte[]> getValue) {
-    if (getRows().hasJsonValues()) {
-      addOperation(
-          LOOKUP,
-          true,
-          queries.owners(),
-          query -> checkLookup(query, findRows.apply(query.ownerName()).iterator(), getValue));
-    }
+    addOperation(
+        LOOKUP,
+        true,
+        queries.owners(),
+        query -> checkLookup(query, findRows.apply(query.ownerName()).iterator(), getValue));
   }
 
   void addKeyOperation(String name, Predicate<KeyQuery> action) {
@@ -72,9 +70,7 @@ final class Operations {
   }
 
   void addOwnerOperation(String name, Predicate<OwnerQuery> action) {
-    if (getRows().hasJsonValues()) {
-      addOperation(name, false, queries.owners(), action);
-    }
+    addOperation(name, false, queries.owners(), action);
   }
 
   private <Q> void addOperation(

@@ -20,8 +20,8 @@ record Queries(DeviceRows rows, KeyQuery[] uniformKeys, KeyQuery[] zipfKeys, Own
 
   record OwnerQuery(String ownerName, int memberCount) {}
 
-  static Queries generateQueries(DeviceRows rows) {
-    SplittableRandom random = new SplittableRandom(rows.getSeed());
+  static Queries generateQueries(DeviceRows rows, long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
     int rowCount = rows.getRowCount();
     long[] valueHashes = new long[rowCount];
     Arrays.parallelSetAll(valueHashes, row -> hashBytes(rows.createValue(row)));

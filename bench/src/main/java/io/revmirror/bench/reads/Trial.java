@@ -15,7 +15,6 @@ import java.util.Map;
 /** One contender's measurements, in a JVM of their own so that no heap or JIT state is shared. */
 record Trial(
     Contender contender,
-    Shape shape,
     int recordCount,
     long seed,
     String endpoint,
@@ -51,10 +50,10 @@ record Trial(
   }
 
   private Result runTrial() throws IOException, InterruptedException {
-    DeviceRows rows = new DeviceRows(shape, recordCount, seed);
+    DeviceRows rows = new DeviceRows(recordCount, seed);
     try (ReadTarget target = contender.openTarget(rows, endpoint)) {
       Map<String, Double> metrics = measureMemory(target, rows.getRowCount());
-      Operations operations = new Operations(Queries.generateQueries(rows));
+      Operations operations = new Operations(Queries.generateQueries(rows, seed));
       target.addOperations(operations);
       // Without this the collection shrinks the heap, and regrowing it is timed as page faults.
       ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)

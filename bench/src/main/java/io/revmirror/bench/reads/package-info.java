@@ -1,5 +1,5 @@
 /**
- * {@code bench reads}: the time of each client operation and the memory per row, beside in-process
- * collections that hold the same data.
+ * {@code bench reads}: a mirror's read times and memory per row, beside in-process collections that
+ * hold the same data.
  */
 package io.revmirror.bench.reads;

@@ -6,21 +6,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.revmirror.bench.reads.Queries.KeyQuery;
 import io.revmirror.bench.reads.Queries.OwnerQuery;
-import io.revmirror.client.Client;
 import io.revmirror.client.Index;
 import io.revmirror.client.Mirror;
 import io.revmirror.client.Query;
 import io.revmirror.client.Row;
-import io.revmirror.client.Snapshot;
 import io.revmirror.client.Table;
-import io.revmirror.client.View;
 import io.revmirror.engine.model.Keys;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The public API of a mirror or a store client. Writes leave every value as it was. */
-record ClientTarget(Client client) implements ReadTarget {
+/** Default reads through the public API of a mirror, each in its own view. */
+record MirrorTarget(Mirror mirror) implements ReadTarget {
   private static final int SCAN_LIMIT = 100;
   private static final Table<byte[]> RAW_TABLE = Table.ofBytes(TYPE.getKeyPrefix());
   private static final Table<Device> TYPED_TABLE = Table.ofJson(TYPE.getKeyPrefix(), Device.class);
@@ -36,41 +33,34 @@ record ClientTarget(Client client) implements ReadTarget {
     operations.addPointReads(this::getValue);
     operations.addLookup(
         owner -> findRows(RAW_INDEX.select(owner).limit(LOOKUP_LIMIT)), Row::value);
-    if (rows.hasJsonValues() && rows.hasTextKeys()) {
-      operations.addKeyOperation("get_typed", query -> checkTypedRead(query, rows));
-    }
+    operations.addKeyOperation("get_typed", query -> checkTypedRead(query, rows));
     operations.addOwnerOperation("find_10_typed", this::checkTypedLookup);
     operations.addOwnerOperation("count", this::checkCount);
     operations.addKeyOperation("scan_100", this::checkScan);
-    operations.addKeyOperation("get_pinned", this::checkPinnedRead);
-    operations.addKeyOperation(
-        "get_fresh", query -> client.readFresh(view -> checkValue(view, query)).value());
-    operations.addKeyOperation("transact", query -> checkTransaction(query, rows));
-    operations.addKeyOperation("delete_and_put", query -> checkDeleteAndPut(query, rows));
   }
 
   @Override
   public long getOffHeapBytes() {
-    return client instanceof Mirror mirror ? mirror.getStatistics().memoryBytes() : 0;
+    return mirror.getStatistics().memoryBytes();
   }
 
   @Override
   public void close() {
-    client.close();
+    mirror.close();
   }
 
   private byte @Nullable [] getValue(byte[] key) {
-    return client.read(view -> view.get(key)).value().orElse(null);
+    return mirror.read(view -> view.get(key)).value().orElse(null);
   }
 
   private <T> List<Row<T>> findRows(Query<T> query) {
-    return client.read(view -> view.find(query)).value();
+    return mirror.read(view -> view.find(query)).value();
   }
 
   private boolean checkTypedRead(KeyQuery query, DeviceRows rows) {
     int prefixLength = TYPE.getKeyPrefix().length();
     String key = new String(query.key(), prefixLength, query.key().length - prefixLength, UTF_8);
-    Device device = client.read(view -> view.get(TYPED_TABLE, key)).value().orElse(null);
+    Device device = mirror.read(view -> view.get(TYPED_TABLE, key)).value().orElse(null);
     return device != null && device.owner.equals(rows.getOwnerName(rows.getOwner(query.row())));
   }
 
@@ -81,7 +71,7 @@ record ClientTarget(Client client) implements ReadTarget {
   }
 
   private boolean checkCount(OwnerQuery query) {
-    return client.read(view -> view.count(RAW_INDEX, query.ownerName())).value()
+    return mirror.read(view -> view.count(RAW_INDEX, query.ownerName())).value()
         == query.memberCount();
   }
 
@@ -94,33 +84,5 @@ record ClientTarget(Client client) implements ReadTarget {
             .allMatch(
                 index ->
                     Keys.ORDER.compare(rows.get(index - 1).rawKey(), rows.get(index).rawKey()) < 0);
-  }
-
-  private boolean checkPinnedRead(KeyQuery query) {
-    try (Snapshot snapshot = client.pinSnapshot()) {
-      return checkValue(snapshot, query);
-    }
-  }
-
-  private boolean checkTransaction(KeyQuery query, DeviceRows rows) {
-    return client
-        .transact(
-            transaction -> {
-              boolean isRight = checkValue(transaction, query);
-              transaction.put(query.key(), rows.createValue(query.row()));
-              return isRight;
-            })
-        .value();
-  }
-
-  private boolean checkDeleteAndPut(KeyQuery query, DeviceRows rows) {
-    client.delete(query.key());
-    boolean wasDeleted = getValue(query.key()) == null;
-    client.put(query.key(), rows.createValue(query.row()));
-    return wasDeleted;
-  }
-
-  private static boolean checkValue(View view, KeyQuery query) {
-    return Queries.hashBytes(view.get(query.key()).orElse(null)) == query.valueHash();
   }
 }
