@@ -1,6 +1,7 @@
 package io.revmirror.server.service;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.engine.EngineView;
 import io.revmirror.protocol.ErrorCode;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** Authorizes and dispatches the requests of one client. Confined to the loop of its connection. */
 final class ClientConnection {
   private static final int MAX_LABEL_LENGTH = 100;
+  private static final long PROBE_EXPIRY_NANOS = SECONDS.toNanos(2);
 
   private record ReceivedProbe(Probe probe, long nodeRevision, long timeNanos) {}
 
@@ -43,7 +45,7 @@ final class ClientConnection {
   private final InFlightRequests inFlight;
   private final AccessPolicy accessPolicy;
   private final ConnectionViews views;
-  private @Nullable Subscription subscription;
+  private volatile @Nullable Subscription subscription;
   private volatile @Nullable ReceivedProbe lastProbe;
 
   ClientConnection(
@@ -115,10 +117,14 @@ final class ClientConnection {
         .execute(() -> connection.send(Connection.PUSH_REQUEST_ID, driver.getTopology()));
   }
 
-  /** Thread-safe. Returns null unless the client is a mirror. */
+  /**
+   * Thread-safe. Returns null unless the client is a mirror that streams from this node or still
+   * probes it; mirrors also send single probes to other nodes.
+   */
   @Nullable MirrorStatus getMirrorStatus() {
     ReceivedProbe received = lastProbe;
-    if (received == null) {
+    if (received == null
+        || (subscription == null && getNanoTime() - received.timeNanos() > PROBE_EXPIRY_NANOS)) {
       return null;
     }
     Probe probe = received.probe();

@@ -2,6 +2,7 @@ package io.revmirror.server.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
@@ -30,6 +31,7 @@ import io.revmirror.server.RawClient;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -140,6 +142,14 @@ class ClientConnectionTest {
         IntStream.range(0, 20_000).mapToObj(_ -> client.sendAsync(new StatusRequest())).toList();
     assertThat(replies).allMatch(reply -> reply.join() instanceof NodeStatus);
     assertThat(client.sendRequest(new Probe(0, "", 0, 0))).isInstanceOf(ProbeReply.class);
+  }
+
+  @Test
+  void statusDropsAClientThatProbedOnlyOnce() {
+    client.sendRequest(new Probe(0, "STARTING", 0, 0));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> cluster.getNode(1).getStatus().join().mirrors().isEmpty());
   }
 
   private static void assertRefused(Hello hello, ErrorCode expectedCode) {

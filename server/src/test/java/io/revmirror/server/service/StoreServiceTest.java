@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.revmirror.client.admin.AdminClient;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
@@ -67,6 +68,18 @@ class StoreServiceTest {
         assertThat(view.getRowsAt(2).getRow(KEY).value()).containsExactly(1);
       }
     }
+  }
+
+  @Test
+  void compactRevisionSurvivesACheckpointAndARestart() throws IOException {
+    follower.callLeader(new byte[1]).join();
+    cluster.getNode(leaderId).getService().join().raiseCompactRevision(2).join();
+    try (AdminClient admin = AdminClient.create(cluster.getEndpoints(), null)) {
+      admin.compact(TIMEOUT).join();
+    }
+    cluster.stopNode(follower.getNodeId());
+    assertThat(cluster.startNode(follower.getNodeId()).getService().join().getCompactRevision())
+        .isEqualTo(2);
   }
 
   @Test

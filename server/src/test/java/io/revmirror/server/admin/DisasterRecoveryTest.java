@@ -1,0 +1,133 @@
+package io.revmirror.server.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.revmirror.client.Mirror;
+import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.Table;
+import io.revmirror.client.UnavailableException;
+import io.revmirror.client.admin.AdminClient;
+import io.revmirror.engine.disk.LocalDisk;
+import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.server.NodeConfig;
+import io.revmirror.server.RestoredClusterId;
+import io.revmirror.server.StoreNode;
+import io.revmirror.server.embedded.EmbeddedCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DisasterRecoveryTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final Table<String> ROWS = Table.ofStrings("");
+
+  @TempDir Path directory;
+  private final Map<Integer, NodeConfig> configsById = new TreeMap<>();
+  private EmbeddedCluster cluster;
+  private AdminClient admin;
+  private Mirror mirror;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster =
+        EmbeddedCluster.start(
+            directory,
+            3,
+            null,
+            config -> configsById.computeIfAbsent(config.nodeId(), _ -> config));
+    admin = AdminClient.create(cluster.getEndpoints(), null);
+    mirror = Mirror.builder().endpoints(cluster.getEndpoints()).connect();
+    mirror.put(ROWS, "key", "saved");
+  }
+
+  @AfterEach
+  void stopCluster() {
+    mirror.close();
+    admin.close();
+    cluster.close();
+  }
+
+  @Test
+  void runningMirrorFollowsARestoredCluster() throws IOException {
+    Path backupFile = directory.resolve("backup");
+    TransactionId savedId = mirror.put(ROWS, "other", "saved").transactionId();
+    UUID clusterId =
+        RestoredClusterId.generateId(
+            admin.backup(backupFile, TIMEOUT).join(), System.currentTimeMillis(), new Random(1));
+    long lostRevision = mirror.put(ROWS, "key", "after the backup").revision();
+
+    destroyDisks(1, 2, 3);
+    for (NodeConfig config : configsById.values()) {
+      StoreNode.restore(config, new LocalDisk(), clusterId, backupFile);
+      cluster.startNode(config.nodeId());
+    }
+
+    waitForSavedValue();
+    assertThat(mirror.put(ROWS, "key", "new").revision()).isGreaterThan(lostRevision);
+    assertThatThrownBy(() -> mirror.resolveCommit(savedId))
+        .isInstanceOfSatisfying(
+            RevmirrorException.class,
+            e -> assertThat(e.getCode()).isEqualTo(ErrorCode.OUTCOME_EXPIRED));
+  }
+
+  @Test
+  void coldStartAcceptsAnEmptyMinority() throws IOException {
+    destroyDisks(3);
+    IntStream.of(1, 2).forEach(cluster::stopNode);
+    Files.move(directory.resolve("markers"), directory.resolve("markers-before-reboot"));
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      cluster.startNode(nodeId);
+    }
+    waitForSavedValue();
+  }
+
+  @Test
+  void emptyMajorityWaitsForAnOperator() throws IOException {
+    admin.compact(TIMEOUT).join();
+    destroyDisks(2, 3);
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> cluster.getNode(1).getStatus().join().topology().leaderId() == 0);
+    cluster.startNode(2).getService().join();
+    cluster.startNode(3).getService().join();
+
+    assertThatThrownBy(admin.waitForLeader(Duration.ofSeconds(2))::join)
+        .hasMessageContaining("revmirror vouch");
+    admin.vouch(List.of()).join();
+    waitForSavedValue();
+  }
+
+  private void destroyDisks(int... nodeIds) throws IOException {
+    for (int nodeId : nodeIds) {
+      cluster.stopNode(nodeId);
+      Files.move(cluster.getDataDirectory(nodeId), directory.resolve("lost-" + nodeId));
+    }
+  }
+
+  private void waitForSavedValue() {
+    await()
+        .atMost(TIMEOUT)
+        .ignoreException(UnavailableException.class)
+        .until(
+            () ->
+                mirror
+                    .readFresh(view -> view.get(ROWS, "key"))
+                    .value()
+                    .equals(Optional.of("saved")));
+  }
+}
