@@ -20,7 +20,8 @@ public final class BlockAllocator {
   /** This many bytes from the address of any block are mapped, and so can be prefetched. */
   public static final int PREFETCHABLE_BYTES = 1024;
 
-  private static final int HEADER_BYTES = 4;
+  public static final int HEADER_BYTES = 4;
+
   private static final int ALIGNMENT = 8;
   private static final int MIN_BLOCK_BYTES = 24;
   private static final int FREE = 1;
@@ -64,7 +65,10 @@ public final class BlockAllocator {
     }
   }
 
-  /** Returns the memory that {@code block} occupies, which is more than was requested. */
+  /**
+   * Returns the memory that {@code block} occupies, which is more than was requested. Any thread
+   * may ask while the block is allocated.
+   */
   public static int getBlockBytes(long block) {
     return getHeader(block) & -ALIGNMENT;
   }

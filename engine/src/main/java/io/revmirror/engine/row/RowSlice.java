@@ -18,6 +18,16 @@ public record RowSlice(
     if (keyLength > Limits.MAX_KEY_BYTES || valueLength > Limits.MAX_VALUE_BYTES) {
       throw createSizeError(keyLength, valueLength);
     }
+    if (((createRevision | modRevision | version) >>> RowVersion.MAX_NUMBER_BITS) != 0) {
+      throw createRevisionError(createRevision, modRevision, version);
+    }
+  }
+
+  private static MalformedDataException createRevisionError(
+      long createRevision, long modRevision, long version) {
+    return new MalformedDataException(
+        "row has createRevision %d, modRevision %d and version %d, expected 0 to 2^%d - 1"
+            .formatted(createRevision, modRevision, version, RowVersion.MAX_NUMBER_BITS));
   }
 
   private static MalformedDataException createSizeError(int keyLength, int valueLength) {

@@ -1,0 +1,86 @@
+package io.revmirror.engine.row;
+
+import static io.revmirror.engine.memory.NativeMemory.getInt;
+import static io.revmirror.engine.memory.NativeMemory.getLong;
+import static io.revmirror.engine.memory.NativeMemory.putInt;
+import static io.revmirror.engine.memory.NativeMemory.putLong;
+
+import io.revmirror.engine.memory.BlockAllocator;
+
+/**
+ * The first 20 bytes of a row version.
+ *
+ * <pre>
+ *  0  modRevision:64
+ *  8  previousVersion / 8:45 | overheadBytes:6 | keyLength:13
+ * 16  rowId:32
+ * </pre>
+ *
+ * <p>The value's length is the block's size less {@code keyLength} and {@code overheadBytes}. That
+ * overhead is at most 63: 24 bytes of headers, 16 of numbers and 23 that the allocator adds. It is
+ * recorded as 0 in a tombstone.
+ */
+final class VersionHeader {
+  static final int HEADER_BYTES = 20;
+
+  /** The {@code valueLength} that marks a tombstone. */
+  static final int NO_VALUE = -1;
+
+  private static final int LINK_OFFSET = 8;
+  private static final int ROW_ID_OFFSET = 16;
+  private static final int KEY_LENGTH_BITS = 13;
+  private static final int OVERHEAD_BITS = 6;
+  private static final int LINK_SHIFT = KEY_LENGTH_BITS + OVERHEAD_BITS;
+  private static final int ALIGNMENT_BITS = 3;
+
+  private VersionHeader() {}
+
+  static void putHeader(
+      long version,
+      long modRevision,
+      int keyLength,
+      int valueLength,
+      int rowId,
+      long previousVersion) {
+    long overheadBytes =
+        valueLength == NO_VALUE
+            ? 0
+            : BlockAllocator.getBlockBytes(version) - keyLength - valueLength;
+    long link = previousVersion >>> ALIGNMENT_BITS;
+    putLong(version, modRevision);
+    putLong(
+        version + LINK_OFFSET,
+        (link << LINK_SHIFT) | (overheadBytes << KEY_LENGTH_BITS) | keyLength);
+    putInt(version + ROW_ID_OFFSET, rowId);
+  }
+
+  static long getModRevision(long version) {
+    return getLong(version);
+  }
+
+  static int getKeyLength(long version) {
+    return (int) getLong(version + LINK_OFFSET) & ((1 << KEY_LENGTH_BITS) - 1);
+  }
+
+  static int getValueLength(long version) {
+    return BlockAllocator.getBlockBytes(version)
+        - getOverheadBytes(version)
+        - getKeyLength(version);
+  }
+
+  static boolean isTombstone(long version) {
+    return getOverheadBytes(version) == 0;
+  }
+
+  static int getRowId(long version) {
+    return getInt(version + ROW_ID_OFFSET);
+  }
+
+  static long getPreviousVersion(long version) {
+    return (getLong(version + LINK_OFFSET) >>> LINK_SHIFT) << ALIGNMENT_BITS;
+  }
+
+  private static int getOverheadBytes(long version) {
+    return ((int) getLong(version + LINK_OFFSET) >>> KEY_LENGTH_BITS) & ((1 << OVERHEAD_BITS) - 1);
+  }
+}

@@ -1,0 +1,61 @@
+package io.revmirror.engine.row;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.engine.memory.BlockAllocator;
+import io.revmirror.engine.model.StoredRow;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RowVersionTest {
+  private static final long HIGHEST_ADDRESS = (1L << 48) - Long.BYTES;
+
+  /** Frees blocks at random, so that versions also land in blocks larger than they asked for. */
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2})
+  void fieldsOfEveryWidthAreReadBack(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    BlockAllocator allocator = new BlockAllocator();
+    long[] blocks = new long[100];
+    Arrays.setAll(blocks, allocator::allocateBlock);
+    for (int step = 0; step < 100_000; step++) {
+      byte[] data = new byte[random.nextInt(100)];
+      random.nextBytes(data);
+      int keyLength = random.nextInt(data.length + 1);
+      RowSlice row =
+          new RowSlice(
+              data,
+              0,
+              keyLength,
+              keyLength,
+              data.length - keyLength,
+              nextNumber(random),
+              nextNumber(random),
+              nextNumber(random));
+      long version = RowVersion.createVersion(allocator, row, step, HIGHEST_ADDRESS);
+
+      assertThat(RowVersion.copyRow(version, RowVersion.copyKey(version)))
+          .isEqualTo(
+              new StoredRow(
+                  Arrays.copyOf(data, keyLength),
+                  Arrays.copyOfRange(data, keyLength, data.length),
+                  row.createRevision(),
+                  row.modRevision(),
+                  row.version()));
+      assertThat(RowVersion.isPresent(version)).isTrue();
+      assertThat(RowVersion.getRowId(version)).isEqualTo(step);
+      assertThat(VersionHeader.getPreviousVersion(version)).isEqualTo(HIGHEST_ADDRESS);
+
+      int index = random.nextInt(blocks.length);
+      allocator.freeBlock(blocks[index]);
+      blocks[index] = version;
+    }
+    allocator.freeAllRegions();
+  }
+
+  private static long nextNumber(SplittableRandom random) {
+    return random.nextLong(1L << Math.min(RowVersion.MAX_NUMBER_BITS, random.nextInt(100)));
+  }
+}
