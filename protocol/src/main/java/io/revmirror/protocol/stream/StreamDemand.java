@@ -6,7 +6,8 @@ import io.revmirror.protocol.Message;
 
 /**
  * Tells the source of a stream which batches a caller is waiting for, so that they are sent without
- * coalescing. It has no reply, and affects only when batches are sent.
+ * coalescing. It has no reply, and affects only when batches are sent. The leader also pushes one
+ * to a client that will soon retry a transaction, and a mirror passes it on.
  *
  * @param revision the revision that a caller waits for
  * @param sessionId the mirror's client session, all of whose later commits will be waited for too,

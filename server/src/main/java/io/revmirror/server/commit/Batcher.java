@@ -91,7 +91,7 @@ final class Batcher {
 
   /** Waits until {@code revision}, which must be pending or applied, has been applied. */
   void awaitRevision(long revision, BatchWaiter waiter) {
-    if (revision <= appliedRevision) {
+    if (isApplied(revision)) {
       waiter.onApplied();
       return;
     }
@@ -102,6 +102,10 @@ final class Batcher {
       }
     }
     open.addWaiter(waiter);
+  }
+
+  boolean isApplied(long revision) {
+    return revision <= appliedRevision;
   }
 
   boolean canPropose() {

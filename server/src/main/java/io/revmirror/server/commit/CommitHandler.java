@@ -18,7 +18,6 @@ import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.PendingState;
 import io.revmirror.server.validation.ReadValidator;
 import io.revmirror.server.validation.WriteValidator;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,12 +59,12 @@ final class CommitHandler {
     this.writeValidator = new WriteValidator(pending, config.maxCommitBytes());
   }
 
-  void handleCommit(CommitRequest request, Consumer<Message> receiver) {
+  void handleCommit(CommitRequest request, ReplyReceiver receiver) {
     boolean holdsGrant = retries.redeemGrant(request);
     decideCommit(request, receiver, /* mayDefer= */ !holdsGrant);
   }
 
-  private void decideCommit(CommitRequest request, Consumer<Message> receiver, boolean mayDefer) {
+  private void decideCommit(CommitRequest request, ReplyReceiver receiver, boolean mayDefer) {
     Message sessionReply = checkSession(request);
     if (sessionReply != null) {
       replyAfterCommit(sessionReply, receiver);
@@ -90,16 +89,16 @@ final class CommitHandler {
     }
   }
 
-  private void replyAfterCommit(Message reply, Consumer<Message> receiver) {
+  private void replyAfterCommit(Message reply, ReplyReceiver receiver) {
     batcher.awaitOpenBatch(new DeferredReply(receiver, reply, true));
   }
 
-  private void handleConflict(
-      CommitRequest request, RecentChange change, Consumer<Message> receiver) {
+  private void handleConflict(CommitRequest request, RecentChange change, ReplyReceiver receiver) {
     ReadRange read = findChangedRead(request, change);
     if (read != null) {
       hotEntries.recordConflict(change);
-      retries.scheduleRetry(request, read, change, receiver);
+      retries.scheduleRetry(
+          request, RetryClaims.selectClaims(request, read, writeValidator), change, receiver);
     } else {
       Conflict reply =
           new Conflict(change.space(), change.position(), change.revision(), Conflict.NO_GRANT);
@@ -120,8 +119,7 @@ final class CommitHandler {
   }
 
   /** Postpones a commit that would waste another transaction's grant. It is validated again. */
-  private boolean tryDeferCommit(
-      CommitRequest request, ChangeSet changes, Consumer<Message> receiver) {
+  private boolean tryDeferCommit(CommitRequest request, ChangeSet changes, ReplyReceiver receiver) {
     RetryQueue queue = retries.findProtectingQueue(changes);
     if (queue == null || deferredBytes >= MAX_DEFERRED_BYTES) {
       return false;

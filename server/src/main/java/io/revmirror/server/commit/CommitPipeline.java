@@ -89,7 +89,7 @@ public final class CommitPipeline {
    * @param clientId the unit of fair admission, such as a connection
    * @param receiver gets exactly one reply, on the core loop
    */
-  public void submit(long clientId, Message request, Consumer<Message> receiver) {
+  public void submit(long clientId, Message request, ReplyReceiver receiver) {
     scheduler.enqueue(
         clientId,
         request instanceof CommitRequest commit ? RequestSizes.estimateBytes(commit) : 0,
@@ -155,7 +155,7 @@ public final class CommitPipeline {
     retries.close(failure);
   }
 
-  private void handleRequest(long clientId, Message request, Consumer<Message> receiver) {
+  private void handleRequest(long clientId, Message request, ReplyReceiver receiver) {
     switch (request) {
       case CommitRequest commit -> commitHandler.handleCommit(commit, receiver);
       case ResolveRequest resolve -> resolver.resolveOutcome(resolve.transactionId(), receiver);

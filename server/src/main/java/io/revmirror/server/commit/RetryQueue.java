@@ -1,16 +1,16 @@
 package io.revmirror.server.commit;
 
-import io.revmirror.protocol.Message;
-import io.revmirror.protocol.commit.ReadRange;
-import io.revmirror.server.state.RecentChange;
+import io.revmirror.engine.model.KeyRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The transactions that wait to retry after a conflict on one key or range, in arrival order. */
+/**
+ * The retries that contend for one key or range. Waiters are promoted one at a time, in arrival
+ * order. Turns follow the reservations, which promoted waiters of any queue make.
+ */
 final class RetryQueue {
   /** A burst of this size is admitted before its wait can be estimated. */
   private static final int MIN_CAPACITY = 256;
@@ -18,57 +18,74 @@ final class RetryQueue {
   private static final int MAX_CAPACITY = 4096;
   private static final long MAX_EXPECTED_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /**
-   * A transaction whose conflict reply is withheld.
-   *
-   * @param read the key or range of its reads that changed
-   */
-  record Waiter(
-      long sessionId,
-      ReadRange read,
-      RecentChange change,
-      long arrivalNanos,
-      Consumer<Message> receiver) {}
-
-  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private final ArrayDeque<RetryWaiter> waiters = new ArrayDeque<>(2);
+  private final ArrayDeque<RetryWaiter> reservations = new ArrayDeque<>(2);
   private final List<Operation> deferredWrites = new ArrayList<>();
-  private long meanTurnNanos = TimeUnit.MILLISECONDS.toNanos(1);
-  private long turnStartNanos;
-  private @Nullable Waiter holder;
+  private long meanServiceNanos = TimeUnit.MILLISECONDS.toNanos(1);
+  private boolean hasPromotedWaiter;
+  private long promotionNanos;
+
+  /** What the holder of the current turn read, or null between turns. */
+  private @Nullable KeyRange protectedRange;
+
+  int getLength() {
+    return waiters.size() + reservations.size();
+  }
 
   boolean isFull() {
     return waiters.size()
-        >= Math.clamp(MAX_EXPECTED_WAIT_NANOS / meanTurnNanos, MIN_CAPACITY, MAX_CAPACITY);
+        >= Math.clamp(MAX_EXPECTED_WAIT_NANOS / meanServiceNanos, MIN_CAPACITY, MAX_CAPACITY);
   }
 
-  void addWaiter(Waiter waiter) {
+  void addWaiter(RetryWaiter waiter) {
     waiters.add(waiter);
   }
 
-  @Nullable Waiter pollWaiter() {
-    return waiters.poll();
+  /** Removes the oldest waiter, unless the turn of a promoted one has yet to end. */
+  @Nullable RetryWaiter pollPromotableWaiter() {
+    return hasPromotedWaiter ? null : waiters.poll();
   }
 
-  void beginTurn(Waiter waiter, long nowNanos) {
-    holder = waiter;
-    turnStartNanos = nowNanos;
+  void beginPromotion(long nowNanos) {
+    hasPromotedWaiter = true;
+    promotionNanos = nowNanos;
+  }
+
+  void endPromotion(long nowNanos) {
+    hasPromotedWaiter = false;
+    meanServiceNanos += (nowNanos - promotionNanos - meanServiceNanos) / 32;
+  }
+
+  void addReservation(RetryWaiter waiter) {
+    reservations.add(waiter);
+  }
+
+  /** Returns the waiter with the oldest reservation, unless its turn has already begun. */
+  @Nullable RetryWaiter findNextHolder() {
+    return protectedRange == null ? reservations.peek() : null;
+  }
+
+  void beginTurn(KeyRange range) {
+    protectedRange = range;
   }
 
   /** Returns whether a change at {@code position} would make the holder conflict again. */
   boolean isProtected(byte[] position) {
-    return holder != null && holder.read().range().contains(position);
+    return protectedRange != null && protectedRange.contains(position);
   }
 
   void deferWrite(Operation write) {
     deferredWrites.add(write);
   }
 
-  /** Ends the holder's turn and returns the writes that it deferred. */
-  List<Operation> endTurn(long nowNanos) {
-    holder = null;
-    meanTurnNanos += (nowNanos - turnStartNanos - meanTurnNanos) / 32;
+  List<Operation> drainDeferredWrites() {
     List<Operation> released = List.copyOf(deferredWrites);
     deferredWrites.clear();
     return released;
+  }
+
+  void endTurn() {
+    protectedRange = null;
+    reservations.remove();
   }
 }

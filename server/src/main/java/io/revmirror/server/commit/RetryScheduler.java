@@ -5,7 +5,6 @@ import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
-import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.ReadRange;
@@ -17,8 +16,11 @@ import io.revmirror.server.state.RecentChange;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.PendingState;
 import io.revmirror.server.validation.RowChange;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -26,6 +28,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets transactions that conflict on the same key or range retry one at a time, in FIFO order.
+ *
+ * <p>A transaction waits in the longest queue among its {@linkplain RetryClaims claims}. At its
+ * head it reserves all of them in one step, and its turn begins when it is first in each. All
+ * queues order reservations alike, so there is no deadlock. A turn on one claim alone would be
+ * wasted whenever a second one is busy.
  *
  * <p>A turn begins by sending the withheld conflict reply with a grant. Until the retry arrives or
  * the grant expires, other commits that would change what the holder read are deferred. They run
@@ -36,14 +43,13 @@ final class RetryScheduler {
   private static final int MAX_WAITER_COUNT = 1 << 16;
   private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** Limited scans of one entry differ only in their ends, so they share a queue. */
-  private static final Comparator<ReadRange> BY_START =
-      Comparator.comparingInt(ReadRange::space)
-          .thenComparing(read -> read.range().from(), Keys.ORDER);
+  private record Grant(RetryWaiter holder, Cancellable expiry) {}
 
-  private record Grant(ReadRange read, RetryQueue queue, Cancellable expiry) {}
+  private final TreeMap<ReadRange, RetryQueue> queues = new TreeMap<>(RetryClaims.BY_START);
 
-  private final TreeMap<ReadRange, RetryQueue> queues = new TreeMap<>(BY_START);
+  /** The waiters whose turn has not begun. */
+  private final Map<Long, RetryWaiter> waitersByArrivalIndex = new LinkedHashMap<>();
+
   private final Map<Long, Grant> grantsByToken = new TreeMap<>();
   private final GrantDurations durations = new GrantDurations();
   private final PendingState pending;
@@ -53,7 +59,7 @@ final class RetryScheduler {
   private final Consumer<Operation> priorityLane;
   private final long startNanos;
   private long lastToken;
-  private int waiterCount;
+  private long arrivalCount;
 
   /**
    * Creates a scheduler whose {@code priorityLane} runs operations in order, before new requests.
@@ -72,24 +78,28 @@ final class RetryScheduler {
     this.startNanos = environment.nanoTime();
   }
 
-  /** Replies to a conflict on {@code read} when its turn comes, or at once with OVERLOADED. */
+  /** Replies to a conflict when its turn on {@code claims} comes, or at once with OVERLOADED. */
   void scheduleRetry(
-      CommitRequest request, ReadRange read, RecentChange change, Consumer<Message> receiver) {
-    RetryQueue queue = queues.get(read);
+      CommitRequest request,
+      NavigableSet<ReadRange> claims,
+      RecentChange change,
+      ReplyReceiver receiver) {
+    ReadRange queuedClaim = Collections.max(claims, Comparator.comparingInt(this::getQueueLength));
+    RetryQueue queue = queues.get(queuedClaim);
     boolean hasWaitedBefore = request.grantToken() != Conflict.NO_GRANT;
-    if (waiterCount >= MAX_WAITER_COUNT || (queue != null && queue.isFull() && !hasWaitedBefore)) {
+    if (waitersByArrivalIndex.size() + grantsByToken.size() >= MAX_WAITER_COUNT
+        || (queue != null && queue.isFull() && !hasWaitedBefore)) {
       receiver.accept(createOverloadFailure(change));
       return;
     }
-    waiterCount++;
+    long sessionId = request.transactionId().sessionId();
     var waiter =
-        new RetryQueue.Waiter(
-            request.transactionId().sessionId(), read, change, getElapsedNanos(), receiver);
-    if (queue != null) {
-      queue.addWaiter(waiter);
-    } else {
-      beginTurn(queues.computeIfAbsent(read, _ -> new RetryQueue()), waiter, change.revision());
-    }
+        new RetryWaiter(
+            arrivalCount++, getElapsedNanos(), sessionId, claims, queuedClaim, change, receiver);
+    waitersByArrivalIndex.put(waiter.arrivalIndex(), waiter);
+    getQueue(queuedClaim).addWaiter(waiter);
+    // Only this waiter can begin a turn now, and nothing it read changed after that revision.
+    promoteNextWaiter(getQueue(queuedClaim), change.revision());
   }
 
   /**
@@ -137,27 +147,52 @@ final class RetryScheduler {
   void close(Failure refusal) {
     grantsByToken.values().forEach(grant -> grant.expiry().cancel());
     grantsByToken.clear();
+    waitersByArrivalIndex.values().forEach(waiter -> waiter.receiver().accept(refusal));
     for (RetryQueue queue : queues.values()) {
-      queue.endTurn(getElapsedNanos()).forEach(write -> write.refuse(refusal));
-      for (var waiter = queue.pollWaiter(); waiter != null; waiter = queue.pollWaiter()) {
-        waiter.receiver().accept(refusal);
-      }
+      queue.drainDeferredWrites().forEach(write -> write.refuse(refusal));
     }
   }
 
-  private void beginTurn(RetryQueue queue, RetryQueue.Waiter waiter, long revision) {
-    queue.beginTurn(waiter, getElapsedNanos());
+  private void promoteNextWaiter(RetryQueue queue, long revision) {
+    for (var waiter = queue.pollPromotableWaiter();
+        waiter != null;
+        waiter = queue.pollPromotableWaiter()) {
+      if (getElapsedNanos() - waiter.arrivalNanos() > MAX_WAIT_NANOS) {
+        waitersByArrivalIndex.remove(waiter.arrivalIndex());
+        waiter.receiver().accept(createOverloadFailure(waiter.change()));
+        continue;
+      }
+      queue.beginPromotion(getElapsedNanos());
+      for (ReadRange claim : waiter.claims()) {
+        getQueue(claim).addReservation(waiter);
+      }
+      beginTurnIfFirst(waiter, revision);
+    }
+  }
+
+  private void beginTurnIfFirst(RetryWaiter waiter, long revision) {
+    for (ReadRange claim : waiter.claims()) {
+      RetryWaiter nextHolder = getQueue(claim).findNextHolder();
+      if (nextHolder == null || nextHolder.arrivalIndex() != waiter.arrivalIndex()) {
+        return;
+      }
+    }
+    waitersByArrivalIndex.remove(waiter.arrivalIndex());
+    waiter.claims().forEach(claim -> getQueue(claim).beginTurn(claim.range()));
+    if (!batcher.isApplied(revision)) {
+      waiter.receiver().announceRetry(revision);
+    }
     batcher.awaitRevision(
-        revision, BatchWaiter.of(() -> sendGrant(queue, waiter, revision), waiter.receiver()));
+        revision, BatchWaiter.of(() -> sendGrant(waiter, revision), waiter.receiver()));
   }
 
   /** The token is the time of the grant, so that even a late retry tells how long it took. */
-  private void sendGrant(RetryQueue queue, RetryQueue.Waiter waiter, long revision) {
+  private void sendGrant(RetryWaiter waiter, long revision) {
     long token = Math.max(lastToken + 1, getElapsedNanos());
     lastToken = token;
     Cancellable expiry =
         coreLoop.schedule(durations.getGrantNanos(waiter.sessionId()), () -> endTurn(token));
-    grantsByToken.put(token, new Grant(waiter.read(), queue, expiry));
+    grantsByToken.put(token, new Grant(waiter, expiry));
     RecentChange change = waiter.change();
     waiter.receiver().accept(new Conflict(change.space(), change.position(), revision, token));
   }
@@ -167,23 +202,40 @@ final class RetryScheduler {
     if (grant == null) {
       return false;
     }
-    waiterCount--;
     grant.expiry().cancel();
-    grant.queue().endTurn(getElapsedNanos()).forEach(priorityLane);
-    priorityLane.accept(Operation.of(() -> beginNextTurn(grant.read(), grant.queue()), _ -> {}));
+    for (ReadRange claim : grant.holder().claims()) {
+      getQueue(claim).drainDeferredWrites().forEach(priorityLane);
+    }
+    // No new request runs before the priority lane is empty, so none is deferred in between.
+    priorityLane.accept(Operation.of(() -> releaseClaims(grant.holder()), _ -> {}));
     return true;
   }
 
-  private void beginNextTurn(ReadRange read, RetryQueue queue) {
-    for (var waiter = queue.pollWaiter(); waiter != null; waiter = queue.pollWaiter()) {
-      if (getElapsedNanos() - waiter.arrivalNanos() <= MAX_WAIT_NANOS) {
-        beginTurn(queue, waiter, pending.getRevision());
-        return;
+  private void releaseClaims(RetryWaiter holder) {
+    holder.claims().forEach(claim -> getQueue(claim).endTurn());
+    for (ReadRange claim : holder.claims()) {
+      RetryWaiter nextHolder = getQueue(claim).findNextHolder();
+      if (nextHolder != null) {
+        beginTurnIfFirst(nextHolder, pending.getRevision());
       }
-      waiterCount--;
-      waiter.receiver().accept(createOverloadFailure(waiter.change()));
     }
-    queues.remove(read);
+    RetryQueue queue = getQueue(holder.queuedClaim());
+    queue.endPromotion(getElapsedNanos());
+    promoteNextWaiter(queue, pending.getRevision());
+    for (ReadRange claim : holder.claims()) {
+      if (getQueueLength(claim) == 0) {
+        queues.remove(claim);
+      }
+    }
+  }
+
+  private RetryQueue getQueue(ReadRange claim) {
+    return queues.computeIfAbsent(claim, _ -> new RetryQueue());
+  }
+
+  private int getQueueLength(ReadRange claim) {
+    RetryQueue queue = queues.get(claim);
+    return queue == null ? 0 : queue.getLength();
   }
 
   private Failure createOverloadFailure(RecentChange change) {

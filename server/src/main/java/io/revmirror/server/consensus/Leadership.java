@@ -6,9 +6,9 @@ import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.server.commit.CommitPipeline;
+import io.revmirror.server.commit.ReplyReceiver;
 import io.revmirror.server.stream.History;
 import io.revmirror.server.validation.CommitException;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +44,7 @@ public final class Leadership {
   }
 
   /** See {@link CommitPipeline#submit}. */
-  public void submitRequest(long clientId, Message request, Consumer<Message> receiver) {
+  public void submitRequest(long clientId, Message request, ReplyReceiver receiver) {
     if (pipeline == null) {
       receiver.accept(notLeader);
     } else {

@@ -24,6 +24,7 @@ import io.revmirror.protocol.snapshot.SnapshotRequest;
 import io.revmirror.protocol.stream.StreamDemand;
 import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.server.admin.AdminService;
+import io.revmirror.server.commit.ReplyReceiver;
 import io.revmirror.server.commit.RequestSizes;
 import io.revmirror.server.consensus.RaftDriver;
 import io.revmirror.server.stream.Subscription;
@@ -158,11 +159,7 @@ final class ClientConnection {
   }
 
   private void submitToPipeline(Message request, Consumer<Message> receiver) {
-    Consumer<Message> batchedReceiver =
-        reply ->
-            store
-                .getReplyBatcher()
-                .addReply(connection.getEventLoop(), () -> receiver.accept(reply));
+    ReplyReceiver batchedReceiver = store.getReplyBatcher().createReceiver(connection, receiver);
     driver
         .getContext()
         .coreLoop()

@@ -1,10 +1,15 @@
 package io.revmirror.server.service;
 
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.stream.StreamDemand;
+import io.revmirror.server.commit.ReplyReceiver;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Hands the replies of one core-loop iteration to each client loop as one task. Waking a thread
@@ -18,7 +23,26 @@ final class ReplyBatcher {
     this.coreLoop = coreLoop;
   }
 
-  void addReply(EventLoop clientLoop, Runnable replySender) {
+  /**
+   * Returns a receiver that passes the reply to {@code sender} on the loop of {@code connection}.
+   */
+  ReplyReceiver createReceiver(Connection connection, Consumer<Message> sender) {
+    return new ReplyReceiver() {
+      @Override
+      public void accept(Message reply) {
+        addReply(connection.getEventLoop(), () -> sender.accept(reply));
+      }
+
+      @Override
+      public void announceRetry(long revision) {
+        StreamDemand demand = new StreamDemand(revision, 0);
+        addReply(
+            connection.getEventLoop(), () -> connection.send(Connection.PUSH_REQUEST_ID, demand));
+      }
+    };
+  }
+
+  private void addReply(EventLoop clientLoop, Runnable replySender) {
     if (repliesByLoop.isEmpty()) {
       coreLoop.execute(this::flushReplies);
     }

@@ -13,6 +13,7 @@ import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.read.CloseView;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
+import io.revmirror.protocol.stream.StreamDemand;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +53,7 @@ public final class ClusterConnections {
   private final List<NodeLink> configuredLinks;
   private final Map<Endpoint, NodeLink> discoveredLinks = new LinkedHashMap<>();
   private final List<Runnable> changeHandlers = new ArrayList<>();
+  private Consumer<StreamDemand> demandHandler = _ -> {};
 
   private List<NodeLink> connectedLinks = List.of();
   private @Nullable UUID clusterId;
@@ -71,6 +74,11 @@ public final class ClusterConnections {
   /** Calls {@code handler} after any change of connections, leader or cluster id. */
   public void addChangeHandler(Runnable handler) {
     changeHandlers.add(handler);
+  }
+
+  /** Passes on the leader's announcements of revisions that a retry will wait for. */
+  public void setDemandHandler(Consumer<StreamDemand> handler) {
+    demandHandler = handler;
   }
 
   public @Nullable UUID getClusterId() {
@@ -248,7 +256,8 @@ public final class ClusterConnections {
   }
 
   private NodeLink createLink(Endpoint endpoint) {
-    return new NodeLink(context, endpoint, this::onLinkChanged);
+    return new NodeLink(
+        context, endpoint, this::onLinkChanged, demand -> demandHandler.accept(demand));
   }
 
   private Stream<NodeLink> streamLinks() {

@@ -13,10 +13,12 @@ import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.rpc.RpcListener;
+import io.revmirror.protocol.stream.StreamDemand;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The connection to one endpoint, redialed with back-off while it is down. Loop-confined. */
@@ -27,6 +29,7 @@ public final class NodeLink implements RpcListener {
   private final ClientContext context;
   private final Endpoint endpoint;
   private final Runnable changeHandler;
+  private final Consumer<StreamDemand> demandHandler;
 
   private @Nullable RpcConnection connection;
   private @Nullable RpcException lastFailure;
@@ -39,10 +42,15 @@ public final class NodeLink implements RpcListener {
   private long connectedNanos;
   private OptionalLong suspectedNanos = OptionalLong.empty();
 
-  NodeLink(ClientContext context, Endpoint endpoint, Runnable changeHandler) {
+  NodeLink(
+      ClientContext context,
+      Endpoint endpoint,
+      Runnable changeHandler,
+      Consumer<StreamDemand> demandHandler) {
     this.context = context;
     this.endpoint = endpoint;
     this.changeHandler = changeHandler;
+    this.demandHandler = demandHandler;
     this.nextDialNanos = context.getNanoTime();
   }
 
@@ -87,6 +95,8 @@ public final class NodeLink implements RpcListener {
     if (message instanceof Topology pushed) {
       topology = pushed;
       changeHandler.run();
+    } else if (message instanceof StreamDemand demand) {
+      demandHandler.accept(demand);
     }
   }
 

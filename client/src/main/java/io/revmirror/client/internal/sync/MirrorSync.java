@@ -76,6 +76,7 @@ public final class MirrorSync implements Replica.Observer, StreamFollower.Observ
         new ReplicaWaiters(context, cluster, replica, prober::requestProbe, follower::sendDemand);
     context.addComponent(this::onTick, this::onClose);
     cluster.addChangeHandler(this::reconcileCopy);
+    cluster.setDemandHandler(follower::sendDemand);
   }
 
   public ReadBackend createBackend() {

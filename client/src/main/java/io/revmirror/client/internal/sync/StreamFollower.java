@@ -82,6 +82,8 @@ final class StreamFollower implements RpcListener {
   /** The client session whose commits the source already sends without coalescing, or 0. */
   private long demandedSessionId;
 
+  private long demandedRevision;
+
   StreamFollower(
       ClientContext context, ClusterConnections cluster, Replica replica, Observer observer) {
     this.context = context;
@@ -114,9 +116,14 @@ final class StreamFollower implements RpcListener {
 
   void sendDemand(StreamDemand demand) {
     boolean isOwnCommit = demand.sessionId() != 0;
-    if (source == null || (isOwnCommit && demand.sessionId() == demandedSessionId)) {
+    boolean isRedundant =
+        isOwnCommit
+            ? demand.sessionId() == demandedSessionId
+            : demand.revision() <= demandedRevision;
+    if (source == null || isRedundant) {
       return;
     }
+    demandedRevision = Math.max(demandedRevision, demand.revision());
     source.connection().push(demand);
     if (isOwnCommit) {
       demandedSessionId = demand.sessionId();
@@ -231,6 +238,7 @@ final class StreamFollower implements RpcListener {
     source = new Source(link, connection, new SourceMonitor());
     sourceNodeId = link.getNodeId();
     demandedSessionId = 0;
+    demandedRevision = 0;
     Subscribe request =
         new Subscribe(engine.getRevision(), engine.getWriterView().getHistoryHash());
     Futures.handleReply(

@@ -1,0 +1,67 @@
+package io.revmirror.server.commit;
+
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.commit.ReadRange;
+import io.revmirror.server.validation.ChangeSet;
+import io.revmirror.server.validation.CommitException;
+import io.revmirror.server.validation.WriteValidator;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/**
+ * Selects what a retry needs to itself: the read that conflicted, and every read that the
+ * transaction also changes. Other reads are left out, or a row that all transactions read would
+ * make all retries take turns.
+ */
+final class RetryClaims {
+  /** Limited scans of one entry differ only in their ends, so they are one claim. */
+  static final Comparator<ReadRange> BY_START =
+      Comparator.comparingInt(ReadRange::space)
+          .thenComparing(read -> read.range().from(), Keys.ORDER);
+
+  /** A larger transaction claims only the read that conflicted, which bounds the work per retry. */
+  private static final int MAX_OPERATION_COUNT = 64;
+
+  private RetryClaims() {}
+
+  static NavigableSet<ReadRange> selectClaims(
+      CommitRequest request, ReadRange changedRead, WriteValidator writeValidator) {
+    NavigableSet<ReadRange> claims = new TreeSet<>(BY_START);
+    claims.add(changedRead);
+    int readCount = request.readKeys().size() + request.readRanges().size();
+    if (readCount > 1 && readCount + request.writes().size() <= MAX_OPERATION_COUNT) {
+      try {
+        addChangedReads(
+            request, writeValidator.validateWrites(List.of(), request.writes()), claims);
+      } catch (CommitException _) {
+        // The writes came from stale reads. If the retry's are invalid too, it is rejected then.
+      }
+    }
+    return claims;
+  }
+
+  private static void addChangedReads(
+      CommitRequest request, ChangeSet changes, NavigableSet<ReadRange> claims) {
+    List<ReadRange> reads = new ArrayList<>(request.readRanges());
+    for (byte[] key : request.readKeys()) {
+      reads.add(new ReadRange(Keys.ROW_SPACE, KeyRange.ofKey(key)));
+    }
+    reads.removeIf(read -> !isChangedBy(changes, read));
+    claims.addAll(reads);
+  }
+
+  private static boolean isChangedBy(ChangeSet changes, ReadRange read) {
+    return read.space() == Keys.ROW_SPACE
+        ? changes.rowChanges().stream().anyMatch(change -> read.range().contains(change.key()))
+        : changes.memberChanges().stream()
+            .anyMatch(
+                change ->
+                    change.index().id() == read.space()
+                        && read.range().contains(change.buildPosition()));
+  }
+}
