@@ -14,6 +14,8 @@ import io.revmirror.protocol.commit.Conflict;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -93,6 +95,45 @@ class RetryGrantTest {
     assertFailure(conflicts.getLast().resultNow(), ErrorCode.NO_QUORUM);
     assertFailure(blindWrite.resultNow(), ErrorCode.NO_QUORUM);
     assertThat(leader.commitNext()).isFalse();
+  }
+
+  @Test
+  void retriesOnOverlappingPairsOfKeysEachSucceedAtOnce() {
+    session.beginTransaction().putRow("k0", "0").putRow("k1", "0").putRow("k2", "0").expectCommit();
+    Map<Integer, CompletableFuture<Message>> conflicts = new TreeMap<>();
+    for (int index = 0; index < 12; index++) {
+      conflicts.put(index, updateKeyPair(staleRevision, index).submit());
+    }
+    while (!conflicts.isEmpty()) {
+      List<Integer> granted =
+          conflicts.keySet().stream().filter(index -> conflicts.get(index).isDone()).toList();
+      assertThat(granted).hasSize(1);
+      Conflict grant = (Conflict) conflicts.remove(granted.getFirst()).resultNow();
+      updateKeyPair(grant.revision(), granted.getFirst()).useGrant(grant).expectCommit();
+    }
+  }
+
+  @Test
+  void retriesThatOnlyReadTheSameKeyRunConcurrently() {
+    session.beginTransaction().putRow("k0", "0").putRow("k1", "0").expectCommit();
+    for (String key : List.of("k0", "k1")) {
+      assertThat(
+              session
+                  .beginTransactionAt(staleRevision)
+                  .readKey("settings")
+                  .readKey(key)
+                  .putRow(key, "1")
+                  .submit())
+          .isDone();
+    }
+  }
+
+  private TestTransaction updateKeyPair(long readRevision, int index) {
+    TestTransaction transaction = session.beginTransactionAt(readRevision);
+    for (String key : List.of("k" + index % 3, "k" + (index + 1) % 3)) {
+      transaction.readKey(key).putRow(key, String.valueOf(index));
+    }
+    return transaction;
   }
 
   private TestTransaction addDevice(TestTransaction transaction) {
