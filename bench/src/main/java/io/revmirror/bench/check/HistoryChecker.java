@@ -30,6 +30,7 @@ public final class HistoryChecker {
   private final StoreModel model;
   private long modelRevision;
   private boolean unrecordedRevisionsAllowed;
+  private boolean undoneChangesAllowed;
 
   /** Creates a checker from a {@code model} that holds the store's rows at {@code revision}. */
   public HistoryChecker(StoreModel model, long revision) {
@@ -43,6 +44,14 @@ public final class HistoryChecker {
    */
   public void setUnrecordedRevisionsAllowed(boolean allowed) {
     unrecordedRevisionsAllowed = allowed;
+  }
+
+  /**
+   * Accepts a commit whose reads changed and changed back. That is serializable but weaker than P3;
+   * etcd cannot detect that an absent key was created and deleted again.
+   */
+  public void setUndoneChangesAllowed(boolean allowed) {
+    undoneChangesAllowed = allowed;
   }
 
   /**
@@ -108,7 +117,7 @@ public final class HistoryChecker {
         violations.addViolation(
             "%s: %s, but the expected result is %d"
                 .formatted(describeRecord(record), operation, expected));
-      } else if (changeRevision > record.readRevision()) {
+      } else if (changeRevision > record.readRevision() && !undoneChangesAllowed) {
         violations.addViolation(
             "%s: %s conflicts with revision %d"
                 .formatted(describeRecord(record), operation, changeRevision));

@@ -13,6 +13,7 @@ import io.revmirror.bench.system.ResourceStack;
 import io.revmirror.bench.system.SyncTimer;
 import io.revmirror.bench.system.TemporaryDirectory;
 import io.revmirror.bench.system.Timing;
+import io.revmirror.bench.worker.TargetName;
 import io.revmirror.bench.worker.WorkerRole;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -52,6 +53,7 @@ final class RunSetup {
 
     long loadStartNanos = System.nanoTime();
     HistoryChecker checker = new DatasetLoader(dataset, writer).prepareStore();
+    checker.setUndoneChangesAllowed(options.target == TargetName.ETCD);
     report.putNumber("load_seconds", Timing.getSecondsSince(loadStartNanos));
 
     long mirrorStartNanos = System.nanoTime();

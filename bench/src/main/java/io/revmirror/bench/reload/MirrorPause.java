@@ -14,7 +14,7 @@ import java.util.List;
  * Pauses mirrors when measurement starts, compacts the history that they miss, and resumes them.
  */
 final class MirrorPause implements Coordinator.PhaseAction {
-  private static final Duration COMPACTION_TIMEOUT = Duration.ofMinutes(10);
+  static final Duration COMPACTION_TIMEOUT = Duration.ofMinutes(10);
 
   private final Coordinator coordinator;
   private final AdminClient admin;

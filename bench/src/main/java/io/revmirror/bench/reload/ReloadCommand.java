@@ -64,6 +64,12 @@ public final class ReloadCommand extends ScenarioCommand {
           "Let cold mirrors pass chunks to each other, on free ports or on consecutive ones from BASE_PORT.")
   private @Nullable Integer peerBasePort;
 
+  @Option(
+      names = "--compact-first",
+      description =
+          "Compact before the phase, so that a cold start loads a snapshot and little history.")
+  private boolean compactsFirst;
+
   @Override
   protected void validateOptions() {
     if (peerBasePort != null && mode != Mode.COLD) {
@@ -91,6 +97,9 @@ public final class ReloadCommand extends ScenarioCommand {
   @Override
   protected Report runScenario(Coordinator coordinator) throws Exception {
     try (AdminClient admin = coordinator.getStore().openAdminClient()) {
+      if (compactsFirst) {
+        admin.compact(MirrorPause.COMPACTION_TIMEOUT).get();
+      }
       return measureReload(coordinator, admin);
     }
   }
@@ -107,6 +116,7 @@ public final class ReloadCommand extends ScenarioCommand {
     }
     Report report = new Report();
     report.putValue("mode", mode.name().toLowerCase(Locale.ROOT));
+    report.putValue("compacted_first", compactsFirst);
     report.putValue("reloading_mirrors", reloadingMirrorCount);
     ClusterStatus initialStatus = admin.getStatus().get();
     PhaseResult result;
