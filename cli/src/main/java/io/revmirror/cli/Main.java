@@ -1,12 +1,14 @@
 package io.revmirror.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.revmirror.cli.admin.RestoreCommand;
 import io.revmirror.cli.certs.CertsCommand;
 import io.revmirror.cli.cluster.ClusterCommand;
 import io.revmirror.cli.command.CommandRunner;
 import io.revmirror.cli.command.Invocation;
+import io.revmirror.cli.command.VersionCommand;
 import io.revmirror.cli.demo.DemoCommand;
 import io.revmirror.cli.server.FormatCommand;
 import io.revmirror.cli.server.ServerCommand;
@@ -15,6 +17,7 @@ import io.revmirror.cli.transfer.TransferCommands;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
+import picocli.CommandLine.Command;
 
 /** The entry point of the {@code revmirror} command. */
 public final class Main {
@@ -30,9 +33,21 @@ public final class Main {
   /** Runs one command line and returns its exit code. */
   public static int runCommand(PrintWriter output, PrintWriter errorOutput, String... arguments) {
     try (Invocation invocation = new Invocation()) {
-      return new CommandRunner(invocation, getCommandTypes(), output, errorOutput)
-          .runCommand(arguments);
+      return new CommandRunner(invocation, selectCommandTypes(arguments), output, errorOutput)
+          .runProcessArguments(arguments);
     }
+  }
+
+  /** Returns only the named command if there is one: each type adds to the start-up time. */
+  private static List<Class<?>> selectCommandTypes(String[] arguments) {
+    String name = arguments.length > 0 ? arguments[0] : "";
+    List<Class<?>> types = getCommandTypes();
+    for (Class<?> type : types) {
+      if (requireNonNull(type.getAnnotation(Command.class)).name().equals(name)) {
+        return List.of(type);
+      }
+    }
+    return types;
   }
 
   private static List<Class<?>> getCommandTypes() {
@@ -46,6 +61,7 @@ public final class Main {
     types.add(RestoreCommand.class);
     types.add(ServerCommand.class);
     types.add(DemoCommand.class);
+    types.add(VersionCommand.class);
     return types;
   }
 }

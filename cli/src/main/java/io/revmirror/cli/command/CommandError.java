@@ -55,6 +55,8 @@ record CommandError(ErrorCode error, String message, @Nullable String transactio
   }
 
   private static boolean isWrapper(Throwable exception) {
-    return exception instanceof CompletionException || exception instanceof ExecutionException;
+    return exception instanceof CompletionException
+        || exception instanceof ExecutionException
+        || exception instanceof PartialResultException;
   }
 }

@@ -25,6 +25,7 @@ public final class CommandRunner {
         .setOut(output)
         .setErr(errorOutput)
         .setExpandAtFiles(false) // A key or value that starts with '@' is not a file name.
+        .setPosixClusteredShortOptionsAllowed(false) // The value -hello is not the option -h.
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(100)
         .registerConverter(Endpoint.class, Endpoint::parse)
@@ -37,19 +38,40 @@ public final class CommandRunner {
     return commandLine.execute(arguments);
   }
 
+  /**
+   * Like {@link #runCommand}, for arguments that the JVM decoded. It replaces invalid UTF-8 with
+   * U+FFFD, which would address or store other bytes than the caller passed.
+   */
+  public int runProcessArguments(String... arguments) {
+    for (int index = 0; index < arguments.length; index++) {
+      if (arguments[index].contains("\uFFFD")) {
+        String message =
+            "argument %d is not UTF-8 or contains U+FFFD; use --value-file or import for such bytes"
+                .formatted(index + 1);
+        printError(
+            new CommandError(ErrorCode.INVALID_REQUEST, message, null), isJsonRequested(arguments));
+        return ExitCode.USAGE;
+      }
+    }
+    return runCommand(arguments);
+  }
+
   /** Prints {@code exception} as the result of a command and returns the exit code. */
   public int reportFailure(Exception exception) {
     CommandError error = CommandError.fromException(exception);
     if (error.error() == ErrorCode.INTERNAL) {
       exception.printStackTrace(commandLine.getErr());
     }
-    printError(error, invocation.isJson());
+    if (exception instanceof PartialResultException) {
+      commandLine.getOut().println("," + Json.toLine(error).substring("{".length()));
+    } else {
+      printError(error, invocation.isJson());
+    }
     return ExitCode.SOFTWARE;
   }
 
   private int reportUsageError(ParameterException exception, String[] arguments) {
-    // Parsing may have stopped before it reached --json.
-    boolean isJson = invocation.isJson() || List.of(arguments).contains("--json");
+    boolean isJson = isJsonRequested(arguments);
     printError(
         new CommandError(ErrorCode.INVALID_REQUEST, String.valueOf(exception.getMessage()), null),
         isJson);
@@ -57,6 +79,11 @@ public final class CommandRunner {
       exception.getCommandLine().usage(commandLine.getErr());
     }
     return ExitCode.USAGE;
+  }
+
+  /** Parsing may have stopped before it reached {@code --json}. */
+  private boolean isJsonRequested(String[] arguments) {
+    return invocation.isJson() || List.of(arguments).contains("--json");
   }
 
   private void printError(CommandError error, boolean isJson) {

@@ -36,13 +36,20 @@ public final class DocumentReader {
   }
 
   private static String readText(Path file) throws IOException {
+    if (Files.isDirectory(file)) {
+      throw new IllegalArgumentException(file + " is a directory");
+    }
     try (InputStream input = Files.newInputStream(file)) {
       byte[] bytes = input.readNBytes(MAX_DOCUMENT_BYTES + 1);
       if (bytes.length > MAX_DOCUMENT_BYTES) {
         throw new CommandException(
             ErrorCode.LIMIT_EXCEEDED, file + " exceeds " + MAX_DOCUMENT_BYTES + " bytes");
       }
-      return TerminalText.decodeDocument(file.toString(), bytes);
+      String text = TerminalText.decodeDocument(file.toString(), bytes);
+      if (text.isBlank()) {
+        throw new IllegalArgumentException(file + " is empty");
+      }
+      return text;
     }
   }
 

@@ -67,6 +67,10 @@ public final class Invocation implements AutoCloseable {
     return isJson || (shell != null && shell.isJson);
   }
 
+  public boolean isInShell() {
+    return shell != null;
+  }
+
   public List<Endpoint> getEndpoints() {
     String text = getConnectionOptions().endpoints;
     return Endpoint.parseList(

@@ -1,6 +1,7 @@
 package io.revmirror.cli.command;
 
 import io.revmirror.client.Client;
+import io.revmirror.protocol.ErrorCode;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.ExitCode;
@@ -30,6 +31,13 @@ public abstract class Subcommand implements Callable<Integer> {
   /** Returns standard output, which is for results only. */
   protected final PrintWriter getOutput() {
     return spec.commandLine().getOut();
+  }
+
+  /** Flushes standard output, and fails if any write to it has failed. */
+  protected final void requireWritableOutput() {
+    if (getOutput().checkError()) {
+      throw new CommandException(ErrorCode.STORAGE_FAILURE, "cannot write to standard output");
+    }
   }
 
   /** Returns standard error, which is for progress and diagnostics. */

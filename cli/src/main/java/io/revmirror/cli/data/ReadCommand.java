@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import io.revmirror.cli.command.Json;
+import io.revmirror.cli.command.PartialResultException;
 import io.revmirror.cli.command.Subcommand;
 import io.revmirror.cli.command.TerminalText;
 import io.revmirror.client.Row;
@@ -18,6 +19,7 @@ import picocli.CommandLine.Option;
 
 /** A command that streams rows of one revision to standard output. */
 abstract class ReadCommand extends Subcommand {
+  private static final int OUTPUT_CHECK_INTERVAL_ROWS = 1024;
   private static final ObjectWriter ROW_WRITER =
       Json.MAPPER.writer().without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE);
 
@@ -62,7 +64,16 @@ abstract class ReadCommand extends Subcommand {
     generator.writeStartObject();
     generator.writeNumberField("revision", view.getRevision());
     generator.writeArrayFieldStart("rows");
-    readRows(view, row -> writeRow(generator, row));
+    try {
+      printRows(view, row -> writeRow(generator, row));
+    } catch (RuntimeException e) {
+      if (generator.getOutputContext().getEntryCount() == 0) {
+        throw e;
+      }
+      generator.writeEndArray();
+      generator.flush();
+      throw new PartialResultException(e);
+    }
     generator.writeEndArray();
     generator.writeEndObject();
     generator.flush();
@@ -79,18 +90,29 @@ abstract class ReadCommand extends Subcommand {
 
   private void printText(View view) {
     PrintWriter output = getOutput();
+    long rowCount = printRows(view, row -> output.print(formatRow(row)));
+    output.println(formatSummary(rowCount, view));
+  }
+
+  private static String formatRow(Row<byte[]> row) {
+    return TerminalText.formatBytes(row.rawKey())
+        + "\t"
+        + TerminalText.formatBytes(row.value())
+        + "\n";
+  }
+
+  /** Returns the row count. It stops reading once the output fails, as a closed pipe does. */
+  private long printRows(View view, Consumer<Row<byte[]>> printer) {
     AtomicLong rowCount = new AtomicLong();
     readRows(
         view,
         row -> {
-          rowCount.incrementAndGet();
-          output.print(
-              TerminalText.formatBytes(row.rawKey())
-                  + "\t"
-                  + TerminalText.formatBytes(row.value())
-                  + "\n");
+          printer.accept(row);
+          if (rowCount.incrementAndGet() % OUTPUT_CHECK_INTERVAL_ROWS == 0) {
+            requireWritableOutput();
+          }
         });
-    output.println(formatSummary(rowCount.get(), view));
+    return rowCount.get();
   }
 
   static String formatSummary(long rowCount, View view) {

@@ -25,6 +25,10 @@ final class TransactionCommand extends WriteCommand {
 
   @Override
   CommitResult<?> commitWrites() throws IOException {
+    if (file.equals("-") && getInvocation().isInShell()) {
+      throw new IllegalArgumentException(
+          "standard input holds the shell's commands; pass a file to txn");
+    }
     TransactionFile transactionFile =
         TransactionFile.readFrom(Path.of(file.equals("-") ? "/dev/stdin" : file));
     return getClient().write(transactionFile::addTo);

@@ -10,6 +10,7 @@ import io.revmirror.cli.command.TerminalText;
 import io.revmirror.cli.data.DataCommands;
 import io.revmirror.client.Client;
 import io.revmirror.client.Mirror;
+import io.revmirror.client.MirrorStatistics;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.UnavailableException;
 import java.io.BufferedReader;
@@ -25,7 +26,7 @@ import picocli.CommandLine.Option;
 /** Runs one client command for each input line. A failed line does not end the shell. */
 @Command(name = "shell", description = "Run client commands from standard input, one on each line.")
 public final class ShellCommand extends Subcommand {
-  private static final Duration INITIAL_LOAD_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration LOAD_PROGRESS_TIMEOUT = Duration.ofSeconds(3);
 
   @Option(names = "--mirror", description = "Read from and commit through an embedded mirror.")
   boolean usesMirror;
@@ -59,12 +60,26 @@ public final class ShellCommand extends Subcommand {
     }
     Mirror mirror =
         Mirror.builder().endpoints(options.getEndpoints()).tls(options.getTlsConfig()).start();
-    try {
-      mirror.waitUntilReady(INITIAL_LOAD_TIMEOUT);
-    } catch (UnavailableException e) {
-      getErrorOutput().println("Reads fail until the mirror has loaded: " + e.getMessage());
-    }
+    waitWhileLoading(mirror);
     return mirror;
+  }
+
+  /** Delays the first line, so that piped reads succeed, unless the mirror makes no progress. */
+  private void waitWhileLoading(Mirror mirror) {
+    while (true) {
+      MirrorStatistics before = mirror.getStatistics();
+      try {
+        mirror.waitUntilReady(LOAD_PROGRESS_TIMEOUT);
+        return;
+      } catch (UnavailableException e) {
+        MirrorStatistics after = mirror.getStatistics();
+        if (after.revision() == before.revision()
+            && after.snapshotBytes() == before.snapshotBytes()) {
+          getErrorOutput().println("Reads fail until the mirror has loaded: " + e.getMessage());
+          return;
+        }
+      }
+    }
   }
 
   /** Returns null at the end of input or on {@code exit}. */

@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvGenerator;
-import io.revmirror.cli.command.CommandException;
 import io.revmirror.cli.command.Json;
 import io.revmirror.cli.command.Subcommand;
 import io.revmirror.cli.data.JsonRow;
@@ -18,7 +17,6 @@ import io.revmirror.client.Table;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.DiskFile;
 import io.revmirror.engine.disk.LocalDisk;
-import io.revmirror.protocol.ErrorCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
@@ -137,9 +135,7 @@ final class ExportCommand extends Subcommand {
   }
 
   private void reportProgress(long rowCount, long totalCount) {
-    if (getOutput().checkError()) {
-      throw new CommandException(ErrorCode.CLOSED, "standard output is closed");
-    }
+    requireWritableOutput();
     getErrorOutput().println(rowCount + " of " + totalCount + " rows exported");
   }
 

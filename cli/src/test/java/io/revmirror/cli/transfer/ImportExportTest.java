@@ -38,7 +38,14 @@ class ImportExportTest {
     cluster = EmbeddedCluster.start(storeDirectory, 1);
     client = StoreClient.builder().endpoints(cluster.getEndpoints()).connect();
     CommandRun.start(
-            cluster, "index", "create", "by_owner", "--prefix", "indexed/", "--field", "/owner")
+            cluster.getEndpoints(),
+            "index",
+            "create",
+            "by_owner",
+            "--prefix",
+            "indexed/",
+            "--field",
+            "/owner")
         .waitForOutput();
   }
 
@@ -62,13 +69,14 @@ class ImportExportTest {
     client.put(Keys.fromString(extension + "large"), new byte[Limits.MAX_VALUE_BYTES]);
     Path file = directory.resolve("rows." + extension);
 
-    CommandRun.start(cluster, "export", file, "--prefix", extension).waitForOutput();
-    CommandRun.start(cluster, "import", file, "--prefix", "copy/").waitForOutput();
+    CommandRun.start(cluster.getEndpoints(), "export", file, "--prefix", extension).waitForOutput();
+    CommandRun.start(cluster.getEndpoints(), "import", file, "--prefix", "copy/").waitForOutput();
 
     assertThat(readRows("copy/" + extension))
         .hasSize(samples.size() + 1)
         .isEqualTo(readRows(extension));
-    assertThat(CommandRun.start(cluster, "export", file).waitForError()).contains("file exists");
+    assertThat(CommandRun.start(cluster.getEndpoints(), "export", file).waitForError())
+        .contains("file exists");
   }
 
   @ParameterizedTest
@@ -160,8 +168,10 @@ class ImportExportTest {
     Path file =
         Files.writeString(directory.resolve("rows.csv"), "key,value\nlatin,é\n", ISO_8859_1);
 
-    assertThat(CommandRun.start(cluster, "import", file).waitForError()).contains("--encoding");
-    CommandRun.start(cluster, "import", file, "--encoding=windows-1252").waitForOutput();
+    assertThat(CommandRun.start(cluster.getEndpoints(), "import", file).waitForError())
+        .contains("--encoding");
+    CommandRun.start(cluster.getEndpoints(), "import", file, "--encoding=windows-1252")
+        .waitForOutput();
 
     assertThat(client.read(view -> view.get(Table.ofStrings(""), "latin")).value()).contains("é");
   }
@@ -192,7 +202,8 @@ class ImportExportTest {
       throws IOException {
     Path file = Files.writeString(directory.resolve(fileName), content);
     return CommandRun.start(
-        cluster, Stream.concat(Stream.of("import", file), Stream.of(options.split(" "))).toArray());
+        cluster.getEndpoints(),
+        Stream.concat(Stream.of("import", file), Stream.of(options.split(" "))).toArray());
   }
 
   /** Returns keys without {@code prefix}, and values, with one character for each byte. */

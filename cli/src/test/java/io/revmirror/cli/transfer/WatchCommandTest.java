@@ -19,7 +19,8 @@ class WatchCommandTest {
   void printsEachChangeOnceAcrossARestartOfEveryNode(@TempDir Path directory) throws IOException {
     try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 3);
         StoreClient client = StoreClient.builder().endpoints(cluster.getEndpoints()).connect()) {
-      CommandRun watch = CommandRun.start(cluster, "watch", "a/", "--limit=6", "--json");
+      CommandRun watch =
+          CommandRun.start(cluster.getEndpoints(), "watch", "a/", "--limit=6", "--json");
       await().atMost(60, SECONDS).until(() -> watch.errorOutput().toString().contains("watching"));
       Table<String> table = Table.ofStrings("");
       List<String> expectedLines = new ArrayList<>();
@@ -40,9 +41,11 @@ class WatchCommandTest {
 
       assertThat(watch.waitForOutput().replace('"', '\'').lines())
           .containsExactlyElementsOf(expectedLines);
-      assertThat(CommandRun.start(cluster, "watch", "--after=2", "--limit=2").waitForOutput())
+      assertThat(
+              CommandRun.start(cluster.getEndpoints(), "watch", "--after=2", "--limit=2")
+                  .waitForOutput())
           .isEqualTo("3\tput\tb/1\tnot watched\n4\tdelete\ta/1\n");
-      assertThat(CommandRun.start(cluster, "watch", "--after=99").waitForError())
+      assertThat(CommandRun.start(cluster.getEndpoints(), "watch", "--after=99").waitForError())
           .contains("FUTURE_REVISION");
     }
   }

@@ -1,0 +1,133 @@
+package io.revmirror.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.revmirror.cli.cluster.ClusterLayout;
+import io.revmirror.cli.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Drives node processes and a mirror shell as a script would, through commands and pid files. */
+class LocalClusterTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  @TempDir Path directory;
+  private LocalCluster cluster;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    int basePort = ClusterLayout.findFreeBasePort();
+    JsonNode result =
+        CommandRun.startWithJson(
+                List.of(), "cluster start --nodes 3 --base-port " + basePort, "--dir", directory)
+            .waitForJson(0);
+    cluster = LocalCluster.open(directory);
+    assertThat(result.at("/endpoints/2").asText()).isEqualTo("127.0.0.1:" + (basePort + 2));
+    assertThat(result.at("/etcd_endpoints/0").asText()).isEqualTo("127.0.0.1:" + (basePort + 10));
+    runForJson("ready");
+  }
+
+  @AfterEach
+  void destroyCluster() {
+    cluster.destroy();
+  }
+
+  @Test
+  void refusesWritesAndReadsWithoutAMajority() throws IOException {
+    runForJson("put key saved");
+    try (MirrorShell shell = new MirrorShell(cluster.getEndpoints())) {
+      assertThat(waitForValues(shell, "get key")).containsExactly("saved");
+      killNode(1);
+      killNode(2);
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> shell.runLine("get key").path("error").asText().equals("STALE"));
+      assertThat(runForError("put key refused")).isEqualTo("NO_QUORUM");
+      assertThat(shell.runLine("get key --fresh").get("error").asText()).isEqualTo("NO_QUORUM");
+
+      Files.move(directory.resolve("node-1/data"), directory.resolve("lost-disk"));
+      runForJson("cluster start --node 1", "--dir", directory);
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(runForJson("status").get("nodes").findValuesAsText("role"))
+                      .startsWith("recovering", "unreachable"));
+      assertThat(runForError("put key refused")).isEqualTo("NO_QUORUM");
+
+      try (MirrorShell lateShell = new MirrorShell(cluster.getEndpoints())) {
+        assertThat(lateShell.runLine("get key").get("error").asText()).isEqualTo("NOT_READY");
+        runForJson("cluster start", "--dir", directory);
+        assertThat(waitForValues(lateShell, "get key")).containsExactly("saved");
+      }
+      assertThat(waitForValues(shell, "get key --fresh")).containsExactly("saved");
+    }
+  }
+
+  @Test
+  void keepsRowsAndOutcomesAcrossCompactionAndRestart() throws Exception {
+    runForJson("index create by_owner --prefix devices/ --field /owner");
+    JsonNode commit = runForJson("put devices/1 {\"owner\":\"acme\"}");
+    try (MirrorShell shell = new MirrorShell(cluster.getEndpoints())) {
+      assertThat(waitForValues(shell, "index query by_owner acme --limit 1")).hasSize(1);
+      assertThat(shell.runLine("put 'unterminated").get("error").asText())
+          .isEqualTo("INVALID_REQUEST");
+      assertThat(shell.runLine("txn -").get("error").asText()).isEqualTo("INVALID_REQUEST");
+      shell.sendSignal("STOP");
+      runForJson("cluster stop", "--dir", directory);
+      assertThat(runForError("status")).isEqualTo("UNAVAILABLE");
+      runForJson("cluster start", "--dir", directory);
+      runForJson("put devices/1 {\"owner\":\"globex\"}");
+      runForJson("put devices/2 {\"owner\":\"globex\"}");
+      runForJson("compact");
+      shell.sendSignal("CONT");
+
+      assertThat(waitForValues(shell, "index query by_owner acme --fresh")).isEmpty();
+      assertThat(waitForValues(shell, "index query by_owner globex")).hasSize(2);
+    }
+    for (int nodeId : cluster.getLayout().getNodeIds()) {
+      killNode(nodeId);
+    }
+    assertThat(runForError("cluster start --nodes 5", "--dir", directory))
+        .isEqualTo("INVALID_REQUEST");
+    runForJson("cluster start", "--dir", directory);
+
+    JsonNode outcome = runForJson("resolve", commit.get("transaction_id").asText());
+    assertThat(outcome.get("committed").asBoolean()).isTrue();
+    assertThat(outcome.get("revision").asLong()).isEqualTo(commit.get("revision").asLong());
+  }
+
+  /** Returns the values of the first result of {@code line} that is not an error. */
+  private static List<String> waitForValues(MirrorShell shell, String line) {
+    return await()
+        .atMost(TIMEOUT)
+        .until(() -> shell.runLine(line), result -> !result.has("error"))
+        .findValuesAsText("value");
+  }
+
+  private void killNode(int nodeId) throws IOException {
+    String pid = Files.readString(directory.resolve("node-" + nodeId + "/pid")).strip();
+    ProcessHandle.of(Long.parseLong(pid)).orElseThrow().destroyForcibly();
+    await().atMost(TIMEOUT).until(() -> !cluster.isRunning(nodeId));
+  }
+
+  private JsonNode runForJson(String words, Object... arguments) {
+    return CommandRun.startWithJson(cluster.getEndpoints(), words, arguments).waitForJson(0);
+  }
+
+  private String runForError(String words, Object... arguments) {
+    return CommandRun.startWithJson(cluster.getEndpoints(), words, arguments)
+        .waitForJson(1)
+        .get("error")
+        .asText();
+  }
+}
