@@ -4,6 +4,7 @@
 
 PROJECT_DIRECTORY=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
 TOOLCHAIN_DIRECTORY=$PROJECT_DIRECTORY/.toolchain
+BUILD_DIRECTORY=$PROJECT_DIRECTORY/.build
 MAVEN_VERSION=3.9.16
 
 # Prints the home directory of a JDK 25, or fails.
@@ -34,7 +35,8 @@ install_jdk() {
   echo "No JDK 25 found; installing one into $TOOLCHAIN_DIRECTORY/jdk" >&2
   rm -rf "$TOOLCHAIN_DIRECTORY/jdk"
   if command -v micromamba >/dev/null; then
-    micromamba create --yes --quiet --prefix "$TOOLCHAIN_DIRECTORY/jdk" --channel conda-forge 'openjdk=25' >&2
+    micromamba create --yes --quiet --prefix "$TOOLCHAIN_DIRECTORY/jdk" --override-channels \
+      --channel conda-forge 'openjdk=25' >&2
   else
     local architecture
     architecture=$(uname -m)
@@ -57,6 +59,33 @@ run_maven() {
   (cd "$PROJECT_DIRECTORY" && "$maven" --batch-mode --no-transfer-progress "$@")
 }
 
-find_jdk >/dev/null || install_jdk
-JAVA_HOME=$(find_jdk)
+# Succeeds if .build/$1 is newer than every POM and every file under directory $2 of a module.
+is_build_current() {
+  local timestamp=$BUILD_DIRECTORY/$1/.timestamp
+  [[ -f $timestamp && -z $(find "$PROJECT_DIRECTORY"/{pom.xml,*/pom.xml,*/"$2"} -newer "$timestamp" -print -quit) ]]
+}
+
+# Unless .build/$1 is current, replaces it with what function $3 copies to the directory that it is
+# passed. Programs run from that copy, so that a later Maven run does not disturb them.
+build_if_outdated() {
+  if is_build_current "$1" "$2"; then return; fi
+  mkdir -p "$BUILD_DIRECTORY"
+  (
+    flock 9
+    if is_build_current "$1" "$2"; then exit 0; fi
+    echo "Building $1..."
+    cd "$PROJECT_DIRECTORY" || exit
+    rm -rf .build/staging
+    mkdir .build/staging
+    touch .build/staging/.timestamp
+    "$3" .build/staging
+    rm -rf ".build/$1"
+    mv .build/staging ".build/$1"
+  ) 9>"$BUILD_DIRECTORY/lock" </dev/null >&2
+}
+
+if ! JAVA_HOME=$(find_jdk); then
+  install_jdk
+  JAVA_HOME=$(find_jdk)
+fi
 export JAVA_HOME

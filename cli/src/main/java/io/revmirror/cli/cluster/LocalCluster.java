@@ -13,7 +13,6 @@ import io.revmirror.server.NodeConfig;
 import io.revmirror.server.StoreNode;
 import io.revmirror.server.storage.StorageConfig;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,11 +21,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.stream.Stream;
 
 /** A cluster of background processes on loopback, with each node under {@code node-N}. */
 public final class LocalCluster implements AutoCloseable {
-  private static final Duration START_TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
 
   private record Link(int fromNodeId, int toNodeId) {}
 
@@ -167,21 +165,8 @@ public final class LocalCluster implements AutoCloseable {
   /** Kills all nodes and deletes the cluster's directory and markers. */
   public void destroy() {
     close();
-    deleteTree(directory);
-    deleteTree(getMarkerDirectory());
-  }
-
-  private static void deleteTree(Path root) {
-    if (!Files.exists(root)) {
-      return;
-    }
-    try (Stream<Path> paths = Files.walk(root)) {
-      for (Path path : paths.toList().reversed()) {
-        Files.delete(path);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    FileTrees.deleteTree(directory);
+    FileTrees.deleteTree(getMarkerDirectory());
   }
 
   private List<String> getServerOptions(int nodeId) {

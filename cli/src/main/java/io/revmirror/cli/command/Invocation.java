@@ -17,7 +17,12 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "revmirror",
     description = "A replicated, revisioned key-value store with indexed in-process mirrors.",
-    synopsisSubcommandLabel = "COMMAND")
+    synopsisSubcommandLabel = "COMMAND",
+    // The launcher script dispatches these two.
+    footer = {
+      "  archive-classes      Archive loaded classes, so that short commands start sooner.",
+      "  bench                Run a benchmark. It needs a source checkout."
+    })
 public final class Invocation implements AutoCloseable {
   private static final String LOCAL_ENDPOINTS =
       "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403,127.0.0.1:7404";

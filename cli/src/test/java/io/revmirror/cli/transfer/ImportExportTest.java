@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import io.revmirror.cli.CommandRun;
 import io.revmirror.client.Row;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.revmirror.cli.CommandRun;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
 import io.revmirror.server.embedded.EmbeddedCluster;
