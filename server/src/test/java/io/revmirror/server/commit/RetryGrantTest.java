@@ -109,7 +109,9 @@ class RetryGrantTest {
           conflicts.keySet().stream().filter(index -> conflicts.get(index).isDone()).toList();
       assertThat(granted).hasSize(1);
       Conflict grant = (Conflict) conflicts.remove(granted.getFirst()).resultNow();
-      updateKeyPair(grant.revision(), granted.getFirst()).useGrant(grant).expectCommit();
+      var retry = updateKeyPair(grant.revision(), granted.getFirst()).useGrant(grant).submit();
+      leader.commitAll();
+      assertThat(retry.resultNow()).isInstanceOf(Committed.class);
     }
   }
 
