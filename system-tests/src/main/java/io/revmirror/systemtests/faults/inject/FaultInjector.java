@@ -2,6 +2,7 @@ package io.revmirror.systemtests.faults.inject;
 
 import io.revmirror.systemtests.faults.history.Items;
 import io.revmirror.systemtests.faults.testbed.Fleet;
+import io.revmirror.systemtests.faults.testbed.Progress;
 import io.revmirror.systemtests.faults.testbed.ProxiedCluster;
 import io.revmirror.systemtests.faults.testbed.ServerProcess;
 import io.revmirror.systemtests.faults.testbed.WorkerProcess;
@@ -92,8 +93,15 @@ public final class FaultInjector {
     FaultContext fault = acquireTargets(type, new Random(seed));
     Instant start = Instant.now();
     logFault("start", type, fault);
-    type.action.injectFault(fault);
-    fault.nodes().forEach(cluster::waitUntilReady);
+    if (type.scope == FaultType.Scope.ALL_NODES) {
+      Progress.beginOutage();
+    }
+    try {
+      type.action.injectFault(fault);
+      fault.nodes().forEach(cluster::waitUntilReady);
+    } finally {
+      Progress.endOutage();
+    }
     fault.workers().forEach(worker -> worker.executeCommand(WorkerCommand.PROVE_PROGRESS));
     logFault("end after " + Duration.between(start, Instant.now()).toMillis() + " ms", type, fault);
     faultCounts.merge(type, 1, Integer::sum);

@@ -19,6 +19,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -56,7 +57,7 @@ public final class Inspector implements Closeable {
         () -> client.createIndex(schema.createIndexSpec(field)));
     Progress.retryOperation(
         "the backfill of the " + field + " index",
-        () -> client.waitForIndex(schema.getIndexName(field), Progress.TIMEOUT));
+        () -> client.waitForIndex(schema.getIndexName(field), Duration.ofSeconds(1)));
   }
 
   public void dropIndex(String field) {

@@ -2,10 +2,12 @@ package io.revmirror.systemtests.faults.testbed;
 
 import io.revmirror.cli.cluster.LocalCluster;
 import io.revmirror.client.admin.AdminClient;
+import io.revmirror.client.internal.Futures;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.admin.VerifyReply;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +16,7 @@ import java.util.Map;
 /** Five store processes with a proxy on every link between them and to each client. */
 public final class ProxiedCluster implements Closeable {
   private static final int NODE_COUNT = 5;
+  private static final Duration COMPACTION_ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
 
   private final ProxyNetwork network = new ProxyNetwork();
   private final List<ServerProcess> nodes = new ArrayList<>();
@@ -117,8 +120,8 @@ public final class ProxiedCluster implements Closeable {
 
   /** Drops the history on every reachable node. */
   public void compactHistory() {
-    waitForLeader();
-    admin.compact(Progress.TIMEOUT).join();
+    Progress.retryOperation(
+        "a compaction", () -> Futures.joinFuture(admin.compact(COMPACTION_ATTEMPT_TIMEOUT)));
   }
 
   /** Kills the nodes and deletes their markers. Their data and logs stay. */

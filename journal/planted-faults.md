@@ -1,0 +1,73 @@
+# Planted faults
+
+## Problem
+
+A clean fault test means nothing unless the test fails on a broken product. `HistoryTest` shows that each check rejects a
+made-up history. This experiment shows that the load and the faults also produce such histories.
+
+## Method
+
+Each diff below was applied alone in a scratch clone; none is in the product. Each run was
+`bin/fault-test --rate 1000 --mirrors 2 --seed 1` with the options in the table, on a heavily loaded 32-core machine.
+Every run is listed.
+
+| Planted fault | Options | Result |
+|---|---|---|
+| Skip range validation | `--faults 8` | Caught: 865 of 26,735 P3 checks failed. |
+| Skip one index removal in 1,000 | `--faults 8` | Caught: 300 of 51,234 P4 checks failed. `verify` found 1 surplus member among 6,627. |
+| Answer a probe without a quorum | `--faults 20`, before `ISOLATE_ALL_NODES` existed | **Missed.** |
+| | `--faults 2 --types ISOLATE_ALL_NODES` | Caught: 434 of 14,659 P7 checks failed. |
+| Vote from an old disk | `--faults 4 --types OLD_DISK_JOINS_MINORITY` | Caught: 1,950 P1, 5,201 P4 and 22 P9 violations, and both mirrors reported a digest mismatch. |
+| Acknowledge before sync | `--faults 3 --types REBOOT_ALL_NODES` | **Missed**, as expected: the page cache outlives a killed process. |
+| | `SimulationTest`, seeds 0 to 99 | Caught: 33 seeds failed, against none without the diff. One reported P1, 4 a rejected request, and 28 no progress. |
+
+## What the misses taught
+
+Wrong guess: isolating a leader together with a mirror would expose a probe without a quorum. It did not in that run. The
+old leader resigns after 675 ms and a new one is elected after 450 ms at the earliest, so a wrong answer is possible for
+about 200 ms at most. The new fault cuts all links at a known instant. Any fresh read that starts afterward and succeeds is
+a violation, whether or not its revision is outdated.
+
+A missing sync can be seen only by the simulation, or by recording against machines that really lose power.
+
+## Diffs
+
+```diff
+--- a/server/src/main/java/io/revmirror/server/validation/ReadValidator.java
++++ b/server/src/main/java/io/revmirror/server/validation/ReadValidator.java
+@@ -60,3 +60,3 @@ public final class ReadValidator {
+     }
+-    for (var entry : groupBySpace(request.readRanges()).entrySet()) {
++    for (var entry : groupBySpace(List.of()).entrySet()) {
+       RangeSet ranges = new RangeSet(entry.getValue());
+--- a/server/src/main/java/io/revmirror/server/index/IndexDeriver.java
++++ b/server/src/main/java/io/revmirror/server/index/IndexDeriver.java
+@@ -53,3 +53,5 @@ public final class IndexDeriver {
+       List<byte[]> oldKeys = extractIndexKeys(oldRow);
+-      emitDifference(oldKeys, newKeys, key, -1, sink);
++      if (newRow == null || newRow.modRevision() % 1000 != 0) {
++        emitDifference(oldKeys, newKeys, key, -1, sink);
++      }
+       emitDifference(newKeys, oldKeys, key, 1, sink);
+--- a/raft/src/main/java/io/revmirror/raft/ReadIndexBatcher.java
++++ b/raft/src/main/java/io/revmirror/raft/ReadIndexBatcher.java
+@@ -43,4 +43,3 @@ final class ReadIndexBatcher {
+   void confirmBatch(FollowerSet followers) {
+-    if (batch.isEmpty()
+-        || followers.getMajorityValue(batchRound, FollowerProgress::getQuorumRound) < batchRound) {
++    if (batch.isEmpty()) {
+       return;
+--- a/raft/src/main/java/io/revmirror/raft/PersistentState.java
++++ b/raft/src/main/java/io/revmirror/raft/PersistentState.java
+@@ -40,3 +40,3 @@ final class PersistentState {
+     Marker marker = recovered.marker();
+-    if (marker != null && marker.isReachedBy(hardState, log.getLastPosition())) {
++    if (marker != null) {
+       verified = true;
+--- a/server/src/main/java/io/revmirror/server/log/LogWriter.java
++++ b/server/src/main/java/io/revmirror/server/log/LogWriter.java
+@@ -119,3 +119,2 @@ final class LogWriter implements Closeable {
+     target.write(fileOffset, buffer.getBuffer(), 0, buffer.getSize());
+-    target.sync();
+     index.addGroup(group, segmentNumber, fileOffset, buffer.getSize(), capacityBytes);
+```
