@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * A node's consensus state, for operators.
  *
- * @param leaderId {@link Member#NONE} if no leader is known
+ * @param leaderId 0 if no leader is known
  * @param followers the other members' progress; empty unless this node leads
  * @param unreachableIds the nodes that a cold start needs and that did not answer this node's last
  *     pre-vote; empty while a leader is known

@@ -71,11 +71,6 @@ public final class LocalCluster implements AutoCloseable {
     return new LocalCluster(directory, ClusterLayout.readFrom(directory));
   }
 
-  /** Adds options of the {@code server} command for every node started afterward. */
-  public void addServerOptions(String... options) {
-    serverOptions.addAll(List.of(options));
-  }
-
   /** Makes one node dial another at {@code endpoint}, such as a proxy, from its next start. */
   public void setPeerEndpoint(int fromNodeId, int toNodeId, Endpoint endpoint) {
     peerEndpoints.put(new Link(fromNodeId, toNodeId), endpoint);

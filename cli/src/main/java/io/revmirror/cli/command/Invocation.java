@@ -4,6 +4,7 @@ import io.revmirror.client.Client;
 import io.revmirror.client.StoreClient;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.security.TlsConfig;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -94,8 +95,15 @@ public final class Invocation implements AutoCloseable {
             System.getenv("REVMIRROR_TLS_DIR"))
         .filter(Objects::nonNull)
         .findFirst()
-        .map(directory -> TlsConfig.ofDirectory(Path.of(directory)))
+        .map(directory -> TlsConfig.ofDirectory(requireDirectory(Path.of(directory))))
         .orElse(null);
+  }
+
+  private static Path requireDirectory(Path tlsDirectory) {
+    if (!Files.isDirectory(tlsDirectory)) {
+      throw new IllegalArgumentException("TLS directory " + tlsDirectory + " does not exist");
+    }
+    return tlsDirectory;
   }
 
   /** Returns the client, which this invocation owns and closes. */

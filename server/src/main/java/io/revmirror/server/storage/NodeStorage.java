@@ -41,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  * the core loop, never block, and return futures that complete on that loop.
  */
 public final class NodeStorage {
+  /** The pace of each of checkpoint writing and segment prewriting. */
+  private static final long BACKGROUND_BYTES_PER_SECOND = 64L << 20;
+
   private static final long RETENTION_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   /** An open storage with the state that the node starts from. */
@@ -83,7 +86,7 @@ public final class NodeStorage {
             directory,
             threads.loop(),
             threads.background(),
-            config.backgroundBytesPerSecond());
+            BACKGROUND_BYTES_PER_SECOND);
     log =
         new DurableLog(
             directory,

@@ -10,7 +10,6 @@ import java.nio.file.Path;
  * @param maxHistoryBytes the log size above which entries that a checkpoint covers are deleted
  * @param feedBufferBytes the recent batches kept in memory for subscribers
  * @param snapshotBytesPerSecond the budget for sending snapshot chunks
- * @param backgroundBytesPerSecond the pace of each of checkpoint writing and segment prewriting
  */
 public record StorageConfig(
     Path dataDirectory,
@@ -18,8 +17,7 @@ public record StorageConfig(
     int segmentBytes,
     long maxHistoryBytes,
     long feedBufferBytes,
-    long snapshotBytesPerSecond,
-    long backgroundBytesPerSecond) {
+    long snapshotBytesPerSecond) {
   private static final int MAX_SEGMENT_BYTES = 256 << 20;
   private static final long MAX_SIZE_BYTES = 1L << 50;
 
@@ -28,7 +26,6 @@ public record StorageConfig(
     requireInRange("maxHistoryBytes", maxHistoryBytes, MAX_SIZE_BYTES);
     requireInRange("feedBufferBytes", feedBufferBytes, MAX_SIZE_BYTES);
     requireInRange("snapshotBytesPerSecond", snapshotBytesPerSecond, MAX_SIZE_BYTES);
-    requireInRange("backgroundBytesPerSecond", backgroundBytesPerSecond, MAX_SIZE_BYTES);
     if (markerDirectory
         .toAbsolutePath()
         .normalize()
@@ -40,7 +37,7 @@ public record StorageConfig(
 
   public static StorageConfig createDefault(Path dataDirectory) {
     return new StorageConfig(
-        dataDirectory, Path.of("/dev/shm"), 32 << 20, 1L << 30, 16L << 20, 100_000_000, 64L << 20);
+        dataDirectory, Path.of("/dev/shm"), 32 << 20, 1L << 30, 16L << 20, 100_000_000);
   }
 
   /**
@@ -58,8 +55,7 @@ public record StorageConfig(
         segmentBytes,
         maxHistoryBytes,
         feedBufferBytes,
-        snapshotBytesPerSecond,
-        backgroundBytesPerSecond);
+        snapshotBytesPerSecond);
   }
 
   public StorageConfig withSegmentBytes(int value) {
@@ -69,8 +65,7 @@ public record StorageConfig(
         value,
         maxHistoryBytes,
         feedBufferBytes,
-        snapshotBytesPerSecond,
-        backgroundBytesPerSecond);
+        snapshotBytesPerSecond);
   }
 
   public StorageConfig withMaxHistoryBytes(long value) {
@@ -80,8 +75,7 @@ public record StorageConfig(
         segmentBytes,
         value,
         feedBufferBytes,
-        snapshotBytesPerSecond,
-        backgroundBytesPerSecond);
+        snapshotBytesPerSecond);
   }
 
   public StorageConfig withFeedBufferBytes(long value) {
@@ -91,30 +85,12 @@ public record StorageConfig(
         segmentBytes,
         maxHistoryBytes,
         value,
-        snapshotBytesPerSecond,
-        backgroundBytesPerSecond);
+        snapshotBytesPerSecond);
   }
 
   public StorageConfig withSnapshotBytesPerSecond(long value) {
     return new StorageConfig(
-        dataDirectory,
-        markerDirectory,
-        segmentBytes,
-        maxHistoryBytes,
-        feedBufferBytes,
-        value,
-        backgroundBytesPerSecond);
-  }
-
-  public StorageConfig withBackgroundBytesPerSecond(long value) {
-    return new StorageConfig(
-        dataDirectory,
-        markerDirectory,
-        segmentBytes,
-        maxHistoryBytes,
-        feedBufferBytes,
-        snapshotBytesPerSecond,
-        value);
+        dataDirectory, markerDirectory, segmentBytes, maxHistoryBytes, feedBufferBytes, value);
   }
 
   private static void requireInRange(String name, long value, long maxValue) {

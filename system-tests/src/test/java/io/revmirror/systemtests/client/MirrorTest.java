@@ -167,6 +167,7 @@ class MirrorTest {
     mirror.put(TEXT, "later", "advances the watermark");
     fixture.compactHistory();
     assertThat(writer.resolveCommit(transactionId).committed()).isTrue();
+    assertThat(writer.resolveCommitAsync(transactionId).join().committed()).isTrue();
   }
 
   @Test
