@@ -1,0 +1,70 @@
+# The independent audit
+
+## Problem
+
+The authors of a system test what they thought of. This audit was written by a model that wrote none of the product: it
+lists the promises, records what client processes send and receive under faults, and checks the record with code of its own.
+[docs/guarantees.md](../docs/guarantees.md) describes the test, and [planted-faults.md](planted-faults.md) shows that it can fail.
+
+## Promises
+
+| Source | Promise | Checked by |
+|---|---|---|
+| guarantees.md | P1 to P9 | The checks of the same names |
+| java-api.md | `readAtLeast` returns at least its revision | P7 |
+| java-api.md | A pinned snapshot never changes | P4 |
+| java-api.md | Every read of a `StoreClient` is fresh | P7 |
+| java-api.md | A body is never rerun while an earlier attempt could commit | P9 |
+| java-api.md | Guards and increments apply at the commit's own revision | P3, P1 |
+| java-api.md | An id saved by `beforeCommit` resolves after the process dies | P2 |
+| java-api.md | A `BulkWriter` has saved its first `getSavedCount()` writes | P1 |
+| java-api.md, etcd-api.md | Listeners and watches get every commit in order, or notice of a gap | Notifications |
+| etcd-api.md | Reads are linearizable, comparisons are atomic, and "no leader" means not applied | P7, P3, P9 |
+| consensus.md | An old or empty disk does not vote; the cluster resumes by itself after all nodes restart | P1, P9, progress |
+| snapshot-transfer.md | A restart from a cache and a reload give the store's state | P4, P5 |
+
+Not audited here: membership changes, backup and restore, corrupt or full disks, unique and compound indexes, access
+control, import and export. The simulation or module tests cover them. Mirrors have cache directories and peer addresses,
+but the test does not count how many loads used them.
+
+## Decisions
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| What committed? | The stream or `resolveCommit`, which are under test | A receipt row in each attempt. It adds one write to each transaction. |
+| How are histories ordered? | A search for a serial order, which is exponential | Replay in revision order. Real-time order comes from one machine's monotonic clock. |
+| How is the record kept small? | Whole results | A count and a 64-bit checksum for each query, and a new cluster every 125 faults |
+| How are links cut? | Firewall rules, which need root and affect the whole machine | A TCP proxy on each link, which can also deliver bytes late |
+
+## Runs
+
+All local runs shared 32 cores with builds and benchmarks, at load averages of 35 to 170. Their rates are not performance
+figures. A rate is what the mirrors offered; a client that is stopped, stale or without a majority commits nothing.
+
+| Run | Seed | Rate | Faults | Committed | Result |
+|---|---|---|---|---|---|
+| 1 | 1 | 2,000 | 12 | 22,880 | Passed |
+| 2 | 1 | 6,000 | 125 of 500 | 502,412 | Failed: test defect 1. Also showed product finding 1. |
+| 3 | 1 | 6,000 | 250 of 500 | not kept | No violation; stopped by us to test newer code |
+| 4 | 2 | 2,000 | 15 | 37,972 | Passed; the first with jetcd and the stricter P2 check |
+| 5 | 1 | 300 | 0 | 4,908 | Passed; one external node with TLS |
+| 6 | 3 | 6,000 | 145 of 500 | 629,252 | Failed: test defect 3. Also showed product finding 2. |
+
+## Findings in the product
+
+1. **Saved ids expired (P2).** Of 12,196 attempts without a definite outcome, 1,332 resolved to `OUTCOME_EXPIRED`
+   after their process had ended and the history was compacted, and about 120 of those had committed. The library acknowledged an
+   outcome when the reply arrived, while the application could still wait for seconds. The checker only counted these at
+   first. The client now delays the acknowledgement of an id given to `beforeCommit` until 10 s after the call has ended,
+   and the checker requires every such id to resolve.
+2. **Repeated elections on a starved machine.** After all nodes had restarted, at a load average of about 170, the cluster went
+   through six terms in 6 s and later six in 10 s, with no fault active. No answer was wrong. The inferred cause: a
+   cold leader stalls for longer than the election timeout, and the back-off was reset as soon as any leader was heard.
+
+## Defects of the test
+
+| | Symptom | Cause | Correction |
+|---|---|---|---|
+| 1 | `CLOSED` counted as an undocumented exception | Reads raced with `close()`, where that error is documented. | Accepted only once the worker has begun to close. A second model checked the change. |
+| 2 | `ReportedBugTest` expected a second reload and saw none | Nodes keep the history after a snapshot for 10 s after it was loaded, so the mirror could resume. | The mirror first applies one more commit. The assertion is unchanged. |
+| 3 | A client made no progress for 90 s | Two faults of all nodes, with their restarts, took 108 s in a row. | The timeout is still 90 s, but is suspended during such a fault, which has its own timeout. The seed was run again. |
