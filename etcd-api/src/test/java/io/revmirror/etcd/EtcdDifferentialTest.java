@@ -134,9 +134,13 @@ class EtcdDifferentialTest {
         DeleteRangeRequest.newBuilder().setKey(toBytes("\0")).setRangeEnd(toBytes("\0")).build(),
         KVGrpc.KVBlockingStub::deleteRange);
     Map<Long, List<Object>> expected = collectWatchResults(etcd);
-    assertThat(collectWatchResults(revmirror))
-        .as("seed %d, revision %d", SEED, revision)
-        .isEqualTo(expected);
+    Map<Long, List<Object>> actual = collectWatchResults(revmirror);
+    assertThat(actual).containsOnlyKeys(expected.keySet());
+    expected.forEach(
+        (watchId, results) ->
+            assertThat(actual.get(watchId))
+                .as("seed %d, revision %d, watcher %d", SEED, revision, watchId)
+                .containsExactlyElementsOf(results));
     eventCount += expected.values().stream().mapToInt(List::size).sum();
     openWatcherCount = 0;
   }

@@ -91,14 +91,14 @@ class EtcdServerTest {
   @Test
   void refusesRequestsOverALimitAndChangesNothing() {
     TxnRequest.Builder manyPuts = TxnRequest.newBuilder();
-    IntStream.range(0, 129)
+    IntStream.range(0, 4097)
         .forEach(
             index ->
                 manyPuts
                     .addSuccessBuilder()
                     .getRequestPutBuilder()
                     .setKey(toBytes("key" + index))
-                    .setValue(toBytes("v".repeat(20_000))));
+                    .setValue(toBytes("v".repeat(600))));
 
     assertThatThrownBy(() -> etcd.getKv().txn(manyPuts.build()))
         .hasMessageContaining("too many operations");

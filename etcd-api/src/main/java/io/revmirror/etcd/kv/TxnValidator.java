@@ -4,8 +4,6 @@ import static io.revmirror.etcd.call.EtcdErrors.requireCondition;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
-import io.revmirror.engine.model.KeyRange;
-import io.revmirror.engine.model.Keys;
 import io.revmirror.etcd.api.Compare;
 import io.revmirror.etcd.api.DeleteRangeRequest;
 import io.revmirror.etcd.api.PutRequest;
@@ -16,20 +14,16 @@ import io.revmirror.etcd.call.EtcdErrors;
 import io.revmirror.etcd.call.EtcdMessages;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
-import java.util.stream.Stream;
 
 /**
  * Checks what needs no data: the form of a transaction, and the caller's access to both branches.
  */
 final class TxnValidator {
-  private static final int MAX_OPERATION_COUNT = 128;
+  /** Comparisons and operations of all branches. The leader runs a transaction without yielding. */
+  private static final int MAX_OPERATION_COUNT = 4096;
 
-  /** Nesting multiplies etcd's limit, and the leader runs a transaction without yielding. */
-  private static final int MAX_TOTAL_OPERATION_COUNT = 4096;
+  private static final int MAX_NESTING_DEPTH = 32;
 
   private static final Status INVALID_COMPARISON =
       Status.INVALID_ARGUMENT.withDescription("unknown comparison target or result");
@@ -39,32 +33,6 @@ final class TxnValidator {
     LOCAL_READ,
     LINEARIZABLE_READ,
     WRITE
-  }
-
-  /** The keys that an operation may write. */
-  private record WriteSet(NavigableSet<byte[]> putKeys, List<KeyRange> deletedRanges) {
-    WriteSet() {
-      this(new TreeSet<>(Keys.ORDER), new ArrayList<>());
-    }
-
-    WriteSet addWrites(WriteSet other) {
-      putKeys.addAll(other.putKeys);
-      deletedRanges.addAll(other.deletedRanges);
-      return this;
-    }
-
-    boolean conflictsWith(WriteSet other) {
-      return other.putKeys.stream().anyMatch(putKeys::contains)
-          || deletesPutOf(other)
-          || other.deletesPutOf(this);
-    }
-
-    boolean deletesPutOf(WriteSet other) {
-      return deletedRanges.stream()
-          .anyMatch(
-              range ->
-                  Stream.ofNullable(other.putKeys.ceiling(range.from())).anyMatch(range::contains));
-    }
   }
 
   private final Identity identity;
@@ -79,7 +47,7 @@ final class TxnValidator {
 
   static Access validateRequest(TxnRequest request, Identity identity) {
     TxnValidator validator = new TxnValidator(identity);
-    validator.checkTransaction(request, MAX_OPERATION_COUNT);
+    validator.checkTransaction(request, 0);
     if (validator.hasWrite) {
       collectWrites(request);
       return Access.WRITE;
@@ -89,15 +57,11 @@ final class TxnValidator {
         : Access.LINEARIZABLE_READ;
   }
 
-  private void checkTransaction(TxnRequest request, int maxOperationCount) {
-    int operationCount =
-        Math.max(
-            request.getCompareCount(),
-            Math.max(request.getSuccessCount(), request.getFailureCount()));
+  private void checkTransaction(TxnRequest request, int depth) {
     totalOperationCount +=
         request.getCompareCount() + request.getSuccessCount() + request.getFailureCount();
     requireCondition(
-        operationCount <= maxOperationCount && totalOperationCount <= MAX_TOTAL_OPERATION_COUNT,
+        depth <= MAX_NESTING_DEPTH && totalOperationCount <= MAX_OPERATION_COUNT,
         EtcdErrors.TOO_MANY_OPERATIONS);
     for (Compare compare : request.getCompareList()) {
       checkRange(compare.getKey(), compare.getRangeEnd(), Role.READER);
@@ -106,15 +70,11 @@ final class TxnValidator {
               && compare.getResult() != Compare.CompareResult.UNRECOGNIZED,
           INVALID_COMPARISON);
     }
-    request
-        .getSuccessList()
-        .forEach(operation -> checkOperation(operation, maxOperationCount - operationCount));
-    request
-        .getFailureList()
-        .forEach(operation -> checkOperation(operation, maxOperationCount - operationCount));
+    request.getSuccessList().forEach(operation -> checkOperation(operation, depth));
+    request.getFailureList().forEach(operation -> checkOperation(operation, depth));
   }
 
-  private void checkOperation(RequestOp operation, int maxOperationCount) {
+  private void checkOperation(RequestOp operation, int depth) {
     switch (operation.getRequestCase()) {
       case REQUEST_RANGE -> checkRead(operation.getRequestRange());
       case REQUEST_PUT -> checkPut(operation.getRequestPut());
@@ -123,7 +83,7 @@ final class TxnValidator {
               operation.getRequestDeleteRange().getKey(),
               operation.getRequestDeleteRange().getRangeEnd(),
               Role.WRITER);
-      case REQUEST_TXN -> checkTransaction(operation.getRequestTxn(), maxOperationCount);
+      case REQUEST_TXN -> checkTransaction(operation.getRequestTxn(), depth + 1);
       case REQUEST_NOT_SET -> throw TxnExecutor.createKeyNotFound();
     }
   }
@@ -167,10 +127,10 @@ final class TxnValidator {
       WriteSet writes =
           operation.hasRequestTxn() ? collectWrites(operation.getRequestTxn()) : new WriteSet();
       if (operation.hasRequestPut()) {
-        writes.putKeys().add(operation.getRequestPut().getKey().toByteArray());
+        writes.addPut(operation.getRequestPut().getKey().toByteArray());
       } else if (operation.hasRequestDeleteRange()) {
         DeleteRangeRequest delete = operation.getRequestDeleteRange();
-        writes.deletedRanges().add(EtcdMessages.toKeyRange(delete.getKey(), delete.getRangeEnd()));
+        writes.addDelete(EtcdMessages.toKeyRange(delete.getKey(), delete.getRangeEnd()));
       }
       requireCondition(!branchWrites.conflictsWith(writes), EtcdErrors.DUPLICATE_KEY);
       branchWrites.addWrites(writes);
