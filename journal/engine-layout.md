@@ -77,6 +77,8 @@ nothing is compacted, and the two tables never shrink. A reload or restart retur
   path writes a shared counter. Readers now try eight neighboring slots first.
 - Reclamation ran after a number of retired blocks that grew with the pin table, which was unbounded in bytes for large
   values. It now also runs after 1 MiB.
+- Of three planted faults, the model test caught two tombstones freed early. The race tests missed the third, a reclaimer
+  that ignores accesses in progress, because an access is too short. `ReclaimerTest` now holds one open and catches it.
 
 ## Limits
 
