@@ -3,6 +3,7 @@ package io.revmirror.client;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.commit.StreamedOutcomes;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.client.internal.sync.LoadOptions;
@@ -17,7 +18,7 @@ final class DefaultMirror extends AbstractClient implements Mirror {
   private final Executor executor;
 
   private DefaultMirror(ClientContext context, ClusterConnections cluster, MirrorSync sync) {
-    super(context, cluster, sync.createBackend());
+    super(context, cluster, sync.createBackend(), sync.getStreamedOutcomes());
     this.sync = sync;
     this.executor = context.getConfig().executor();
   }

@@ -1,6 +1,7 @@
 package io.revmirror.client;
 
 import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.commit.StreamedOutcomes;
 import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.client.internal.remote.RemoteBackend;
 
@@ -8,7 +9,7 @@ import io.revmirror.client.internal.remote.RemoteBackend;
 final class DefaultStoreClient extends AbstractClient implements StoreClient {
 
   private DefaultStoreClient(ClientContext context, ClusterConnections cluster) {
-    super(context, cluster, new RemoteBackend(context, cluster));
+    super(context, cluster, new RemoteBackend(context, cluster), new StreamedOutcomes(_ -> false));
   }
 
   static StoreClient start(ClientContext context) {

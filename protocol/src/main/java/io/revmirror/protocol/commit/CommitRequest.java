@@ -14,6 +14,8 @@ import java.util.List;
  *     outcomes are retained even if they are not above {@code acknowledgedSequence}
  * @param readRevision the revision at which {@code readKeys} and {@code readRanges} were read
  * @param grantToken that of the conflict that this attempt follows, or {@link Conflict#NO_GRANT}
+ * @param allowsDelayedReply whether the sender expects to see the commit in its stream, so that
+ *     {@link Committed} may be delayed
  */
 public record CommitRequest(
     TransactionId transactionId,
@@ -24,7 +26,8 @@ public record CommitRequest(
     List<ReadRange> readRanges,
     List<Guard> guards,
     List<Write> writes,
-    long grantToken)
+    long grantToken,
+    boolean allowsDelayedReply)
     implements Message {
   public static CommitRequest readFrom(ByteReader reader) {
     return new CommitRequest(
@@ -36,7 +39,8 @@ public record CommitRequest(
         reader.readList(ReadRange::readFrom),
         reader.readList(Guard::readFrom),
         reader.readList(Write::readFrom),
-        reader.readVarLong());
+        reader.readVarLong(),
+        reader.readBoolean());
   }
 
   @Override
@@ -50,6 +54,7 @@ public record CommitRequest(
         .writeList(readRanges, ReadRange::writeTo)
         .writeList(guards, Guard::writeTo)
         .writeList(writes, Write::writeTo)
-        .writeVarLong(grantToken);
+        .writeVarLong(grantToken)
+        .writeBoolean(allowsDelayedReply);
   }
 }

@@ -12,6 +12,8 @@ public interface Connection {
   /** The request id of a message that is neither a request nor a reply. */
   long PUSH_REQUEST_ID = 0;
 
+  long MAX_LAZY_DELAY_NANOS = 100_000_000;
+
   /**
    * Encodes and queues {@code message}; one flush per loop iteration writes everything queued.
    * Messages sent before the connection opens wait for it; those sent after it closes are
@@ -22,6 +24,14 @@ public interface Connection {
    *     limit; nothing is sent and the connection stays usable
    */
   void send(long requestId, Message message);
+
+  /**
+   * Like {@link #send}, but {@code message} may wait up to {@link #MAX_LAZY_DELAY_NANOS} to share a
+   * later flush.
+   */
+  default void sendLazily(long requestId, Message message) {
+    send(requestId, message);
+  }
 
   /**
    * Returns whether the connection is not closed and has few unsent bytes. After false, the handler

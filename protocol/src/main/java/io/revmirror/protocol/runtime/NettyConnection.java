@@ -143,7 +143,17 @@ final class NettyConnection implements Connection {
 
   @Override
   public void send(long requestId, Message message) {
-    switch (outbound.appendFrame(requestId, message)) {
+    queueFrame(requestId, message, false);
+  }
+
+  @Override
+  public void sendLazily(long requestId, Message message) {
+    queueFrame(requestId, message, true);
+  }
+
+  private void queueFrame(long requestId, Message message, boolean isLazy) {
+    switch (outbound.appendFrame(requestId, message, isLazy)) {
+      case SCHEDULE_LAZY_FLUSH -> loop.schedule(MAX_LAZY_DELAY_NANOS, updateTask);
       case SCHEDULE_FLUSH -> loop.execute(updateTask);
       case CLOSE_CONNECTION ->
           closeWithCause(

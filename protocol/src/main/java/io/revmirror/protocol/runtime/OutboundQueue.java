@@ -43,6 +43,7 @@ final class OutboundQueue {
   private FrameBudget budget;
   private long budgetedBytes;
   private long unsentBytes;
+  private boolean isFlushScheduled;
   private boolean closed;
   private volatile boolean writable = true;
 
@@ -50,6 +51,7 @@ final class OutboundQueue {
   enum AppendResult {
     NOTHING,
     SCHEDULE_FLUSH,
+    SCHEDULE_LAZY_FLUSH,
     CLOSE_CONNECTION
   }
 
@@ -58,13 +60,13 @@ final class OutboundQueue {
     this.allocator = allocator;
   }
 
-  AppendResult appendFrame(long requestId, Message message) {
+  AppendResult appendFrame(long requestId, Message message, boolean isLazy) {
     // Application threads may be virtual and numerous, so only our own threads keep a buffer.
     boolean isOwnThread = Thread.currentThread() instanceof FastThreadLocalThread;
     ByteWriter writer = isOwnThread ? ENCODER.get() : new ByteWriter();
     try {
       FrameCodec.writeFrame(writer, requestId, message);
-      return appendBytes(writer.getBuffer(), writer.getSize());
+      return appendBytes(writer.getBuffer(), writer.getSize(), isLazy);
     } finally {
       writer.truncateTo(0);
       if (isOwnThread && writer.getBuffer().length > MAX_RETAINED_ENCODER_BYTES) {
@@ -75,6 +77,7 @@ final class OutboundQueue {
 
   /** Transfers the ownership of all queued buffers to the caller. */
   synchronized List<ByteBuf> drainBuffers() {
+    isFlushScheduled = false;
     List<ByteBuf> drained = buffers;
     buffers = new ArrayList<>();
     return drained;
@@ -107,7 +110,7 @@ final class OutboundQueue {
     writable = false;
   }
 
-  private synchronized AppendResult appendBytes(byte[] source, int length) {
+  private synchronized AppendResult appendBytes(byte[] source, int length, boolean isLazy) {
     if (closed) {
       return AppendResult.NOTHING;
     }
@@ -127,7 +130,12 @@ final class OutboundQueue {
     if (unsentBytes > HIGH_WATERMARK_BYTES) {
       writable = false;
     }
-    return wasEmpty ? AppendResult.SCHEDULE_FLUSH : AppendResult.NOTHING;
+    if (isLazy && writable) {
+      return wasEmpty ? AppendResult.SCHEDULE_LAZY_FLUSH : AppendResult.NOTHING;
+    }
+    boolean wasScheduled = isFlushScheduled;
+    isFlushScheduled = true;
+    return wasScheduled ? AppendResult.NOTHING : AppendResult.SCHEDULE_FLUSH;
   }
 
   private boolean tryReserveBudget(long backlogBytes) {

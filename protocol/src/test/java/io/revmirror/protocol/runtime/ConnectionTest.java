@@ -161,6 +161,19 @@ class ConnectionTest {
   }
 
   @Test
+  void deliversLazyFramesInOrderWithOrWithoutALaterSend() throws Exception {
+    Connection connection = connectTo(server, client);
+    connection.sendLazily(1, new Success());
+    connection.send(2, new Success());
+    assertThat(server.takeFrame().requestId()).isEqualTo(1);
+    assertThat(server.takeFrame().requestId()).isEqualTo(2);
+    for (int requestId = 3; requestId <= 4; requestId++) {
+      connection.sendLazily(requestId, new Success());
+      assertThat(server.takeFrame().requestId()).isEqualTo(requestId);
+    }
+  }
+
+  @Test
   void flushesQueuedFramesOnClose() throws Exception {
     Connection connection = connectTo(server, client);
     awaitResult(client.opened);

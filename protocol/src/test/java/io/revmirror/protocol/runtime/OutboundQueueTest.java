@@ -21,12 +21,13 @@ class OutboundQueueTest {
             .limit(4)
             .toList();
 
-    assertThat(queues.get(0).appendFrame(1, message)).isEqualTo(AppendResult.SCHEDULE_FLUSH);
-    assertThat(queues.get(1).appendFrame(1, message)).isEqualTo(AppendResult.CLOSE_CONNECTION);
+    assertThat(queues.get(0).appendFrame(1, message, false)).isEqualTo(AppendResult.SCHEDULE_FLUSH);
+    assertThat(queues.get(1).appendFrame(1, message, false))
+        .isEqualTo(AppendResult.CLOSE_CONNECTION);
     queues.get(0).recordSentBytes(2000);
-    assertThat(queues.get(2).appendFrame(1, message)).isEqualTo(AppendResult.SCHEDULE_FLUSH);
+    assertThat(queues.get(2).appendFrame(1, message, false)).isEqualTo(AppendResult.SCHEDULE_FLUSH);
     queues.get(2).close();
-    assertThat(queues.get(3).appendFrame(1, message)).isEqualTo(AppendResult.SCHEDULE_FLUSH);
+    assertThat(queues.get(3).appendFrame(1, message, false)).isEqualTo(AppendResult.SCHEDULE_FLUSH);
     queues.forEach(queue -> queue.drainBuffers().forEach(ByteBuf::release));
   }
 }

@@ -146,7 +146,7 @@ final class ClientConnection {
     long startNanos = getNanoTime();
     Consumer<Message> receiver =
         inFlight
-            .beginRequest(requestId, requestBytes)
+            .beginRequest(requestId, requestBytes, commit.allowsDelayedReply())
             .andThen(reply -> store.recordCommit(reply, startNanos));
     if (isAdmitted) {
       submitToPipeline(commit, receiver);

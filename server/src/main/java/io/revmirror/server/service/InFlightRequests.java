@@ -1,6 +1,7 @@
 package io.revmirror.server.service;
 
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.runtime.Connection;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -34,7 +35,10 @@ final class InFlightRequests {
    *
    * @return the receiver of the reply, which any thread calls exactly once
    */
-  Consumer<Message> beginRequest(long requestId, long requestBytes) {
+  Consumer<Message> beginRequest(long requestId, long requestBytes) { return beginRequest(requestId, requestBytes, false); }
+
+/** With {@code allowsDelayedReply}, a {@link Committed} reply may wait for a later flush. */
+Consumer<Message> beginRequest(long requestId, long requestBytes, boolean allowsDelayedReply) {
     long chargedBytes = requestBytes + REQUEST_OVERHEAD_BYTES;
     nodeBytes.addAndGet(chargedBytes);
     if (connectionBytes.addAndGet(chargedBytes) > MAX_CONNECTION_BYTES) {
@@ -47,7 +51,7 @@ final class InFlightRequests {
           && remainingBytes + chargedBytes > MAX_CONNECTION_BYTES) {
         connection.getEventLoop().execute(this::updateReadEnabled);
       }
-      connection.send(requestId, reply);
+      if (allowsDelayedReply && reply instanceof Committed) { connection.sendLazily(requestId, reply); } else { connection.send(requestId, reply); }
     };
   }
 

@@ -132,6 +132,6 @@ final class TestTransaction {
         readRanges,
         guards,
         writes,
-        grantToken);
+        grantToken, false);
   }
 }

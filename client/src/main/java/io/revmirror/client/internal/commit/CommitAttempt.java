@@ -17,6 +17,7 @@ import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.ResolveRequest;
 import io.revmirror.protocol.commit.Resolved;
+import io.revmirror.protocol.commit.Write;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.runtime.EventLoop;
@@ -36,7 +37,8 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
   private record Registration(ClientSession session, TransactionId transactionId) {}
 
   private final SessionOpener sessionOpener;
-  private final EventLoop loop;
+  private final StreamedOutcomes streamedOutcomes;
+private final EventLoop loop;
   private final CommitPayload payload;
   private final long grantToken;
   private final @Nullable Function<TransactionId, CompletableFuture<?>> idAnnouncer;
@@ -48,11 +50,10 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
   CommitAttempt(
       ClientContext context,
       ClusterConnections cluster,
-      SessionOpener sessionOpener,
-      CommitSubmission submission,
+      SessionOpener sessionOpener, StreamedOutcomes streamedOutcomes, CommitSubmission submission,
       CompletableFuture<AttemptResult> future) {
     super(context, cluster, submission.deadlineNanos(), future);
-    this.sessionOpener = sessionOpener;
+    this.sessionOpener = sessionOpener; this.streamedOutcomes = streamedOutcomes;
     this.loop = context.getLoop();
     this.payload = submission.payload();
     this.callResult = submission.callResult();
@@ -125,7 +126,10 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
 
   private void sendCommit(
       RpcConnection leader, ClientSession session, TransactionId transactionId) {
-    CommitRequest request = session.createRequest(transactionId, payload, grantToken);
+    // A commit that changes nothing is not streamed, and only a put or increment surely changes a row.
+boolean isStreamed = payload.writes().stream().anyMatch(write -> write instanceof Write.Put || write instanceof Write.Increment) && streamedOutcomes.subscribeSession(transactionId.sessionId());
+CommitRequest request = session.createRequest(transactionId, payload, grantToken, isStreamed);
+if (isStreamed) { streamedOutcomes.addHandler(transactionId, revision -> onCommitReply(session, request, new Committed(revision))); }
     mayCommit = true;
     sendRequest(
         leader,
@@ -205,6 +209,7 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
     if (registration == null) {
       return;
     }
+streamedOutcomes.removeHandler(registration.transactionId());
     if (idAnnouncer != null && !mayCommit) {
       registration.session().endAnnouncedAttempt(registration.transactionId(), callResult);
     } else {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.revmirror.client.MirrorState;
 import io.revmirror.client.MirrorStatistics;
 import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.commit.StreamedOutcomes;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.cluster.ClusterConnections;
@@ -16,6 +17,7 @@ import io.revmirror.client.internal.replica.ReplicaWaiters;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.read.Probe;
+import io.revmirror.protocol.stream.StreamDemand;
 import io.revmirror.protocol.read.ProbeReply;
 import io.revmirror.protocol.rpc.RpcException;
 import java.time.Duration;
@@ -51,6 +53,7 @@ public final class MirrorSync implements Replica.Observer, StreamFollower.Observ
   private final ProgressReporter progressReporter;
   private final ReplicaWaiters waiters;
   private final EngineLoader loader;
+private final StreamedOutcomes streamedOutcomes = new StreamedOutcomes(this::subscribeSession);
   private final List<BatchSubscriber> subscribers = new CopyOnWriteArrayList<>();
   private final AtomicLong reloadCount = new AtomicLong();
   private final AtomicLong digestMismatchCount = new AtomicLong();
@@ -79,7 +82,9 @@ public final class MirrorSync implements Replica.Observer, StreamFollower.Observ
     cluster.setDemandHandler(follower::sendDemand);
   }
 
-  public ReadBackend createBackend() {
+  public StreamedOutcomes getStreamedOutcomes() { return streamedOutcomes; }
+
+public ReadBackend createBackend() {
     return new ReplicaBackend(context, cluster, replica, waiters);
   }
 
@@ -131,6 +136,7 @@ public final class MirrorSync implements Replica.Observer, StreamFollower.Observ
     try {
       replica.applyBatch(batch);
       progressReporter.onBatchApplied(batch);
+streamedOutcomes.onBatchApplied(batch);
     } catch (RuntimeException | OutOfMemoryError e) {
       LOGGER.error("Reloading the mirror: cannot apply the {}", batch, e);
       discardCopy();
@@ -176,7 +182,11 @@ public final class MirrorSync implements Replica.Observer, StreamFollower.Observ
     discardCopy();
   }
 
-  private Probe createProbe() {
+  private boolean subscribeSession(long sessionId) {
+follower.sendDemand(new StreamDemand(0, sessionId));
+return follower.getConnection() != null && replica.getState(context.getNanoTime()) == MirrorState.READY; }
+
+private Probe createProbe() {
     return new Probe(
         replica.getRevision(),
         replica.getState(context.getNanoTime()).name(),

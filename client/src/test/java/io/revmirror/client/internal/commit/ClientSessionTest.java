@@ -43,7 +43,7 @@ class ClientSessionTest {
   }
 
   private CommitRequest createRequest() {
-    return session.createRequest(second, PAYLOAD, Conflict.NO_GRANT);
+    return session.createRequest(second, PAYLOAD, Conflict.NO_GRANT, false);
   }
 
   private void countTicks(long tickCount) {

@@ -31,6 +31,7 @@ final class SimulatedConnection implements Connection {
   private final Machine remoteMachine;
   private final PacketStream outbound;
   private final Queue<Runnable> unreadEvents = new ArrayDeque<>();
+  private final Queue<Frame> lazyFrames = new ArrayDeque<>();
   private EventLoop loop;
   private ConnectionHandler handler;
   private SimulatedConnection peer;
@@ -77,7 +78,23 @@ final class SimulatedConnection implements Connection {
   }
 
   @Override
+  public void sendLazily(long requestId, Message message) {
+    lazyFrames.add(new Frame(requestId, message));
+    loop.schedule(MAX_LAZY_DELAY_NANOS, this::flushLazyFrames);
+  }
+
+  @Override
   public void send(long requestId, Message message) {
+    flushLazyFrames();
+    sendMessage(requestId, message);
+  }
+
+  private void flushLazyFrames() {
+    lazyFrames.forEach(frame -> sendMessage(frame.requestId(), frame.message()));
+    lazyFrames.clear();
+  }
+
+  private void sendMessage(long requestId, Message message) {
     ByteWriter writer = new ByteWriter();
     FrameCodec.writeFrame(writer, requestId, message);
     if (!closed) {
