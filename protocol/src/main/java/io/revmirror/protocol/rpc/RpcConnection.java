@@ -72,7 +72,7 @@ public final class RpcConnection {
   }
 
   /**
-   * Sends a request. The future yields the reply, which may be a {@link Failure}, or fails with an
+   * Sends a request. The future yields the reply, which may be a {@code Failure}, or fails with an
    * {@link RpcException} if there is none.
    */
   public CompletableFuture<Message> call(Message request, long timeoutNanos) {
@@ -185,9 +185,16 @@ public final class RpcConnection {
     return new RpcException(
         isTlsFailure ? ErrorCode.UNAUTHENTICATED : ErrorCode.UNAVAILABLE,
         delivery,
-        "connection to "
-            + endpoint
-            + (cause == null ? " is closed" : " failed: " + cause.getMessage()));
+        "connection to " + endpoint + " " + describeClose(cause));
+  }
+
+  private String describeClose(@Nullable Throwable cause) {
+    if (cause != null) {
+      return "failed: " + cause.getMessage();
+    }
+    return welcome == null
+        ? "closed before the handshake; check that both sides or neither use TLS"
+        : "is closed";
   }
 
   private final class ReplyHandler implements ConnectionHandler {

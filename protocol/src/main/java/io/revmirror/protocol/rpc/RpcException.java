@@ -3,7 +3,7 @@ package io.revmirror.protocol.rpc;
 import io.revmirror.protocol.ErrorCode;
 import java.util.concurrent.CompletionException;
 
-/** The failure of a call: either a {@link Failure} reply, or a local error with no reply. */
+/** The failure of a call: either a {@code Failure} reply, or a local error with no reply. */
 public final class RpcException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
@@ -13,7 +13,7 @@ public final class RpcException extends RuntimeException {
     NOT_SENT,
     /** The request may have arrived, or may still arrive. */
     POSSIBLY_SENT,
-    /** The other side answered with a {@link Failure}. */
+    /** The other side answered with a {@code Failure}. */
     ANSWERED
   }
 

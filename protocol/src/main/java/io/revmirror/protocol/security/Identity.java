@@ -43,12 +43,4 @@ public record Identity(String name, Role role, List<String> keyPrefixes) {
         || keyPrefixes.stream()
             .anyMatch(prefix -> KeyRange.ofPrefix(Keys.fromString(prefix)).encloses(range));
   }
-
-  public boolean canWriteKey(byte[] key) {
-    return hasRole(Role.WRITER) && canReadKey(key);
-  }
-
-  public boolean canWriteRange(KeyRange range) {
-    return hasRole(Role.WRITER) && canReadRange(range);
-  }
 }

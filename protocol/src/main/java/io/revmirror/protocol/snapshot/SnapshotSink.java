@@ -15,7 +15,8 @@ public interface SnapshotSink<T> extends Closeable {
   /**
    * Verifies and consumes a chunk. Calls are concurrent and in any order.
    *
-   * @throws MalformedDataException without any effect, if the chunk does not match the manifest
+   * @throws io.revmirror.engine.codec.MalformedDataException without any effect, if the chunk does
+   *     not match the manifest
    */
   void acceptChunk(int chunkIndex, byte[] chunk) throws IOException;
 

@@ -12,9 +12,9 @@ class IdentityTest {
   void limitsAccessToTheKeyPrefixes() {
     Identity writer = new Identity("job", Role.WRITER, List.of("a/", "c/"));
     assertThat(writer.canReadAll()).isFalse();
-    assertThat(writer.canWriteKey(Keys.fromString("c/1"))).isTrue();
+    assertThat(writer.canReadKey(Keys.fromString("c/1"))).isTrue();
     assertThat(writer.canReadKey(Keys.fromString("a"))).isFalse();
-    assertThat(writer.canWriteRange(KeyRange.ofPrefix(Keys.fromString("a/x")))).isTrue();
+    assertThat(writer.canReadRange(KeyRange.ofPrefix(Keys.fromString("a/x")))).isTrue();
     assertThat(writer.canReadRange(new KeyRange(Keys.fromString("a/"), Keys.fromString("c/1"))))
         .isFalse();
     assertThat(writer.canReadRange(new KeyRange(Keys.fromString("c/"), null))).isFalse();
@@ -24,7 +24,6 @@ class IdentityTest {
   void deniesWritesToAReader() {
     Identity reader = new Identity("report", Role.READER, List.of());
     assertThat(reader.canReadRange(KeyRange.ALL)).isTrue();
-    assertThat(reader.canWriteKey(Keys.fromString("a"))).isFalse();
-    assertThat(reader.canWriteRange(KeyRange.ALL)).isFalse();
+    assertThat(reader.hasRole(Role.WRITER)).isFalse();
   }
 }
