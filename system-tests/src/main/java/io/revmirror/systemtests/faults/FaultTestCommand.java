@@ -1,10 +1,10 @@
 package io.revmirror.systemtests.faults;
 
+import io.revmirror.cli.cluster.FileTrees;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.systemtests.faults.check.Verdict;
 import io.revmirror.systemtests.faults.inject.FaultType;
 import io.revmirror.systemtests.faults.testbed.ClusterAddress;
-import io.revmirror.systemtests.faults.testbed.Programs;
 import io.revmirror.systemtests.faults.testbed.RunSettings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -118,7 +118,7 @@ public final class FaultTestCommand implements Callable<Integer> {
     if (!verdict.isClean()) {
       return 1;
     }
-    Programs.deleteTree(directory);
+    FileTrees.deleteTree(directory);
     return 0;
   }
 
@@ -130,7 +130,7 @@ public final class FaultTestCommand implements Callable<Integer> {
     for (int remaining = faultCount;
         remaining > 0 && verdict.isClean();
         remaining -= faultsPerCluster) {
-      Programs.deleteTree(directory);
+      FileTrees.deleteTree(directory);
       RunSettings settings =
           new RunSettings(
               Files.createDirectory(directory),

@@ -3,15 +3,10 @@ package io.revmirror.systemtests.faults.testbed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.nio.file.Path;
 
 /** Runs the standard programs that signal processes and copy directories. */
-public final class Programs {
+final class Programs {
   private Programs() {}
-
-  public static void deleteTree(Path path) throws IOException {
-    runProgram("rm", "-rf", "--", path.toString());
-  }
 
   /** Returns the output of {@code command}, and fails unless its exit status is 0. */
   static String runProgram(String... command) throws IOException {

@@ -1,5 +1,6 @@
 package io.revmirror.systemtests.faults.testbed;
 
+import io.revmirror.cli.cluster.FileTrees;
 import io.revmirror.cli.cluster.LocalCluster;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.internal.Futures;
@@ -130,7 +131,7 @@ public final class ProxiedCluster implements Closeable {
     admin.close();
     nodes.forEach(node -> node.getProcess().destroy());
     network.close();
-    Programs.deleteTree(files.getMarkerDirectory());
+    FileTrees.deleteTree(files.getMarkerDirectory());
   }
 
   private Map<Integer, Integer> addClientProxies(String client) {

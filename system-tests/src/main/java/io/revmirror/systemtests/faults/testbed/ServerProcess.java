@@ -3,6 +3,7 @@ package io.revmirror.systemtests.faults.testbed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.revmirror.cli.cluster.FileTrees;
 import io.revmirror.cli.cluster.LocalCluster;
 import io.revmirror.protocol.Endpoint;
 import java.io.IOException;
@@ -72,17 +73,17 @@ public final class ServerProcess {
   }
 
   public void restoreDiskImage() throws IOException {
-    Programs.deleteTree(dataDirectory);
+    FileTrees.deleteTree(dataDirectory);
     Files.move(imageDirectory, dataDirectory);
   }
 
   public void wipeDisk() throws IOException {
-    Programs.deleteTree(dataDirectory);
+    FileTrees.deleteTree(dataDirectory);
     Files.createDirectory(dataDirectory);
   }
 
   /** Deletes the memory-backed marker, as a reboot does. */
   public void removeMarker() throws IOException {
-    Programs.deleteTree(markerDirectory);
+    FileTrees.deleteTree(markerDirectory);
   }
 }
