@@ -59,7 +59,7 @@
         </exclusion>
       </exclusions>
     </dependency>
-    <!-- Only jetcd's generated messages and stubs: its Vert.x transport needs Netty 4.1. -->
+    <!-- jetcd's generated stubs, on the gRPC of etcd-api. Its Vert.x transport needs Netty 4.1. -->
     <dependency>
       <groupId>io.etcd</groupId>
       <artifactId>jetcd-grpc</artifactId>
@@ -70,21 +70,6 @@
           <artifactId>*</artifactId>
         </exclusion>
       </exclusions>
-    </dependency>
-    <dependency>
-      <groupId>io.grpc</groupId>
-      <artifactId>grpc-netty-shaded</artifactId>
-      <version>1.85.1</version>
-    </dependency>
-    <dependency>
-      <groupId>io.grpc</groupId>
-      <artifactId>grpc-protobuf</artifactId>
-      <version>1.85.1</version>
-    </dependency>
-    <dependency>
-      <groupId>io.grpc</groupId>
-      <artifactId>grpc-stub</artifactId>
-      <version>1.85.1</version>
     </dependency>
   </dependencies>
 

@@ -24,3 +24,17 @@ second at 6,000, so capacity would measure one key. The planner keeps a draw of 
 probability that gives it 50 a second, and otherwise draws uniformly. An entry is also changed by
 rows that leave it. At 60,000 a second, transfers out of the largest owner alone would be 67 a
 second, so the choice of the moved row is thinned too. `TransactionPlannerTest` counts both.
+
+## What the first runs changed
+
+- **Warm-up.** The first run with 60 mirrors, on a machine with other load, started cold JVMs at the
+  full rate and had a backlog before its 30 s of warm-up ended. The warm-up became a ramp of up to
+  60 s. The guess that this would prevent the collapse was wrong; see [baseline.md](baseline.md).
+- **The checker's first finding was in the etcd peer.** Four commits had read an absent permission
+  that was then inserted and deleted again. etcd compares the mod revision of an absent key with 0,
+  so it cannot see this. The history is still serializable, so the check of undone changes is off for
+  etcd alone. Tombstone rows would close the gap, at a further cost to etcd.
+- **The generator's cost.** Drawing a rank and building its key or entry name takes 154-179 ns (four
+  loops of 5 million, on a machine with other load), about 1.4 cores at 9 million reads a second. In a
+  profile of the reader thread, over half of the samples were the engine's first loads of a hash
+  slot, a row or a tree node.

@@ -70,10 +70,6 @@ public final class ScenarioOptions {
 
   @Mixin WorkerOptions workerOptions = new WorkerOptions();
 
-  public int getMirrorCount() {
-    return mirrorCount;
-  }
-
   public boolean hasLocalCluster() {
     return endpoints == null;
   }

@@ -6,7 +6,7 @@ import java.util.function.BiConsumer;
 public interface TargetWriter extends TargetClient {
   long readStoreRevision();
 
-  /** Creates the index of each {@link RecordType} on a store without rows. */
+  /** Creates the index of each {@code RecordType} on a store without rows. */
   void createIndexes();
 
   /**

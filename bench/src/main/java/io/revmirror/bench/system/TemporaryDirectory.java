@@ -1,11 +1,10 @@
 package io.revmirror.bench.system;
 
+import io.revmirror.cli.cluster.FileTrees;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
-import java.util.stream.Stream;
 
 /** A new directory that is deleted, with its content, on close. */
 public final class TemporaryDirectory implements Closeable {
@@ -20,11 +19,7 @@ public final class TemporaryDirectory implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {
-    try (Stream<Path> files = Files.walk(path)) {
-      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(file);
-      }
-    }
+  public void close() {
+    FileTrees.deleteTree(path);
   }
 }

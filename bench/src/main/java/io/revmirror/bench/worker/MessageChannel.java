@@ -42,7 +42,7 @@ public final class MessageChannel implements Closeable {
   /**
    * Blocks for the next message; a zero {@code timeout} waits without a limit.
    *
-   * @throws EOFException if the other side has closed the connection
+   * @throws java.io.EOFException if the other side has closed the connection
    */
   public WorkerMessage receiveMessage(Duration timeout) throws IOException {
     socket.setSoTimeout(Math.toIntExact(timeout.toMillis()));

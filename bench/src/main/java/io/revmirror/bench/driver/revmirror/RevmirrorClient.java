@@ -14,7 +14,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The commit path that a {@link Mirror} and a {@link StoreClient} share. */
+/** The commit path that a {@code Mirror} and a {@code StoreClient} share. */
 public abstract class RevmirrorClient<C extends Client> implements TargetClient {
   private final C client;
 
