@@ -19,6 +19,8 @@ import picocli.CommandLine.Option;
     name = "fleet",
     description = "Mirrors read and commit while a direct writer changes the same data.")
 public final class FleetCommand extends ScenarioCommand {
+  private static final double OVERLOAD_P99_MILLIS = 5_000;
+
   @Option(
       names = "--rate",
       split = ",",
@@ -33,6 +35,11 @@ public final class FleetCommand extends ScenarioCommand {
       paramLabel = "M",
       description = "Additional mirrors without load, which show the cost of following the stream.")
   private int passiveMirrorCount;
+
+  @Option(
+      names = "--stop-at-overload",
+      description = "Skip the remaining rates after a phase with a p99 above 5 s.")
+  private boolean stopsAtOverload;
 
   @Override
   protected void validateOptions() {
@@ -66,6 +73,9 @@ public final class FleetCommand extends ScenarioCommand {
               "propagation_p99_ms",
               "refused_reads"));
       phases.add(phase);
+      if (stopsAtOverload && phase.getNumber("p99_ms") > OVERLOAD_P99_MILLIS) {
+        break;
+      }
     }
     return phases.size() == 1 ? phases.getFirst() : summarizePhases(phases);
   }

@@ -12,7 +12,6 @@ import io.revmirror.bench.worker.Worker;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +35,7 @@ final class MirrorReader {
   private final ZipfRanks ranks;
   private final LongArrayList pointReadNanos = new LongArrayList();
   private final LongArrayList lookupNanos = new LongArrayList();
-  private final BiConsumer<byte[], byte[]> rowConsumer = (_, value) -> consumeValue(value);
+
   private long readCount;
   private long lastRevision;
   private long valueChecksum;
@@ -76,7 +75,8 @@ final class MirrorReader {
   private Consumer<TargetView> createLookup(int rowId) {
     TableLayout table = dataset.getTableOfRow(rowId);
     String entryName = table.getEntryName(table.getInitialEntryId(rowId));
-    return view -> view.findRows(table.getType(), entryName, LOOKUP_LIMIT, rowConsumer);
+    return view ->
+        view.findRows(table.getType(), entryName, LOOKUP_LIMIT, (_, value) -> consumeValue(value));
   }
 
   /** Uses the content of {@code value}, so that the compiler cannot remove the read. */

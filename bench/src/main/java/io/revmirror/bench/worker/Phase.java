@@ -26,9 +26,9 @@ public record Phase(long seed, long startNanos, long warmUpNanos, long durationN
   }
 
   /** Returns the share of the full load, which rises linearly over two thirds of the warm-up. */
-  public double getLoadShare(double offsetNanos) {
+  public double getLoadShare(long offsetNanos) {
     double rampNanos = warmUpNanos * 2.0 / 3;
-    return offsetNanos >= rampNanos ? 1 : offsetNanos / rampNanos;
+    return offsetNanos >= rampNanos ? 1 : (double) offsetNanos / rampNanos;
   }
 
   public boolean isMeasured(long offsetNanos) {

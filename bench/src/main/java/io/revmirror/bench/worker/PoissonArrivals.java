@@ -21,7 +21,7 @@ public final class PoissonArrivals {
   public boolean moveToNext() {
     do {
       offsetNanos += random.nextExponential() * meanIntervalNanos;
-    } while (random.nextDouble() >= phase.getLoadShare(offsetNanos));
+    } while (random.nextDouble() >= phase.getLoadShare(getOffsetNanos()));
     return offsetNanos < phase.durationNanos();
   }
 
