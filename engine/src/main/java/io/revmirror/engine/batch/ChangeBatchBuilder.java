@@ -6,7 +6,7 @@ import io.revmirror.engine.model.TransactionId;
 
 /**
  * Encodes one {@link ChangeBatch}. Each commit is {@link #beginCommit}, its changes, then {@link
- * #endCommit} or {@link #abortCommit}.
+ * #endCommit}.
  *
  * <p>Within a commit a key has at most one row change, and an index member is removed before its
  * row is deleted and added after its row is put.
@@ -70,19 +70,6 @@ public final class ChangeBatchBuilder {
     commitOffset = NO_OPEN_COMMIT;
     commitCount++;
     return this;
-  }
-
-  /** Discards the open commit. */
-  public void abortCommit() {
-    requireOpenCommit(true);
-    writer.truncateTo(commitOffset);
-    commitOffset = NO_OPEN_COMMIT;
-  }
-
-  /** Returns the encoded size of the open commit so far. */
-  public int getOpenCommitBytes() {
-    requireOpenCommit(true);
-    return writer.getSize() - commitOffset;
   }
 
   /** Returns the revision of the last ended commit, or the base revision. */

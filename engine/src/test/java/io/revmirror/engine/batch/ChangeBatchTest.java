@@ -22,7 +22,6 @@ final class ChangeBatchTest {
         .putRow(KEY, VALUE, 4, 2)
         .addIndexMember(3, INDEX_KEY, KEY)
         .endCommit();
-    builder.beginCommit(new TransactionId(7, 2)).dropIndex(3).abortCommit();
     return builder.beginCommit(new TransactionId(7, 3)).deleteRow(KEY).endCommit();
   }
 

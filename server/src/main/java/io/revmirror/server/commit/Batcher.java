@@ -20,7 +20,7 @@ import java.util.function.Consumer;
  */
 final class Batcher {
   /** Every batch costs each node a sync and each mirror a frame, so their rate is limited. */
-  private static final int MAX_IN_FLIGHT_BATCHES = 3;
+  private static final int MAX_IN_FLIGHT_BATCHES = 2;
 
   /** A batch takes no further commit once it has this size. */
   private static final int TARGET_BATCH_BYTES = 256 << 10;
