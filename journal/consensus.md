@@ -93,3 +93,14 @@ before state diverges. The second figures are after adding `VerifiedNodesAreCurr
 rule's own claims. The rows that stay near zero rest on the scenarios and, for the barrier and the cold-start votes, the model.
 
 The final core passed seeds 0 to 99,999 of both simulations. A run has 600 steps.
+
+## An election storm on an overloaded machine
+
+The fault test, on a machine with about three runnable threads per core, showed terms 9 to 14 within 6 s and no fault active.
+Each new leader was silent for 0.5 to 1 s right after its election, presumably loading classes and taking the backlog, and was
+deposed. The back-off never grew, because hearing any leader reset it.
+
+The leader and quorum timeouts now double, up to 4 times, while each leader lasts less than 10 election timeouts. Vote timeouts
+and the election on a closed connection are unchanged, and so is the failover of a leader that has been stable. In a scenario
+where every new leader pauses for 1.2 s, 20 s brought 36 terms before the change and at most 4 after it. The cost: a third leader
+that fails silently within 4.5 s of its election is replaced after 0.9 s or more. The 100,000 seeds above predate this change.

@@ -12,6 +12,8 @@ import java.util.random.RandomGenerator;
 final class Timeouts {
   private static final int MAX_BACKOFF_SHIFT = 6;
   private static final int MAX_BACKOFF_ELECTION_TIMEOUTS = 16;
+  private static final int MAX_INSTABILITY_SHIFT = 2;
+  private static final int STABLE_LEADER_ELECTION_TIMEOUTS = 10;
 
   private final long heartbeatNanos;
   private final long electionNanos;
@@ -19,6 +21,8 @@ final class Timeouts {
   private long lastTickNanos;
   private long nowNanos;
   private int leaderlessTermCount;
+  private int instabilityShift;
+  private long leaderStableAtNanos;
 
   Timeouts(RaftConfig config, RandomGenerator random, long startNanos) {
     this.heartbeatNanos = config.heartbeatIntervalNanos();
@@ -42,7 +46,25 @@ final class Timeouts {
   }
 
   void resetBackoff() {
+    if (leaderlessTermCount > 0) {
+      instabilityShift =
+          isLeaderStable() ? 0 : Math.min(instabilityShift + 1, MAX_INSTABILITY_SHIFT);
+      leaderStableAtNanos = nowNanos + STABLE_LEADER_ELECTION_TIMEOUTS * electionNanos;
+    }
     leaderlessTermCount = 0;
+  }
+
+  private boolean isLeaderStable() {
+    return nowNanos >= leaderStableAtNanos;
+  }
+
+  /**
+   * Returns the silence after which a leader or its majority counts as lost. It doubles while
+   * leaders follow each other quickly, because on an overloaded machine each new one stalls as it
+   * warms up.
+   */
+  private long getLeaderTimeoutNanos() {
+    return isLeaderStable() ? electionNanos : electionNanos << instabilityShift;
   }
 
   private long applyBackoff(long nanos) {
@@ -65,7 +87,7 @@ final class Timeouts {
 
   /** Returns when a follower that hears nothing more presumes the leader lost. */
   long getLeaderDeadline() {
-    return nowNanos + applyBackoff(electionNanos);
+    return nowNanos + applyBackoff(getLeaderTimeoutNanos());
   }
 
   /** Returns until when messages may still arrive that a peer sent before it disconnected. */
@@ -85,7 +107,7 @@ final class Timeouts {
   }
 
   boolean isQuorumLost(long contactNanos) {
-    return nowNanos - contactNanos >= electionNanos * 3 / 2;
+    return nowNanos - contactNanos >= getLeaderTimeoutNanos() * 3 / 2;
   }
 
   boolean isDiskStalled(long writeDelayNanos) {

@@ -55,6 +55,30 @@ class ElectionTest {
   }
 
   @Test
+  void electionsEndEvenIfEveryNewLeaderStallsBeyondTheTimeout() {
+    long initialTerm = cluster.getRaft(1).getTerm();
+    long stalledTerm = 0;
+    for (int elapsedMillis = 0; elapsedMillis < 20_000; elapsedMillis += 10) {
+      for (int id = 1; id <= 5; id++) {
+        if (cluster.getRaft(id).isLeaderReady() && cluster.getRaft(id).getTerm() > stalledTerm) {
+          stalledTerm = cluster.getRaft(id).getTerm();
+          cluster.getNode(id).pause(1200);
+        }
+      }
+      cluster.runFor(10);
+    }
+    assertThat(stalledTerm - initialTerm).isBetween(1L, 4L);
+
+    int leaderId = cluster.getRaft(1).getLeaderId();
+    long startMillis = cluster.getNowMillis();
+    cluster.getNode(leaderId).pause(10_000);
+    cluster.waitForLeaderOtherThan(leaderId);
+    assertThat(cluster.getNowMillis() - startMillis)
+        .as("failover of a stable leader")
+        .isLessThan(1000);
+  }
+
+  @Test
   void followerWithoutALinkToTheLeaderCausesNoElection() {
     long term = cluster.getRaft(1).getTerm();
     cluster.getNetwork().dropPackets(packet -> packet.involves(1) && packet.involves(2));

@@ -1,6 +1,8 @@
 package io.revmirror.cli.admin;
 
 import io.revmirror.client.admin.AdminClient;
+import io.revmirror.client.admin.NodeReport;
+import io.revmirror.protocol.admin.NodeStatus;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -15,6 +17,18 @@ final class CompactCommand extends AdminCommand {
   @Override
   void runWithClient(AdminClient admin) {
     long revision = admin.compact(toTimeout(timeoutSeconds)).join();
+    for (NodeReport node : admin.getStatus().join().nodes()) {
+      NodeStatus status = node.status();
+      if (status == null || status.replica().oldestRevision() < revision) {
+        getErrorOutput()
+            .println(
+                "node "
+                    + node.id()
+                    + " ("
+                    + node.role().getLabel()
+                    + ") will compact when it catches up");
+      }
+    }
     printResult(Map.of("revision", revision), "compacted up to revision " + revision);
   }
 }

@@ -3,16 +3,11 @@ package io.revmirror.cli.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.revmirror.cli.Main;
-import io.revmirror.cli.command.Json;
+import io.revmirror.cli.CommandRun;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Path;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,7 +41,8 @@ class AdminCommandsTest {
         .containsExactlyInAnyOrder("leader", "follower", "unreachable")
         .endsWith("unreachable");
     assertThat(nodes.get(0).get("revision").asLong()).isEqualTo(revision);
-    assertThat(runCommand(0, "status")).containsPattern("\n3 +127.0.0.1:\\d+ +unreachable +no\n");
+    assertThat(CommandRun.start(cluster.getEndpoints(), "status").waitForOutput())
+        .containsPattern("\n3 +127.0.0.1:\\d+ +unreachable +no\n");
     assertThat(runForError("safe-to-stop 1")).isEqualTo("NOT_READY");
     assertThat(runForError("ready --timeout 0")).isEqualTo("NOT_READY");
     assertThat(runForError("vouch --absent 3")).isEqualTo("PRECONDITION_FAILED");
@@ -96,8 +92,8 @@ class AdminCommandsTest {
     assertThat(runForJson("status").get("cluster_id").asText()).isEqualTo(clusterId);
   }
 
-  private String[] getRestoreArguments(int nodeId) {
-    return new String[] {
+  private Object[] getRestoreArguments(int nodeId) {
+    return new Object[] {
       directory.resolve("backup").toString(),
       "--node-id=" + nodeId,
       "--members=1=127.0.0.1:7400,2=127.0.0.1:7401",
@@ -106,26 +102,14 @@ class AdminCommandsTest {
     };
   }
 
-  private JsonNode runForJson(String words, String... arguments) throws IOException {
-    return Json.MAPPER.readTree(runCommand(0, words + " --json", arguments));
+  private JsonNode runForJson(String words, Object... arguments) {
+    return CommandRun.startWithJson(cluster.getEndpoints(), words, arguments).waitForJson(0);
   }
 
-  private String runForError(String words, String... arguments) throws IOException {
-    return Json.MAPPER.readTree(runCommand(1, words + " --json", arguments)).get("error").asText();
-  }
-
-  private String runCommand(int expectedExitCode, String words, String... arguments) {
-    String endpoints =
-        cluster.getEndpoints().stream().map(Endpoint::toString).collect(Collectors.joining(","));
-    String[] commandLine =
-        Stream.concat(
-                Stream.of((words + " --endpoints " + endpoints).split(" ")), Stream.of(arguments))
-            .toArray(String[]::new);
-    StringWriter output = new StringWriter();
-    StringWriter errorOutput = new StringWriter();
-    int exitCode =
-        Main.runCommand(new PrintWriter(output), new PrintWriter(errorOutput), commandLine);
-    assertThat(exitCode).as("%s: %s%s", words, output, errorOutput).isEqualTo(expectedExitCode);
-    return output.toString();
+  private String runForError(String words, Object... arguments) {
+    return CommandRun.startWithJson(cluster.getEndpoints(), words, arguments)
+        .waitForJson(1)
+        .get("error")
+        .asText();
   }
 }

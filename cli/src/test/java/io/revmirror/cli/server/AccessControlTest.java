@@ -185,7 +185,8 @@ class AccessControlTest {
                 List.of(),
                 List.of(),
                 allowedWrites,
-                Conflict.NO_GRANT, false),
+                Conflict.NO_GRANT,
+                false),
             new CommitRequest(
                 id,
                 0,
@@ -195,7 +196,8 @@ class AccessControlTest {
                 List.of(new ReadRange(secretIndexId, KeyRange.ALL)),
                 List.of(),
                 allowedWrites,
-                Conflict.NO_GRANT, false),
+                Conflict.NO_GRANT,
+                false),
             new CommitRequest(
                 id,
                 0,
@@ -205,7 +207,8 @@ class AccessControlTest {
                 List.of(),
                 List.of(new Guard.IndexCountAtMost(secretIndexId, KeyRange.ALL, 0)),
                 allowedWrites,
-                Conflict.NO_GRANT, false));
+                Conflict.NO_GRANT,
+                false));
     Hello hello = Hello.forClient(null, "");
     requests.forEach(request -> assertDenied(() -> sendRequest(billingTls, hello, request)));
 
@@ -223,7 +226,8 @@ class AccessControlTest {
                     List.of(),
                     List.of(),
                     allowedWrites,
-                    Conflict.NO_GRANT, false)));
+                    Conflict.NO_GRANT,
+                    false)));
     assertDenied(() -> sendRequest(adminTls, hello, new ForwardedPayload(new byte[0])));
     assertDenied(
         () ->

@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * Inspects and operates a cluster. Thread-safe; no method blocks.
  *
  * <p>Operations with a {@code timeout} are repeated through failovers until it has passed, and then
- * fail with the {@link RevmirrorException} of the last attempt. They fail after 5 s if there is no
+ * fail with the {@code RevmirrorException} of the last attempt. They fail after 5 s if there is no
  * leader to begin with. Unlike a failed commit, such an operation may have partly taken effect; all
  * are safe to call again. Futures complete on the client's event loop, and those still pending at
  * {@link #close} may never complete.

@@ -102,8 +102,16 @@ public final class KvService extends KVGrpc.KVImplBase {
               Caller.getCurrent().identity().hasRole(Role.ADMIN), EtcdErrors.PERMISSION_DENIED);
           return writes
               .submitRequest(LeaderRequest.newBuilder().setCompaction(request).build())
-              .thenApply(txn -> CompactionResponse.newBuilder().setHeader(txn.getHeader()).build());
+              .thenCompose(this::finishCompaction);
         });
+  }
+
+  /** A compaction has no revision to wait for, so a read waits until this node has applied it. */
+  private CompletableFuture<CompactionResponse> finishCompaction(TxnResponse reply) {
+    return store
+        .openLinearizableView()
+        .thenAccept(EngineView::close)
+        .handle((_, _) -> CompactionResponse.newBuilder().setHeader(reply.getHeader()).build());
   }
 
   private CompletableFuture<TxnResponse> runOperation(RequestOp.Builder operation) {
