@@ -26,10 +26,10 @@ import java.util.function.Consumer;
 /**
  * The write path of one leader in one term. Confined to the core loop.
  *
- * <pre>
+ * <pre>{@code
  * submit -> OperationScheduler -> CommitHandler (validation) -> Batcher -> proposer
  *                                                     reply <- onApplied <- Raft commit
- * </pre>
+ * }</pre>
  *
  * <p>Safety: the pipeline is created once the leader has applied its whole log, and closed before
  * any other leader's entry is applied. The replicated state plus its own batches is therefore
