@@ -16,6 +16,14 @@ final class OperationScheduler {
   /** The validation time of one loop task, after which Raft messages get their turn. */
   private static final long MAX_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+  /**
+   * A transaction waits until every large commit before it is applied, so their count is capped.
+   */
+  private static final int MAX_UNAPPLIED_LARGE_OPERATIONS = 2;
+
+  /** How long after the last small operation that cap holds. */
+  private static final long SHARING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private static final Failure QUEUE_FULL =
       new Failure(ErrorCode.OVERLOADED, "the leader's commit queue is full");
 
@@ -26,6 +34,8 @@ final class OperationScheduler {
   private final BulkPacer pacer;
   private final Environment environment;
   private final EventLoop coreLoop;
+  private int unappliedLargeCount;
+  private long sharingEndNanos;
   private boolean isTaskScheduled;
   private boolean isTimerScheduled;
   private boolean isPaused;
@@ -44,6 +54,7 @@ final class OperationScheduler {
     this.pacer = pacer;
     this.environment = environment;
     this.coreLoop = coreLoop;
+    this.sharingEndNanos = environment.nanoTime();
   }
 
   void enqueue(long clientId, long requestBytes, Operation operation) {
@@ -106,10 +117,13 @@ final class OperationScheduler {
     long deadlineNanos = environment.nanoTime() + MAX_TASK_NANOS;
     while (isActive() && canExecuteSmall() && environment.nanoTime() - deadlineNanos < 0) {
       executeNext(smallOperations);
+      sharingEndNanos = deadlineNanos + SHARING_NANOS;
     }
     if (isActive() && findLargeDelayNanos() == 0) {
       long startNanos = environment.nanoTime();
       pacer.recordCommit(executeNext(largeOperations), startNanos);
+      unappliedLargeCount++;
+      batcher.awaitOpenBatch(BatchWaiter.of(() -> unappliedLargeCount--, _ -> {}));
     }
     if (isActive() && batcher.canPropose()) {
       batcher.proposeOpenBatch(clockMillis);
@@ -132,11 +146,16 @@ final class OperationScheduler {
     return !smallOperations.isEmpty() && batcher.hasCapacity();
   }
 
+  private boolean isLargeCountCapped() {
+    return unappliedLargeCount >= MAX_UNAPPLIED_LARGE_OPERATIONS
+        && environment.nanoTime() - sharingEndNanos < 0;
+  }
+
   /**
    * Returns the time until a large operation can run, or the maximum if time is not the obstacle.
    */
   private long findLargeDelayNanos() {
-    return largeOperations.isEmpty() || !batcher.hasCapacity()
+    return largeOperations.isEmpty() || !batcher.hasCapacity() || isLargeCountCapped()
         ? Long.MAX_VALUE
         : pacer.requestDelayNanos(environment.nanoTime());
   }
