@@ -46,10 +46,23 @@ install_jdk() {
   fi
 }
 
+# Prints the Maven on the PATH, or else the one in .toolchain/. It skips a checkout's bin/mvn, which
+# would call itself.
+find_maven() {
+  local candidate
+  while read -r candidate; do
+    if [[ ! -f $(dirname "$(readlink -f "$candidate")")/toolchain.sh ]]; then
+      echo "$candidate"
+      return
+    fi
+  done < <(type -ap mvn)
+  echo "$TOOLCHAIN_DIRECTORY/maven/bin/mvn"
+}
+
 # Runs Maven on the project with the given arguments.
 run_maven() {
   local maven
-  maven=$(command -v mvn) || maven=$TOOLCHAIN_DIRECTORY/maven/bin/mvn
+  maven=$(find_maven)
   if [[ ! -x $maven ]]; then
     echo "No Maven found; installing it into $TOOLCHAIN_DIRECTORY/maven" >&2
     download_archive \
