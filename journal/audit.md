@@ -49,6 +49,7 @@ figures. A rate is what the mirrors offered; a client that is stopped, stale or 
 | 4 | 2 | 2,000 | 15 | 37,972 | Passed; the first with jetcd and the stricter P2 check |
 | 5 | 1 | 300 | 0 | 4,908 | Passed; one external node with TLS |
 | 6 | 3 | 6,000 | 145 of 500 | 629,252 | Failed: test defect 3. Also showed product finding 2. |
+| 7 | 3 | 6,000 | 125 of 500 | not kept | No violation; stopped by us to free the machine, 58 unchecked faults later |
 
 ## Findings in the product
 
@@ -60,6 +61,7 @@ figures. A rate is what the mirrors offered; a client that is stopped, stale or 
 2. **Repeated elections on a starved machine.** After all nodes had restarted, at a load average of about 170, the cluster went
    through six terms in 6 s and later six in 10 s, with no fault active. No answer was wrong. The inferred cause: a
    cold leader stalls for longer than the election timeout, and the back-off was reset as soon as any leader was heard.
+   Timeouts now double, up to four times their base, while each leader lasts less than 4.5 s.
 
 ## Defects of the test
 
@@ -68,3 +70,12 @@ figures. A rate is what the mirrors offered; a client that is stopped, stale or 
 | 1 | `CLOSED` counted as an undocumented exception | Reads raced with `close()`, where that error is documented. | Accepted only once the worker has begun to close. A second model checked the change. |
 | 2 | `ReportedBugTest` expected a second reload and saw none | Nodes keep the history after a snapshot for 10 s after it was loaded, so the mirror could resume. | The mirror first applies one more commit. The assertion is unchanged. |
 | 3 | A client made no progress for 90 s | Two faults of all nodes, with their restarts, took 108 s in a row. | The timeout is still 90 s, but is suspended during such a fault, which has its own timeout. The seed was run again. |
+
+## Second reading of other changed tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| `SnapshotFuzzTest` | Expects the revision of the mutated manifest | As strict as is possible: that manifest is valid, and the content, seeds and mutations are unchanged. |
+| `ChangeFeedTest` | Lets 10 ms of simulated time pass | The same frames are required. It no longer requires delivery without delay, which stream coalescing gave up on purpose. |
+| `RetentionTest` | Passes a new constructor argument | No assertion changed in any commit. The present ones match the documented retention rules. |
+| `SimulationTest` | The first four corrections in [simulation.md](simulation.md) | Agreed, from their descriptions. |
