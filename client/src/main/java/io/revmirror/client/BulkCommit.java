@@ -1,20 +1,28 @@
 package io.revmirror.client;
 
 import io.revmirror.client.internal.Futures;
+import io.revmirror.protocol.ErrorCode;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive writes of a {@link BulkWriter}. If the store rejects them, they are committed as two
- * halves in order, which gets past the commit size limit and isolates an invalid row.
+ * halves in order, which gets past the commit size limit and isolates an invalid row. If it is
+ * overloaded, they are sent again with exponential back-off.
  */
 final class BulkCommit {
   /** Stands for the per-row work of the store, so that commits of tiny rows stay short too. */
   private static final int ROW_OVERHEAD_BYTES = 64;
+
+  private static final long MIN_BACKOFF_MILLIS = 10;
+  private static final long MAX_BACKOFF_MILLIS = 1000;
+  private static final long MAX_TOTAL_BACKOFF_MILLIS = 60_000;
 
   /** A put or, without a value, a delete. */
   private record RowWrite(byte[] key, byte @Nullable [] value) {}
@@ -27,6 +35,7 @@ final class BulkCommit {
   // Written by one stage of the completion at a time, and read after it.
   private int savedCount;
   private long revision;
+  private long totalBackoffMillis;
 
   BulkCommit(Client client) {
     this.client = client;
@@ -79,11 +88,20 @@ final class BulkCommit {
               savedCount += result.value();
               revision = result.revision();
             })
-        .exceptionallyCompose(failure -> splitWrites(part, failure));
+        .exceptionallyCompose(failure -> retryWrites(part, failure));
   }
 
-  private CompletableFuture<@Nullable Void> splitWrites(List<RowWrite> part, Throwable failure) {
-    if (part.size() == 1 || !(Futures.unwrapFailure(failure) instanceof RejectedException)) {
+  private CompletableFuture<@Nullable Void> retryWrites(List<RowWrite> part, Throwable failure) {
+    Throwable cause = Futures.unwrapFailure(failure);
+    if (cause instanceof UnavailableException refusal
+        && refusal.getCode() == ErrorCode.OVERLOADED
+        && totalBackoffMillis < MAX_TOTAL_BACKOFF_MILLIS) {
+      long delayMillis = Math.clamp(totalBackoffMillis, MIN_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS);
+      totalBackoffMillis += delayMillis;
+      Executor delayed = CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS);
+      return CompletableFuture.completedFuture(part).thenComposeAsync(this::commitWrites, delayed);
+    }
+    if (part.size() == 1 || !(cause instanceof RejectedException)) {
       return CompletableFuture.failedFuture(failure);
     }
     int middle = part.size() / 2;

@@ -19,7 +19,10 @@ public final class BulkWriter implements AutoCloseable {
   /** Small enough that a transaction queued behind one commit waits about a millisecond. */
   private static final int TARGET_COMMIT_BYTES = 64 << 10;
 
-  private static final int MAX_COMMITS_IN_FLIGHT = 8;
+  /** Enough that the leader has commits to validate while its batches are replicated. */
+  private static final int MAX_COMMITS_IN_FLIGHT = 24;
+
+  private static final int MAX_BYTES_IN_FLIGHT = 6 << 20;
 
   private final Client client;
   private final Deque<BulkCommit> commitsInFlight = new ArrayDeque<>();
@@ -100,6 +103,7 @@ public final class BulkWriter implements AutoCloseable {
       return;
     }
     while (commitsInFlight.size() >= MAX_COMMITS_IN_FLIGHT
+        || commitsInFlight.stream().mapToLong(BulkCommit::getByteCount).sum() >= MAX_BYTES_IN_FLIGHT
         || (!commitsInFlight.isEmpty() && commitsInFlight.getFirst().isDone())) {
       waitForOldestCommit();
     }

@@ -10,6 +10,7 @@ import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.ReadRange;
+import io.revmirror.server.index.ExtractedKeys;
 import io.revmirror.server.state.RecentChange;
 import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.state.Session;
@@ -59,12 +60,13 @@ final class CommitHandler {
     this.writeValidator = new WriteValidator(pending, config.maxCommitBytes());
   }
 
-  void handleCommit(CommitRequest request, ReplyReceiver receiver) {
+  void handleCommit(CommitRequest request, ExtractedKeys extracted, ReplyReceiver receiver) {
     boolean holdsGrant = retries.redeemGrant(request);
-    decideCommit(request, receiver, /* mayDefer= */ !holdsGrant);
+    decideCommit(request, extracted, receiver, /* mayDefer= */ !holdsGrant);
   }
 
-  private void decideCommit(CommitRequest request, ReplyReceiver receiver, boolean mayDefer) {
+  private void decideCommit(
+      CommitRequest request, ExtractedKeys extracted, ReplyReceiver receiver, boolean mayDefer) {
     Message sessionReply = checkSession(request);
     if (sessionReply != null) {
       replyAfterCommit(sessionReply, receiver);
@@ -77,7 +79,7 @@ final class CommitHandler {
         handleConflict(request, conflict, receiver);
         return;
       }
-      changes = writeValidator.validateWrites(request.guards(), request.writes());
+      changes = writeValidator.validateWrites(request.guards(), request.writes(), extracted);
     } catch (CommitException e) {
       sessions.fence(request.transactionId());
       replyAfterCommit(e.toFailure(), receiver);
@@ -129,7 +131,7 @@ final class CommitHandler {
     Runnable resume =
         () -> {
           deferredBytes -= requestBytes;
-          decideCommit(request, receiver, /* mayDefer= */ false);
+          decideCommit(request, ExtractedKeys.NONE, receiver, /* mayDefer= */ false);
         };
     queue.deferWrite(Operation.of(resume, receiver));
     return true;

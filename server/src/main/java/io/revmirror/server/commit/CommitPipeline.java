@@ -13,6 +13,7 @@ import io.revmirror.protocol.commit.ResolveRequest;
 import io.revmirror.protocol.commit.SessionOpened;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.server.index.ExtractedKeys;
 import io.revmirror.server.state.BatchMark;
 import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.stream.History;
@@ -87,13 +88,15 @@ public final class CommitPipeline {
    * MirrorProgress}.
    *
    * @param clientId the unit of fair admission, such as a connection
+   * @param extracted index keys of a commit's puts that are already known
    * @param receiver gets exactly one reply, on the core loop
    */
-  public void submit(long clientId, Message request, ReplyReceiver receiver) {
+  public void submit(
+      long clientId, Message request, ExtractedKeys extracted, ReplyReceiver receiver) {
     scheduler.enqueue(
         clientId,
         request instanceof CommitRequest commit ? RequestSizes.estimateBytes(commit) : 0,
-        Operation.of(() -> handleRequest(clientId, request, receiver), receiver));
+        Operation.of(() -> handleRequest(clientId, request, extracted, receiver), receiver));
   }
 
   /** Runs {@code procedure}. The future fails with a {@link CommitException} or what it threw. */
@@ -155,9 +158,10 @@ public final class CommitPipeline {
     retries.close(failure);
   }
 
-  private void handleRequest(long clientId, Message request, ReplyReceiver receiver) {
+  private void handleRequest(
+      long clientId, Message request, ExtractedKeys extracted, ReplyReceiver receiver) {
     switch (request) {
-      case CommitRequest commit -> commitHandler.handleCommit(commit, receiver);
+      case CommitRequest commit -> commitHandler.handleCommit(commit, extracted, receiver);
       case ResolveRequest resolve -> resolver.resolveOutcome(resolve.transactionId(), receiver);
       case OpenSession _ -> {
         SessionOpened reply = new SessionOpened(sessions.openSession());

@@ -2,6 +2,7 @@ package io.revmirror.server.commit;
 
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.Failure;
+import io.revmirror.server.index.ExtractedKeys;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.CommitDraft;
 import io.revmirror.server.validation.CommitException;
@@ -39,7 +40,7 @@ final class ProcedureCall<T> implements Operation, BatchWaiter {
     ChangeSet changes;
     try {
       value = procedure.execute(draft);
-      changes = draft.buildChangeSet();
+      changes = draft.buildChangeSet(ExtractedKeys.NONE);
     } catch (RuntimeException e) {
       completion = () -> future.completeExceptionally(e);
       return;

@@ -4,6 +4,7 @@ import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.ReadRange;
+import io.revmirror.server.index.ExtractedKeys;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.WriteValidator;
@@ -37,7 +38,9 @@ final class RetryClaims {
     if (readCount > 1 && readCount + request.writes().size() <= MAX_OPERATION_COUNT) {
       try {
         addChangedReads(
-            request, writeValidator.validateWrites(List.of(), request.writes()), claims);
+            request,
+            writeValidator.validateWrites(List.of(), request.writes(), ExtractedKeys.NONE),
+            claims);
       } catch (CommitException _) {
         // The writes came from stale reads. If the retry's are invalid too, it is rejected then.
       }

@@ -7,6 +7,7 @@ import io.revmirror.protocol.Message;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.server.commit.CommitPipeline;
 import io.revmirror.server.commit.ReplyReceiver;
+import io.revmirror.server.index.ExtractedKeys;
 import io.revmirror.server.stream.History;
 import io.revmirror.server.validation.CommitException;
 import org.jspecify.annotations.Nullable;
@@ -44,11 +45,12 @@ public final class Leadership {
   }
 
   /** See {@link CommitPipeline#submit}. */
-  public void submitRequest(long clientId, Message request, ReplyReceiver receiver) {
+  public void submitRequest(
+      long clientId, Message request, ExtractedKeys extracted, ReplyReceiver receiver) {
     if (pipeline == null) {
       receiver.accept(notLeader);
     } else {
-      pipeline.submit(clientId, request, receiver);
+      pipeline.submit(clientId, request, extracted, receiver);
     }
   }
 

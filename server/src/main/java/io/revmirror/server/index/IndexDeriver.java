@@ -44,11 +44,13 @@ public final class IndexDeriver {
       byte[] key,
       @Nullable StoredRow oldRow,
       @Nullable StoredRow newRow,
+      ExtractedKeys extracted,
       Consumer<MemberChange> sink) {
     if (!index.spec().coversKey(key) || index.state() == IndexState.FAILED) {
       return;
     }
-    List<byte[]> newKeys = extractIndexKeys(newRow);
+    List<byte[]> knownKeys = newRow == null ? null : extracted.findKeys(index.id(), newRow);
+    List<byte[]> newKeys = knownKeys != null ? knownKeys : extractIndexKeys(newRow);
     if (isIndexed(key)) {
       List<byte[]> oldKeys =
           oldRow == null ? List.of() : extractor.extractAcceptedIndexKeys(key, oldRow.value());

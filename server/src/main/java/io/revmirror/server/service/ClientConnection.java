@@ -27,6 +27,7 @@ import io.revmirror.server.admin.AdminService;
 import io.revmirror.server.commit.ReplyReceiver;
 import io.revmirror.server.commit.RequestSizes;
 import io.revmirror.server.consensus.RaftDriver;
+import io.revmirror.server.index.ExtractedKeys;
 import io.revmirror.server.stream.Subscription;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -159,11 +160,19 @@ final class ClientConnection {
   }
 
   private void submitToPipeline(Message request, Consumer<Message> receiver) {
+    ExtractedKeys extracted =
+        request instanceof CommitRequest commit
+            ? ExtractedKeys.extractKeys(commit.writes(), store::getCatalog)
+            : ExtractedKeys.NONE;
     ReplyReceiver batchedReceiver = store.getReplyBatcher().createReceiver(connection, receiver);
     driver
         .getContext()
         .coreLoop()
-        .execute(() -> driver.getLeadership().submitRequest(clientId, request, batchedReceiver));
+        .execute(
+            () ->
+                driver
+                    .getLeadership()
+                    .submitRequest(clientId, request, extracted, batchedReceiver));
   }
 
   private void answerProbe(Probe probe, Consumer<Message> receiver) {

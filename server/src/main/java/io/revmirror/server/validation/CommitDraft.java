@@ -9,6 +9,7 @@ import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.server.index.ExtractedKeys;
 import io.revmirror.server.index.IndexDeriver;
 import io.revmirror.server.index.MemberChange;
 import java.util.ArrayList;
@@ -107,7 +108,7 @@ public final class CommitDraft implements RowReader {
   }
 
   /** Derives the index changes and checks unique indexes against the state after all writes. */
-  public ChangeSet buildChangeSet() {
+  public ChangeSet buildChangeSet(ExtractedKeys extracted) {
     List<RowChange> rowChanges = new ArrayList<>(replacedRows.size());
     List<MemberChange> memberChanges = new ArrayList<>();
     Consumer<MemberChange> sink =
@@ -119,7 +120,7 @@ public final class CommitDraft implements RowReader {
       StoredRow newRow = rows.getRow(replaced.key());
       if (newRow != null || replaced.row() != null) {
         rowChanges.add(new RowChange(replaced.key(), newRow));
-        deriveMemberChanges(replaced, newRow, sink);
+        deriveMemberChanges(replaced, newRow, extracted, sink);
       }
     }
     new IndexCounts(pending, memberChanges).checkUniqueIndexes();
@@ -127,10 +128,13 @@ public final class CommitDraft implements RowReader {
   }
 
   private void deriveMemberChanges(
-      RowChange replaced, @Nullable StoredRow newRow, Consumer<MemberChange> sink) {
+      RowChange replaced,
+      @Nullable StoredRow newRow,
+      ExtractedKeys extracted,
+      Consumer<MemberChange> sink) {
     try {
       for (IndexDeriver deriver : pending.getDerivers()) {
-        deriver.deriveChanges(replaced.key(), replaced.row(), newRow, sink);
+        deriver.deriveChanges(replaced.key(), replaced.row(), newRow, extracted, sink);
       }
     } catch (InvalidValueException e) {
       throw new CommitException(e);

@@ -8,6 +8,7 @@ import io.revmirror.engine.model.StoredRow;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.Write;
+import io.revmirror.server.index.ExtractedKeys;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -34,15 +35,15 @@ public final class WriteValidator {
    *
    * @throws CommitException if it is rejected
    */
-  public ChangeSet validateWrites(List<Guard> guards, List<Write> writes) {
+  public ChangeSet validateWrites(List<Guard> guards, List<Write> writes, ExtractedKeys extracted) {
     CommitDraft draft = new CommitDraft(pending, maxCommitBytes);
     List<Guard> countGuards = checkRowGuards(guards, draft);
-    ChangeSet changes = executeWrites(writes, draft);
+    ChangeSet changes = executeWrites(writes, extracted, draft);
     checkCountGuards(countGuards, new IndexCounts(pending, changes.memberChanges()));
     return changes;
   }
 
-  private ChangeSet executeWrites(List<Write> writes, CommitDraft draft) {
+  private ChangeSet executeWrites(List<Write> writes, ExtractedKeys extracted, CommitDraft draft) {
     for (int index = 0; index < writes.size(); index++) {
       if (index % PREFETCH_KEY_COUNT == 0) {
         prefetchRows(writes.subList(index, Math.min(writes.size(), index + PREFETCH_KEY_COUNT)));
@@ -60,7 +61,7 @@ public final class WriteValidator {
         }
       }
     }
-    return draft.buildChangeSet();
+    return draft.buildChangeSet(extracted);
   }
 
   /** Overlaps the cache misses of reading the rows that {@code writes} replace. */

@@ -12,6 +12,7 @@ import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.ResolveRequest;
+import io.revmirror.server.index.ExtractedKeys;
 import io.revmirror.server.state.BatchMark;
 import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.stream.History;
@@ -65,6 +66,7 @@ final class TestLeader implements History, AutoCloseable {
     pipeline.submit(
         clientId,
         request,
+        ExtractedKeys.NONE,
         message -> assertThat(reply.complete(message)).as("first reply").isTrue());
     advanceTime(Duration.ZERO);
     return reply;
