@@ -30,7 +30,7 @@ in Netty's pool.
 | 200 bytes, 256 outstanding | 0.53 (cold), 1.13, 1.06 million/s |
 | 2 MiB, 4 outstanding, each way | 858, 781, 845 MB/s |
 
-NIO was chosen over the epoll transport because it needs no native library per platform.
+The choice of socket implementation is in [wake-ups](wake-ups.md).
 
 ## What reading Netty changed
 

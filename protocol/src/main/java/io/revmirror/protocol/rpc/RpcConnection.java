@@ -193,7 +193,8 @@ public final class RpcConnection {
       return "failed: " + cause.getMessage();
     }
     return welcome == null
-        ? "closed before the handshake; check that both sides or neither use TLS"
+        ? "closed before the handshake; check that both sides or neither use TLS, and that the"
+            + " other side trusts this certificate"
         : "is closed";
   }
 
