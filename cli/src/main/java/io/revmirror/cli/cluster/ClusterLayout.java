@@ -29,10 +29,10 @@ public record ClusterLayout(UUID clusterId, int nodeCount, int basePort) {
   private static final int MAX_NODE_COUNT = 9;
   private static final int PORT_BLOCK_SIZE = 30;
 
-  /** Free blocks are chosen below Linux's ephemeral ports, which outbound connections take. */
-  private static final int MIN_FREE_BLOCK = 20_000 / PORT_BLOCK_SIZE;
+  /** Free blocks are chosen below the ephemeral ports, which start at 16384 on some systems. */
+  private static final int MIN_FREE_BLOCK = 9_000 / PORT_BLOCK_SIZE;
 
-  private static final int MAX_FREE_BLOCK = 32_000 / PORT_BLOCK_SIZE;
+  private static final int MAX_FREE_BLOCK = 16_000 / PORT_BLOCK_SIZE;
 
   public ClusterLayout {
     if (nodeCount < 1 || nodeCount > MAX_NODE_COUNT) {
