@@ -1,0 +1,95 @@
+package io.revmirror.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.revmirror.server.embedded.EmbeddedCluster;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
+
+/**
+ * Opens files that earlier versions wrote, and expects the results that those versions gave. At
+ * each release, add an archive with {@code src/test/compatibility/record}. Never replace an
+ * archive.
+ */
+class CompatibilityTest {
+  static final List<String> VERSIONS = List.of("0.1.0");
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @FieldSource("VERSIONS")
+  void opensTheDataDirectory(String version) throws IOException {
+    extractArchive(version);
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 1)) {
+      assertRecordedContent(cluster);
+      JsonNode commit = readRecordedResult("commit.json");
+      assertThat(
+              runForJson(cluster, "resolve", commit.get("transaction_id").asText())
+                  .get("revision")
+                  .asLong())
+          .isEqualTo(commit.get("revision").asLong());
+    }
+  }
+
+  @ParameterizedTest
+  @FieldSource("VERSIONS")
+  void restoresTheBackup(String version) throws IOException {
+    extractArchive(version);
+    Path restored = directory.resolve("restored");
+    CommandRun.startWithJson(
+            List.of(),
+            "restore --node-id=1 --members=1=127.0.0.1:7400",
+            directory.resolve("backup"),
+            "--data-dir=" + restored.resolve("node-1/data"),
+            "--marker-dir=" + restored.resolve("markers"))
+        .waitForJson(0);
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(restored, 1)) {
+      assertRecordedContent(cluster);
+    }
+  }
+
+  private void assertRecordedContent(EmbeddedCluster cluster) throws IOException {
+    assertRecordedArray(runForJson(cluster, "scan", ""), "rows.json", "rows");
+    assertRecordedArray(runForJson(cluster, "index list"), "indexes.json", "indexes");
+    assertRecordedArray(runForJson(cluster, "index query by_tag"), "by_tag.json", "rows");
+    assertRecordedArray(runForJson(cluster, "index query by_year eu"), "by_year.json", "rows");
+    runForJson(cluster, "delete devices/eu/1");
+    runForJson(cluster, "verify");
+  }
+
+  private void assertRecordedArray(JsonNode result, String fileName, String member)
+      throws IOException {
+    assertThat(result.get(member))
+        .isNotEmpty()
+        .containsExactlyElementsOf(readRecordedResult(fileName).get(member));
+  }
+
+  private JsonNode readRecordedResult(String fileName) throws IOException {
+    return CommandRun.parseResult(Files.readString(directory.resolve(fileName)));
+  }
+
+  private static JsonNode runForJson(EmbeddedCluster cluster, String words, Object... arguments) {
+    return CommandRun.startWithJson(cluster.getEndpoints(), words, arguments).waitForJson(0);
+  }
+
+  private void extractArchive(String version) throws IOException {
+    try (FileSystem archive =
+            FileSystems.newFileSystem(Path.of("src/test/compatibility", version + ".zip"));
+        Stream<Path> entries = Files.walk(archive.getPath("/"))) {
+      for (Path entry : entries.filter(Files::isRegularFile).toList()) {
+        Path target = directory.resolve("." + entry);
+        Files.createDirectories(target.getParent());
+        Files.copy(entry, target);
+      }
+    }
+  }
+}
