@@ -60,6 +60,22 @@ variants), nor in 43,065,362 states with three (`check 3`, 6 minutes). Both time
 
 - The model has no membership changes, and the one bug that reached the code was there. Simulation and scenarios are the only
   evidence for their interaction with the rule, and for five nodes with two lost disks.
-- If a cluster grows, no configuration is updated, and enough founders are rolled back to before the growth, they can elect a
-  leader among themselves. No node involved has any record of the others.
-- A marker left behind on another host can verify a disk that is rolled back to that time.
+- The check for a marker on a former host is best effort; see below.
+
+## Two cases that the rule alone missed
+
+**Growth without a configuration update.** Founders that are rolled back to before a growth know only each other, and can elect
+a leader among themselves. Asking operators to update `members` left that to chance. Requiring it before every addition would
+cost a rolling restart for each replacement. `GrowthRule` checks only the promotions after which one more failure is tolerated:
+each voter's configuration must then list more nodes that have synced the addition than may lose their disks. One of those keeps
+its log, and a cold start needs its vote. Growing from three to five therefore needs all three founders up but no restart; from
+one to three, or three to seven, it needs a new configuration. This rests on the argument and on two tests of the refusals, not
+on the model.
+
+**A marker on a former host.** Node 3 moves to a new host with an empty disk and acknowledges commits there. The old host, never
+rebooted, is started again, and its marker verifies its old disk. The complete fix is to put each admitted incarnation in the
+replicated state and to check it in every vote, which changes the log format and the model. We built a smaller check instead:
+peers gossip the last committed position that each node has synced, first thing on each connection. A node that was verified by
+its marker and hears of a position it never had deletes the marker and stops. The knowledge is only in memory, so it is lost if
+all nodes that have it restart at once, and it can be 250 ms behind. A machine that gets a new id with `member replace` is not
+exposed at all, so the runbook prescribes that.

@@ -90,7 +90,8 @@ public final class RawClient implements AutoCloseable {
         List.of(),
         List.of(),
         List.of(writes),
-        Conflict.NO_GRANT, false);
+        Conflict.NO_GRANT,
+        false);
   }
 
   public long putRow(String key, byte[] value) {

@@ -12,7 +12,8 @@ public final class ClusterMessages {
           new MessageType<>(12, Topology.class, Topology::readFrom),
           new MessageType<>(13, RaftPayload.class, RaftPayload::readFrom),
           new MessageType<>(14, PeerHeartbeat.class, PeerHeartbeat::readFrom),
-          new MessageType<>(15, ForwardedPayload.class, ForwardedPayload::readFrom));
+          new MessageType<>(15, ForwardedPayload.class, ForwardedPayload::readFrom),
+          new MessageType<>(16, PeerState.class, PeerState::readFrom));
 
   private ClusterMessages() {}
 }

@@ -37,10 +37,15 @@ final class MembershipOperations {
     int id = member.id();
     if (raft.getMembership().findMember(id) == null) {
       raft.addLearner(id, member.endpoint().toString());
-    } else if (member.voter() && !raft.getMembership().isVoter(id)) {
-      raft.promoteLearner(id);
     } else if (committed.equals(raft.getMembership())) {
-      return new Success();
+      if (committed.isVoter(id) == member.voter()) {
+        return new Success();
+      }
+      Failure objection = GrowthRule.findObjection(driver);
+      if (objection != null) {
+        return objection;
+      }
+      raft.promoteLearner(id);
     }
     return new Failure(
         ErrorCode.NOT_READY, "the addition of node " + id + " has not committed yet");

@@ -8,7 +8,6 @@ import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.Hello;
-import io.revmirror.protocol.cluster.PeerHeartbeat;
 import io.revmirror.protocol.cluster.Welcome;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.runtime.ConnectionHandler;
@@ -33,7 +32,7 @@ final class PeerConnection implements ConnectionHandler {
 
     void onClosed(PeerConnection connection);
 
-    PeerHeartbeat createHeartbeat();
+    void sendHeartbeat(PeerConnection connection);
   }
 
   private final int peerId;
@@ -89,7 +88,7 @@ final class PeerConnection implements ConnectionHandler {
     if (++silentTicks > SILENCE_TIMEOUT_TICKS) {
       close();
     } else if (isEstablished && ++ageTicks % HEARTBEAT_TICKS == 0) {
-      sendMessage(listener.createHeartbeat());
+      listener.sendHeartbeat(this);
     }
   }
 
@@ -101,6 +100,7 @@ final class PeerConnection implements ConnectionHandler {
   public void onOpen(Connection opened) {
     if (isEstablished) {
       connection = opened;
+      listener.sendHeartbeat(this);
       listener.onAccepted(this);
     }
   }
@@ -112,6 +112,7 @@ final class PeerConnection implements ConnectionHandler {
       listener.onMessage(peerId, message);
     } else if (message instanceof Welcome welcome && welcome.nodeId() == peerId) {
       isEstablished = true;
+      listener.sendHeartbeat(this);
     } else {
       closeCause =
           switch (message) {

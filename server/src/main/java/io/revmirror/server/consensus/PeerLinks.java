@@ -5,6 +5,7 @@ import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.PeerHeartbeat;
+import io.revmirror.protocol.cluster.PeerState;
 import io.revmirror.protocol.cluster.RaftPayload;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.raft.RaftNode;
@@ -14,21 +15,30 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Carries Raft messages and digests between this node and its peers. Confined to the core loop. */
 final class PeerLinks implements PeerConnection.Listener {
   private final NodeContext context;
   private final RaftNode raft;
   private final DigestMonitor digestMonitor;
+  private final SyncedPositions syncedPositions;
   private final Runnable drainScheduler;
+  private final SortedMap<Integer, List<Integer>> configuredIdsByNode = new TreeMap<>();
   private final SortedMap<Integer, PeerLink> links = new TreeMap<>();
 
   PeerLinks(
-      NodeContext context, RaftNode raft, DigestMonitor digestMonitor, Runnable drainScheduler) {
+      NodeContext context,
+      RaftNode raft,
+      DigestMonitor digestMonitor,
+      SyncedPositions syncedPositions,
+      Runnable drainScheduler) {
     this.context = context;
     this.raft = raft;
     this.digestMonitor = digestMonitor;
+    this.syncedPositions = syncedPositions;
     this.drainScheduler = drainScheduler;
+    configuredIdsByNode.put(context.getNodeId(), context.config().raft().configuredIds());
     updateMembers(List.of(), List.of());
   }
 
@@ -48,6 +58,10 @@ final class PeerLinks implements PeerConnection.Listener {
   /** Runs on the client loop that accepted {@code connection}. */
   void acceptConnection(int peerId, Connection connection) {
     PeerConnection.accept(context, peerId, connection, this);
+  }
+
+  @Nullable List<Integer> findConfiguredIds(int nodeId) {
+    return configuredIdsByNode.get(nodeId);
   }
 
   boolean isConnected(int peerId) {
@@ -88,6 +102,12 @@ final class PeerLinks implements PeerConnection.Listener {
         context.coreLoop().runGuarded(() -> raft.onMessage(peerId, decoded));
         drainScheduler.run();
       }
+      case PeerState state -> {
+        configuredIdsByNode.put(peerId, state.configuredIds());
+        context
+            .coreLoop()
+            .runGuarded(() -> syncedPositions.mergePositions(state.syncedPositions()));
+      }
       case PeerHeartbeat heartbeat -> digestMonitor.onHeartbeat(peerId, heartbeat);
       default ->
           throw new MalformedDataException(
@@ -105,8 +125,10 @@ final class PeerLinks implements PeerConnection.Listener {
   }
 
   @Override
-  public PeerHeartbeat createHeartbeat() {
-    return digestMonitor.createHeartbeat();
+  public void sendHeartbeat(PeerConnection connection) {
+    connection.sendMessage(
+        new PeerState(context.config().raft().configuredIds(), syncedPositions.getPositions()));
+    connection.sendMessage(digestMonitor.createHeartbeat());
   }
 
   private PeerLink getOrCreateLink(int peerId) {

@@ -16,6 +16,7 @@ import io.revmirror.raft.model.LogRead;
 import io.revmirror.raft.model.Membership;
 import io.revmirror.server.storage.NodeStorage;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +41,7 @@ public final class RaftDriver {
   private final Leadership leadership;
   private final ReadBarrier readBarrier;
   private final SnapshotInstaller installer;
+  private final SyncedPositions syncedPositions;
   private final PeerLinks peers;
   private final Runnable topologyListener;
 
@@ -63,7 +65,11 @@ public final class RaftDriver {
     readBarrier = new ReadBarrier(context, raft, this::scheduleDrain);
     installer =
         new SnapshotInstaller(context, raft, replica, leadership, storage, this::scheduleDrain);
-    peers = new PeerLinks(context, raft, replica.getDigestMonitor(), this::scheduleDrain);
+    syncedPositions =
+        new SyncedPositions(context.getNodeId(), opened.raftState(), raft.isVerified());
+    peers =
+        new PeerLinks(
+            context, raft, replica.getDigestMonitor(), syncedPositions, this::scheduleDrain);
   }
 
   public void start(StorageEvents storageEvents) {
@@ -103,6 +109,13 @@ public final class RaftDriver {
   /** Moves a connection from a peer to the core loop. Called from its {@code onMessage}. */
   public void acceptPeer(int peerId, Connection connection) {
     peers.acceptConnection(peerId, connection);
+  }
+
+  /**
+   * Returns the members in the configuration of {@code nodeId}, or null if it has never connected.
+   */
+  public @Nullable List<Integer> findConfiguredIds(int nodeId) {
+    return peers.findConfiguredIds(nodeId);
   }
 
   public NodeContext getContext() {
@@ -147,6 +160,7 @@ public final class RaftDriver {
   private void tick() {
     context.coreLoop().schedule(TICK_NANOS, this::tick);
     raft.tick(context.getNanoTime());
+    syncedPositions.recordProgress(raft, replica.getAppliedIndex());
     peers.tick();
     replica.tick();
     leadership.tick();

@@ -37,6 +37,7 @@ public final class Replica {
       new PriorityQueue<>(Comparator.comparingLong(RevisionWaiter::revision));
   private volatile ReplicatedState state;
   private long appliedIndex;
+  private long membershipIndex;
 
   Replica(NodeContext context, RaftNode raft, NodeStorage storage, LoadedCheckpoint checkpoint) {
     this.context = context;
@@ -48,6 +49,11 @@ public final class Replica {
 
   public long getAppliedIndex() {
     return appliedIndex;
+  }
+
+  /** Returns an applied index at or after the last applied membership change. */
+  public long getMembershipIndex() {
+    return membershipIndex;
   }
 
   public DigestMonitor getDigestMonitor() {
@@ -75,6 +81,8 @@ public final class Replica {
       appliedIndex = entry.index();
       if (entry.type() == EntryType.COMMAND) {
         applyBatch(ChangeBatch.decode(entry.payload()), onApplied);
+      } else if (entry.type() == EntryType.MEMBERSHIP) {
+        membershipIndex = appliedIndex;
       }
       digestMonitor.recordDigest(appliedIndex, state.getEngine().getWriterView().getDigest());
     }
@@ -146,6 +154,7 @@ public final class Replica {
   private ReplicatedState restoreState(LoadedCheckpoint checkpoint) {
     Engine engine = checkpoint.engine();
     appliedIndex = checkpoint.metadata().position().index();
+    membershipIndex = appliedIndex;
     digestMonitor.restartAt(appliedIndex, engine.getWriterView().getDigest());
     rowHistory.discardHistory(engine);
     ReplicatedState restored =

@@ -65,7 +65,7 @@ public final class MarkerFile implements Closeable {
     file.write(0, new StateRecord(identity, writer.toByteArray()).encode());
   }
 
-  void deleteMarker() throws IOException {
+  public void deleteMarker() throws IOException {
     close();
     disk.delete(path);
   }

@@ -35,10 +35,12 @@ final class InFlightRequests {
    *
    * @return the receiver of the reply, which any thread calls exactly once
    */
-  Consumer<Message> beginRequest(long requestId, long requestBytes) { return beginRequest(requestId, requestBytes, false); }
+  Consumer<Message> beginRequest(long requestId, long requestBytes) {
+    return beginRequest(requestId, requestBytes, false);
+  }
 
-/** With {@code allowsDelayedReply}, a {@link Committed} reply may wait for a later flush. */
-Consumer<Message> beginRequest(long requestId, long requestBytes, boolean allowsDelayedReply) {
+  /** With {@code allowsDelayedReply}, a {@link Committed} reply may wait for a later flush. */
+  Consumer<Message> beginRequest(long requestId, long requestBytes, boolean allowsDelayedReply) {
     long chargedBytes = requestBytes + REQUEST_OVERHEAD_BYTES;
     nodeBytes.addAndGet(chargedBytes);
     if (connectionBytes.addAndGet(chargedBytes) > MAX_CONNECTION_BYTES) {
@@ -51,7 +53,11 @@ Consumer<Message> beginRequest(long requestId, long requestBytes, boolean allows
           && remainingBytes + chargedBytes > MAX_CONNECTION_BYTES) {
         connection.getEventLoop().execute(this::updateReadEnabled);
       }
-      if (allowsDelayedReply && reply instanceof Committed) { connection.sendLazily(requestId, reply); } else { connection.send(requestId, reply); }
+      if (allowsDelayedReply && reply instanceof Committed) {
+        connection.sendLazily(requestId, reply);
+      } else {
+        connection.send(requestId, reply);
+      }
     };
   }
 

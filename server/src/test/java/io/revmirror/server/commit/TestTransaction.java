@@ -132,6 +132,7 @@ final class TestTransaction {
         readRanges,
         guards,
         writes,
-        grantToken, false);
+        grantToken,
+        false);
   }
 }

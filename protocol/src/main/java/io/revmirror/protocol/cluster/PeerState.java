@@ -1,0 +1,26 @@
+package io.revmirror.protocol.cluster;
+
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.protocol.Message;
+import java.util.List;
+
+/**
+ * What a node knows outside its log. It precedes all Raft messages on a peer connection, and is
+ * repeated with each heartbeat.
+ *
+ * @param configuredIds the members in the sender's configuration
+ */
+public record PeerState(List<Integer> configuredIds, List<SyncedPosition> syncedPositions)
+    implements Message {
+  public static PeerState readFrom(ByteReader reader) {
+    return new PeerState(
+        reader.readList(ByteReader::readVarInt), reader.readList(SyncedPosition::readFrom));
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    writer.writeList(configuredIds, (element, output) -> output.writeVarInt(element));
+    writer.writeList(syncedPositions, SyncedPosition::writeTo);
+  }
+}
