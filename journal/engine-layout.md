@@ -64,8 +64,19 @@ Churn: 500,000 rows, rounds of 500,000 writes with uniformly distributed value s
 | 19 | 130 | 81 | 113 | 352 |
 | 24 | 600 | 292 | 324 | 352 |
 
-Memory is flat and is reused across sizes, but stays at its high-water mark: a region is released only when it is empty,
-nothing is compacted, and the two tables never shrink. A reload or restart returns it.
+Memory is flat and is reused across sizes. It goes back to the system only in whole regions, and at first that never
+happened. Reserved MiB, with 2 million rows in two tables:
+
+| Variant | Loaded | First table deleted | 90% of the second, evenly spread | All deleted |
+|---|---|---|---|---|
+| Allocated, in every variant | 403 | 225 | 65 | 47 |
+| One allocator | 448 | 447 | 447 | 447 |
+| A second one for the hash and id tables | 480 | 448 | 448 | 128 |
+| Instead, a second one for row versions | 448 | 448 | 447 | 127 |
+| The same, emptying its block cache as it shrinks (chosen) | 448 | 292 | 288 | 127 |
+
+The second allocator left reads unchanged and made apply 1-8% slower in one comparison, close to the noise. Scattered
+deletes return nothing, because rows are not compacted, and the two tables never shrink. A reload or restart returns the rest.
 
 ## Faults found
 

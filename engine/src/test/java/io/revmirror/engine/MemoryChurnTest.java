@@ -81,6 +81,16 @@ class MemoryChurnTest {
     assertThat(reclaimAll().allocatedBytes()).isEqualTo(bytesWithoutIndex);
   }
 
+  @Test
+  void deletingTheOldestRowsReleasesTheirRegions() {
+    history.commitCreateIndex(1);
+    publishEach(0, ROW_COUNT, keyNumber -> history.commitPut(keyNumber, 1000));
+    long reservedBytes = reclaimAll().reservedBytes();
+    publishEach(0, ROW_COUNT * 9 / 10, history::commitDelete);
+    assertThat(reservedBytes - reclaimAll().reservedBytes()).isGreaterThan(500L * ROW_COUNT);
+    history.getModel().assertMatches(engine.getWriterView());
+  }
+
   private void publishEach(int from, int toExclusive, IntConsumer commit) {
     for (int number = from; number < toExclusive; number++) {
       commit.accept(number);

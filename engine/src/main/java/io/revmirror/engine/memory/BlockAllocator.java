@@ -37,6 +37,7 @@ public final class BlockAllocator {
   private long newestRegion;
   private long reservedBytes;
   private long allocatedBytes;
+  private long peakBytesSinceTrim;
 
   /** Returns the address of {@code payloadBytes} uninitialized bytes. */
   public long allocateBlock(int payloadBytes) {
@@ -52,17 +53,14 @@ public final class BlockAllocator {
 
   public void freeBlock(long block) {
     int size = getBlockBytes(block);
+    peakBytesSinceTrim = Math.max(peakBytesSinceTrim, allocatedBytes);
     allocatedBytes -= size;
     if (size < BlockCache.SIZE_LIMIT_BYTES) {
       cache.addBlock(block, size);
     } else {
       coalesceBlock(block);
     }
-    long maxCachedBytes =
-        Math.min(MAX_CACHED_BYTES, allocatedBytes / ALLOCATED_BYTES_PER_CACHED_BYTE);
-    while (cache.getTotalBytes() > maxCachedBytes) {
-      coalesceBlock(cache.evictBlock());
-    }
+    evictCachedBlocks(Math.min(MAX_CACHED_BYTES, allocatedBytes / ALLOCATED_BYTES_PER_CACHED_BYTE));
   }
 
   /**
@@ -71,6 +69,14 @@ public final class BlockAllocator {
    */
   public static int getBlockBytes(long block) {
     return getHeader(block) & -ALIGNMENT;
+  }
+
+  /** Empties the cache once an eighth of the memory has been freed, so that regions can empty. */
+  public void trimCache() {
+    if (allocatedBytes < peakBytesSinceTrim * 7 / 8) {
+      peakBytesSinceTrim = allocatedBytes;
+      evictCachedBlocks(0);
+    }
   }
 
   /** Takes over the regions and blocks of {@code other}, which becomes empty. */
@@ -118,6 +124,12 @@ public final class BlockAllocator {
     setHeader(block, size);
     allocatedBytes += size;
     return block;
+  }
+
+  private void evictCachedBlocks(long maxCachedBytes) {
+    while (cache.getTotalBytes() > maxCachedBytes) {
+      coalesceBlock(cache.evictBlock());
+    }
   }
 
   private void coalesceBlock(long block) {

@@ -2,8 +2,10 @@ package io.revmirror.engine.reclaim;
 
 /** What a retired block is, which decides who can still reach it and how it is disposed of. */
 public enum GarbageKind {
-  /** A superseded row version or hash table segment. */
-  PLAIN_BLOCK,
+  /** A superseded row version. */
+  ROW_VERSION,
+  /** A replaced segment of the hash table. */
+  HASH_SEGMENT,
   /** A tree node. Its first eight bytes hold the first epoch that can reach it. */
   TREE_NODE,
   /** The root of a tree, or of a part of one, whose nodes are all garbage. */

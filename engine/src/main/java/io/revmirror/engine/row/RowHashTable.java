@@ -135,7 +135,7 @@ public final class RowHashTable {
       }
       publishSegment(replacement, hashSuffix);
     }
-    reclaimer.retireBlock(GarbageKind.PLAIN_BLOCK, segment);
+    reclaimer.retireBlock(GarbageKind.HASH_SEGMENT, segment);
   }
 
   private void splitSegment(long[] entries, int depth, int hashSuffix) {

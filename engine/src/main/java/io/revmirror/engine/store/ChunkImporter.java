@@ -20,6 +20,7 @@ public final class ChunkImporter {
   private final StateImporter owner;
   private final EngineMemory memory;
   private final BlockAllocator allocator = new BlockAllocator();
+  private final BlockAllocator rowAllocator = new BlockAllocator();
   private final TreeLoader treeLoader = new TreeLoader(allocator);
   private final long[] pendingHashes = new long[HASH_BATCH_SIZE];
   private final long[] pendingVersions = new long[HASH_BATCH_SIZE];
@@ -55,7 +56,7 @@ public final class ChunkImporter {
             >= 0) {
       throw new MalformedDataException("the key of row " + rank + " is not above its predecessor");
     }
-    long version = RowVersion.createVersion(allocator, row, rank, NativeMemory.NULL);
+    long version = RowVersion.createVersion(rowAllocator, row, rank, NativeMemory.NULL);
     previousVersion = version;
     memory.rowIds().setNewestVersion(rank, version);
     treeLoader.appendMember(EMPTY_INDEX_KEY, rank);
@@ -91,8 +92,10 @@ public final class ChunkImporter {
     return chunk;
   }
 
-  BlockAllocator getAllocator() {
-    return allocator;
+  /** Hands all memory over to the engine. Not thread-safe. */
+  void mergeAllocators() {
+    memory.allocator().mergeFrom(allocator);
+    memory.rowAllocator().mergeFrom(rowAllocator);
   }
 
   private void insertPendingVersions() {

@@ -1,5 +1,6 @@
 package io.revmirror.engine.store;
 
+import io.revmirror.engine.MemoryUsage;
 import io.revmirror.engine.memory.BlockAllocator;
 import io.revmirror.engine.reclaim.PinTable;
 import io.revmirror.engine.reclaim.Reclaimer;
@@ -8,9 +9,15 @@ import io.revmirror.engine.row.RowHashTable;
 import io.revmirror.engine.row.RowIdTable;
 import io.revmirror.engine.tree.TreeEditor;
 
-/** The off-heap structures of one engine, which all allocate from {@code allocator}. */
+/**
+ * The off-heap structures of one engine.
+ *
+ * @param allocator serves tables, trees and queues
+ * @param rowAllocator serves row versions alone, so that deleting rows empties its regions
+ */
 record EngineMemory(
     BlockAllocator allocator,
+    BlockAllocator rowAllocator,
     PinTable pins,
     Reclaimer reclaimer,
     RowHistory history,
@@ -20,11 +27,13 @@ record EngineMemory(
   /** Sizes the tables for {@code initialRowCount} rows, which the caller then loads. */
   static EngineMemory create(int initialRowCount) {
     BlockAllocator allocator = new BlockAllocator();
+    BlockAllocator rowAllocator = new BlockAllocator();
     PinTable pins = new PinTable();
     Reclaimer reclaimer = new Reclaimer(allocator, pins);
     RowIdTable rowIds = new RowIdTable(allocator, initialRowCount);
     return new EngineMemory(
         allocator,
+        rowAllocator,
         pins,
         reclaimer,
         new RowHistory(allocator, reclaimer),
@@ -36,9 +45,17 @@ record EngineMemory(
     return new TreeEditor(allocator, reclaimer, rowIds);
   }
 
+  MemoryUsage measureUsage(long retainedBytes) {
+    return new MemoryUsage(
+        allocator.getReservedBytes() + rowAllocator.getReservedBytes(),
+        allocator.getAllocatedBytes() + rowAllocator.getAllocatedBytes(),
+        retainedBytes);
+  }
+
   /** Expires all views and frees everything. No new view may be handed out from here on. */
   void freeAll() {
     pins.expireAllAndAwaitAccesses();
     allocator.freeAllRegions();
+    rowAllocator.freeAllRegions();
   }
 }

@@ -5,7 +5,6 @@ import io.revmirror.engine.EngineView;
 import io.revmirror.engine.MemoryUsage;
 import io.revmirror.engine.ViewExpiredException;
 import io.revmirror.engine.batch.ChangeBatch;
-import io.revmirror.engine.memory.BlockAllocator;
 import io.revmirror.engine.memory.ResourceGuard;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.reclaim.Pin;
@@ -182,12 +181,11 @@ public final class OffHeapEngine implements Engine {
     long retainedBytes = memoryUsage.retainedBytes();
     if (forceReclamation || memory.reclaimer().isStepDue()) {
       hasWork |= memory.reclaimer().runStep(writer::disposeGarbage, maxBytes);
+      memory.rowAllocator().trimCache();
       retainedBytes = memory.reclaimer().computeRetiredBytes() + memory.history().getTotalBytes();
     }
     writerView.setState(state);
-    BlockAllocator allocator = memory.allocator();
-    memoryUsage =
-        new MemoryUsage(allocator.getReservedBytes(), allocator.getAllocatedBytes(), retainedBytes);
+    memoryUsage = memory.measureUsage(retainedBytes);
     return hasWork;
   }
 

@@ -38,7 +38,7 @@ final class RowWriter {
   /** Writes {@code row}, whose key has {@code hash} and the newest version {@code previous}. */
   void putRow(RowSlice row, long hash, long previous) {
     int rowId = previous == NULL ? memory.rowIds().allocateRowId() : RowVersion.getRowId(previous);
-    long version = RowVersion.createVersion(memory.allocator(), row, rowId, previous);
+    long version = RowVersion.createVersion(memory.rowAllocator(), row, rowId, previous);
     linkVersion(hash, rowId, previous, version);
     long keyHash = Digests.hashKey(row);
     digest += Digests.computeRowTerm(keyHash, row);
@@ -57,7 +57,7 @@ final class RowWriter {
   /** Deletes the row whose newest version is {@code previous}, which must be present. */
   void deleteRow(Position key, long hash, long previous, long revision) {
     int rowId = RowVersion.getRowId(previous);
-    long tombstone = RowVersion.createTombstone(memory.allocator(), previous, revision);
+    long tombstone = RowVersion.createTombstone(memory.rowAllocator(), previous, revision);
     linkVersion(hash, rowId, previous, tombstone);
     presentRows.removeRow(key, rowId);
     if (memory.history().isEnabled()) {
@@ -72,7 +72,7 @@ final class RowWriter {
     int rowId = RowVersion.getRowId(tombstone);
     if (memory.rowIds().getNewestVersion(rowId) != tombstone) {
       // The key was written again, and revisions before that write still read the tombstone.
-      memory.history().retireVersion(GarbageKind.PLAIN_BLOCK, tombstone, appliedRevision);
+      memory.history().retireVersion(GarbageKind.ROW_VERSION, tombstone, appliedRevision);
       return;
     }
     byte[] key = RowVersion.copyKey(tombstone);
@@ -110,6 +110,6 @@ final class RowWriter {
     RowSlice row = rowBuffer.readVersion(version);
     digest -= Digests.computeRowTerm(keyHash, row);
     dataBytes -= row.getDataBytes();
-    memory.history().retireVersion(GarbageKind.PLAIN_BLOCK, version, endRevision);
+    memory.history().retireVersion(GarbageKind.ROW_VERSION, version, endRevision);
   }
 }

@@ -112,7 +112,7 @@ public final class StateImporter {
   }
 
   private void mergeAllocators() {
-    idleImporters.forEach(importer -> memory.allocator().mergeFrom(importer.getAllocator()));
+    idleImporters.forEach(ChunkImporter::mergeAllocators);
     idleImporters.clear();
   }
 

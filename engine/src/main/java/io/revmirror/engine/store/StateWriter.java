@@ -75,16 +75,18 @@ final class StateWriter {
   /** Disposes of a block whose grace period has ended. */
   void disposeGarbage(GarbageKind kind, long block) {
     switch (kind) {
-      case LINKED_TOMBSTONE -> {
-        rows.unlinkTombstone(block, revision);
-        return;
+      case HASH_SEGMENT, TREE_NODE -> memory.allocator().freeBlock(block);
+      case ROW_VERSION -> memory.rowAllocator().freeBlock(block);
+      case LINKED_TOMBSTONE -> rows.unlinkTombstone(block, revision);
+      case UNLINKED_TOMBSTONE -> {
+        memory.rowIds().freeRowId(RowVersion.getRowId(block));
+        memory.rowAllocator().freeBlock(block);
       }
-      case UNLINKED_TOMBSTONE -> memory.rowIds().freeRowId(RowVersion.getRowId(block));
-      case SUBTREE ->
-          TreeNode.forEachChild(block, child -> memory.reclaimer().retireBlock(kind, child));
-      case PLAIN_BLOCK, TREE_NODE -> {}
+      case SUBTREE -> {
+        TreeNode.forEachChild(block, child -> memory.reclaimer().retireBlock(kind, child));
+        memory.allocator().freeBlock(block);
+      }
     }
-    memory.allocator().freeBlock(block);
   }
 
   private void applyChange(ChangeCursor change, ChangeCursor lookahead) {

@@ -25,7 +25,7 @@ class ReclaimerTest {
     Pin pin = pins.pinEpoch(0);
     assertThat(pin.tryBeginAccess()).isTrue();
     long block = allocator.allocateBlock(100);
-    reclaimer.retireBlock(GarbageKind.PLAIN_BLOCK, block);
+    reclaimer.retireBlock(GarbageKind.ROW_VERSION, block);
     if (isReleased) {
       pin.release();
     }
