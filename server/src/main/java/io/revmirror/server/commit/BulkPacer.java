@@ -13,6 +13,7 @@ final class BulkPacer {
 
   private static final double MIN_BYTES_PER_SECOND = 1 << 20;
   private static final double INITIAL_BYTES_PER_SECOND = 16 << 20;
+  private static final double MIN_INCREASE_BYTES_PER_SECOND = 96 << 10;
   private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
   private static final long IDLE_RESET_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -55,9 +56,10 @@ final class BulkPacer {
     }
     boolean mayRise = wasRateLimited && hasCommitInRound;
     double factor =
-        switch (monitor.endRound()) {
+        switch (monitor.endRound(nowNanos)) {
           case CONGESTED -> 0.8;
-          case CLEAR -> mayRise ? 1.02 : 1;
+          case CLEAR ->
+              mayRise ? Math.max(1.02, 1 + MIN_INCREASE_BYTES_PER_SECOND / bytesPerSecond) : 1;
           case NO_REPORTS -> mayRise ? 1.2 : 1;
         };
     bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond * factor);

@@ -2,9 +2,7 @@ package io.revmirror.server.commit;
 
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.commit.MirrorProgress;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -16,23 +14,30 @@ import java.util.concurrent.TimeUnit;
  * has ever shown, plus a target. Distance alone is therefore not lag. All times are the leader's.
  */
 final class MirrorLagMonitor {
-  private static final long TARGET_QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+  private static final long TARGET_QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
+  private static final long MIRROR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_BATCH_COUNT = 1024;
-  private static final int MAX_MIRROR_COUNT = 8192;
 
   /** Congestion needs one in this many mirrors to lag, which is less than one follower's share. */
   private static final int CONGESTED_FRACTION = 6;
 
   /** What the reports of one round show. */
   enum Signal {
+    /** No mirror has reported for a while. */
     NO_REPORTS,
     CLEAR,
     CONGESTED
   }
 
+  private static final class MirrorState {
+    long baseDelayNanos = MIRROR_TIMEOUT_NANOS;
+    long lastReportNanos;
+    boolean hasLaggingReport;
+    boolean hasTimelyReport;
+  }
+
   private final TreeMap<Long, Long> applyNanosByRevision = new TreeMap<>();
-  private final LinkedHashMap<Long, Long> baseDelayNanosByClient = new LinkedHashMap<>();
-  private final Map<Long, Boolean> isLaggingByClient = new HashMap<>();
+  private final Map<Long, MirrorState> mirrorsByClientId = new HashMap<>();
 
   void recordBatch(ChangeBatch batch, long nowNanos) {
     if (batch.getBytes().length >= MirrorProgress.MIN_BATCH_BYTES) {
@@ -44,27 +49,35 @@ final class MirrorLagMonitor {
   }
 
   void recordProgress(long clientId, long revision, long nowNanos) {
+    MirrorState mirror = mirrorsByClientId.computeIfAbsent(clientId, _ -> new MirrorState());
+    mirror.lastReportNanos = nowNanos;
     Long applyNanos = applyNanosByRevision.get(revision);
     if (applyNanos != null) {
-      baseDelayNanosByClient.merge(clientId, nowNanos - applyNanos, Math::min);
-      if (baseDelayNanosByClient.size() > MAX_MIRROR_COUNT) {
-        baseDelayNanosByClient.pollFirstEntry();
-      }
+      mirror.baseDelayNanos = Math.min(mirror.baseDelayNanos, nowNanos - applyNanos);
     }
     Map.Entry<Long, Long> missing = applyNanosByRevision.higherEntry(revision);
-    long allowedNanos = baseDelayNanosByClient.getOrDefault(clientId, 0L) + TARGET_QUEUEING_NANOS;
-    boolean isLagging = missing != null && nowNanos - missing.getValue() > allowedNanos;
-    // Jitter delays single reports, whereas a standing queue delays all of them.
-    isLaggingByClient.merge(clientId, isLagging, Boolean::logicalAnd);
+    boolean isLagging =
+        missing != null
+            && nowNanos - missing.getValue() > mirror.baseDelayNanos + TARGET_QUEUEING_NANOS;
+    mirror.hasLaggingReport |= isLagging;
+    mirror.hasTimelyReport |= !isLagging;
   }
 
   /** Evaluates the reports since the previous call. One mirror of several is never enough. */
-  Signal endRound() {
-    int mirrorCount = isLaggingByClient.size();
-    int laggingCount = Collections.frequency(isLaggingByClient.values(), true);
-    isLaggingByClient.clear();
+  Signal endRound(long nowNanos) {
+    mirrorsByClientId
+        .values()
+        .removeIf(mirror -> nowNanos - mirror.lastReportNanos > MIRROR_TIMEOUT_NANOS);
+    int mirrorCount = mirrorsByClientId.size();
     if (mirrorCount == 0) {
       return Signal.NO_REPORTS;
+    }
+    int laggingCount = 0;
+    for (MirrorState mirror : mirrorsByClientId.values()) {
+      // Jitter delays single reports, whereas a standing queue delays all of them.
+      laggingCount += mirror.hasLaggingReport && !mirror.hasTimelyReport ? 1 : 0;
+      mirror.hasLaggingReport = false;
+      mirror.hasTimelyReport = false;
     }
     return laggingCount >= Math.min(2, mirrorCount)
             && laggingCount * CONGESTED_FRACTION >= mirrorCount

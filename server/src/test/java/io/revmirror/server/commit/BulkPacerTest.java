@@ -38,6 +38,18 @@ class BulkPacerTest {
   }
 
   @Test
+  void lateReportAloneInItsRoundIsNotCongestion() {
+    MirrorLagMonitor monitor = new MirrorLagMonitor();
+    monitor.recordBatch(createLargeBatch(1), 0);
+    monitor.recordProgress(0, 2, 1_000_000);
+    monitor.recordProgress(1, 2, 1_000_000);
+    monitor.recordBatch(createLargeBatch(2), 2_000_000);
+    assertThat(monitor.endRound(40_000_000)).isEqualTo(MirrorLagMonitor.Signal.CLEAR);
+    monitor.recordProgress(1, 2, 70_000_000);
+    assertThat(monitor.endRound(80_000_000)).isEqualTo(MirrorLagMonitor.Signal.CLEAR);
+  }
+
+  @Test
   void jobWithoutMirrorsIsNotLimited() {
     assertThat(runJob(1).megabytesPerSecond()).isGreaterThan(250);
   }
