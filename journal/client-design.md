@@ -33,7 +33,9 @@ thread, so the body keeps its thread-locals and a commit costs two thread hand-o
 | Overlay the new document on the stored one | Cannot remove a map entry, and rewrites `1.10` or a 30-digit number through `double` |
 | **Three-way merge** of the stored document, its round trip through the class, and the new value | One more decode and encode; the merge is skipped if the round trip equals the stored bytes |
 
-Array elements have no identity, so `ElementMatcher` uses a rule that the manual states.
+Array elements have no identity, so `ElementMatcher` uses a rule that the manual states. The first rule also matched
+by any unique member and by index. Replacing `[{"name":"ann"}]` with `[{"name":"bob"}]` then gave bob the `"admin":true` that
+the class did not know. Dropping unmatched members would lose data instead, so an ambiguous update is now refused.
 
 ## Faults found
 

@@ -14,12 +14,13 @@ import java.util.Set;
 /**
  * Finds, in linear time, the element of an old JSON array that each element of a new one came from.
  *
- * <p>Elements have no identity, so the rules are, in order: it is equal in the members that the new
- * array uses; it shares a member, such as an id, that occurs once in each array; it has the same
- * index in an array of unchanged length.
+ * <p>Two elements match if they are equal in the members that the new array uses, or else if they
+ * have the same identifier and it occurs once in each array. The identifier is the member {@code
+ * id} or, without one, the first member of the new element.
  */
 final class ElementMatcher {
   static final int NO_MATCH = -1;
+  static final String ID_MEMBER = "id";
 
   private final List<JsonTree> oldElements;
   private final List<JsonTree> newElements;
@@ -38,8 +39,7 @@ final class ElementMatcher {
   static int[] matchElements(List<JsonTree> oldElements, List<JsonTree> newElements) {
     ElementMatcher matcher = new ElementMatcher(oldElements, newElements);
     matcher.matchByEquality();
-    matcher.matchByUniqueMember();
-    matcher.matchByIndex();
+    matcher.matchByIdentifier();
     return matcher.oldIndexes;
   }
 
@@ -59,26 +59,25 @@ final class ElementMatcher {
     }
   }
 
-  private void matchByUniqueMember() {
+  private void matchByIdentifier() {
     Map<Map.Entry<String, JsonTree>, Integer> oldOwners = findMemberOwners(oldElements);
     findMemberOwners(newElements)
         .forEach(
-            (member, newIndex) -> addMatch(oldOwners.getOrDefault(member, NO_MATCH), newIndex));
+            (member, newIndex) -> {
+              if (newIndex != NO_MATCH
+                  && isIdentifier(member.getKey(), newElements.get(newIndex))) {
+                addMatch(oldOwners.getOrDefault(member, NO_MATCH), newIndex);
+              }
+            });
   }
 
-  private void matchByIndex() {
-    if (oldElements.size() == newElements.size()) {
-      for (int index = 0; index < newElements.size(); index++) {
-        addMatch(index, index);
-      }
-    }
+  private static boolean isIdentifier(String memberName, JsonTree element) {
+    Set<String> names = getMembers(element).keySet();
+    return memberName.equals(names.contains(ID_MEMBER) ? ID_MEMBER : names.iterator().next());
   }
 
   private void addMatch(int oldIndex, int newIndex) {
-    if (oldIndex != NO_MATCH
-        && newIndex != NO_MATCH
-        && !isOldMatched[oldIndex]
-        && oldIndexes[newIndex] == NO_MATCH) {
+    if (oldIndex != NO_MATCH && !isOldMatched[oldIndex] && oldIndexes[newIndex] == NO_MATCH) {
       isOldMatched[oldIndex] = true;
       oldIndexes[newIndex] = oldIndex;
     }
@@ -105,7 +104,7 @@ final class ElementMatcher {
     return new ObjectTree(members);
   }
 
-  private static Map<String, JsonTree> getMembers(JsonTree element) {
+  static Map<String, JsonTree> getMembers(JsonTree element) {
     return element instanceof ObjectTree(var members) ? members : Map.of();
   }
 }

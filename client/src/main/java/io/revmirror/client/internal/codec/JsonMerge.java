@@ -1,7 +1,5 @@
 package io.revmirror.client.internal.codec;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
@@ -13,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * A three-way merge that applies to a stored document only what the application changed.
@@ -43,7 +42,8 @@ final class JsonMerge {
     }
   }
 
-  private static JsonTree mergeTrees(JsonTree stored, JsonTree known, JsonTree updated) {
+  private static JsonTree mergeTrees(JsonTree stored, JsonTree known, JsonTree updated)
+      throws IOException {
     if (stored instanceof ObjectTree(var storedMembers)
         && known instanceof ObjectTree(var knownMembers)
         && updated instanceof ObjectTree(var updatedMembers)) {
@@ -61,38 +61,98 @@ final class JsonMerge {
   }
 
   private static JsonTree mergeObjects(
-      Map<String, JsonTree> stored, Map<String, JsonTree> known, Map<String, JsonTree> updated) {
+      Map<String, JsonTree> stored, Map<String, JsonTree> known, Map<String, JsonTree> updated)
+      throws IOException {
     Map<String, JsonTree> merged = new LinkedHashMap<>(stored);
     merged.keySet().removeIf(name -> known.containsKey(name) && !updated.containsKey(name));
-    updated.forEach(
-        (name, updatedValue) -> {
-          JsonTree storedValue = stored.get(name);
-          JsonTree knownValue = known.get(name);
-          boolean isNew = storedValue == null || knownValue == null;
-          merged.put(
-              name,
-              isNew
-                  ? updatedValue
-                  : mergeTrees(
-                      requireNonNull(storedValue), requireNonNull(knownValue), updatedValue));
-        });
+    for (Map.Entry<String, JsonTree> member : updated.entrySet()) {
+      JsonTree storedValue = stored.get(member.getKey());
+      JsonTree knownValue = known.get(member.getKey());
+      merged.put(
+          member.getKey(),
+          storedValue == null || knownValue == null
+              ? member.getValue()
+              : mergeTrees(storedValue, knownValue, member.getValue()));
+    }
     return new ObjectTree(merged);
   }
 
   private static JsonTree mergeArrays(
-      List<JsonTree> stored, List<JsonTree> known, List<JsonTree> updated) {
-    // A class that binds the array to a Set may reorder it, so known elements need matching too.
-    int[] storedIndexes = ElementMatcher.matchElements(stored, known);
+      List<JsonTree> stored, List<JsonTree> known, List<JsonTree> updated) throws IOException {
+    List<JsonTree> originals = findOriginals(stored, known);
     int[] knownIndexes = ElementMatcher.matchElements(known, updated);
+    boolean[] isKept = new boolean[known.size()];
+    boolean hasNewElement = false;
     List<JsonTree> merged = new ArrayList<>(updated);
     for (int index = 0; index < merged.size(); index++) {
       int knownIndex = knownIndexes[index];
-      if (knownIndex != ElementMatcher.NO_MATCH
-          && storedIndexes[knownIndex] != ElementMatcher.NO_MATCH) {
-        JsonTree storedElement = stored.get(storedIndexes[knownIndex]);
-        merged.set(index, mergeTrees(storedElement, known.get(knownIndex), updated.get(index)));
+      if (knownIndex == ElementMatcher.NO_MATCH) {
+        hasNewElement = true;
+      } else {
+        isKept[knownIndex] = true;
+        merged.set(
+            index,
+            mergeTrees(originals.get(knownIndex), known.get(knownIndex), updated.get(index)));
+      }
+    }
+    for (int index = 0; hasNewElement && index < known.size(); index++) {
+      if (!isKept[index]) {
+        requireUnambiguousRemoval(index, originals.get(index), known.get(index));
       }
     }
     return new ArrayTree(merged);
+  }
+
+  /** Returns the stored form of each known element. A class that binds a Set may reorder them. */
+  private static List<JsonTree> findOriginals(List<JsonTree> stored, List<JsonTree> known) {
+    int[] storedIndexes = ElementMatcher.matchElements(stored, known);
+    boolean isSameOrder =
+        stored.size() == known.size()
+            && IntStream.range(0, known.size())
+                .allMatch(
+                    index ->
+                        storedIndexes[index] == index
+                            || storedIndexes[index] == ElementMatcher.NO_MATCH);
+    if (isSameOrder) {
+      return stored;
+    }
+    return IntStream.range(0, known.size())
+        .mapToObj(
+            index ->
+                storedIndexes[index] == ElementMatcher.NO_MATCH
+                    ? known.get(index)
+                    : stored.get(storedIndexes[index]))
+        .toList();
+  }
+
+  /**
+   * An element that disappears while another appears was either edited or replaced. A wrong guess
+   * would lose its unknown members, or give them, say a permission, to another element.
+   */
+  private static void requireUnambiguousRemoval(int index, JsonTree stored, JsonTree known)
+      throws IOException {
+    if (!ElementMatcher.getMembers(known).containsKey(ElementMatcher.ID_MEMBER)
+        && hasUnknownMembers(stored, known)) {
+      throw new IOException(
+          "array element "
+              + index
+              + " has members that the class does not know, and may have been edited or replaced; give the elements an id, or remove and add in separate transactions");
+    }
+  }
+
+  private static boolean hasUnknownMembers(JsonTree stored, JsonTree known) {
+    if (stored instanceof ArrayTree(var storedElements)
+        && known instanceof ArrayTree(var knownElements)) {
+      List<JsonTree> originals = findOriginals(storedElements, knownElements);
+      return IntStream.range(0, originals.size())
+          .anyMatch(index -> hasUnknownMembers(originals.get(index), knownElements.get(index)));
+    }
+    for (Map.Entry<String, JsonTree> member : ElementMatcher.getMembers(stored).entrySet()) {
+      JsonTree knownValue = ElementMatcher.getMembers(known).get(member.getKey());
+      if (knownValue == null || hasUnknownMembers(member.getValue(), knownValue)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -48,6 +48,34 @@ class JsonCodecTest {
   }
 
   @Test
+  void refusesToGuessWhetherAnElementWasEditedOrReplaced() throws IOException {
+    Grant eve = new Grant("eve", "reader");
+    assertThatThrownBy(() -> updateGrants(ANN, eve)).hasMessageContaining("array element 1");
+    UnaryOperator<Device> grantOnlyEve = _ -> new Device(null, null, List.of(eve));
+    assertThatThrownBy(
+            () ->
+                updateDevice(
+                    "{'grants':[{'user':'ann','role':'reader','admin':true}]}", grantOnlyEve))
+        .hasMessageContaining("edited or replaced");
+    assertThat(updateDevice("{'grants':[{'user':'ann','role':'reader'}],'x':1}", grantOnlyEve))
+        .contains("[{'user':'eve','role':'reader'}],'x':1");
+  }
+
+  @Test
+  void idDecidesWhetherAnElementWasEditedOrReplaced() throws IOException {
+    record Stop(String region, int id) {}
+    byte[] stored =
+        "[{'id':1,'region':'eu','x':1},{'id':2,'region':'us','x':2}]"
+            .replace('\'', '"')
+            .getBytes(UTF_8);
+    Stop[] stops = {new Stop("eu", 3), new Stop("asia", 2)};
+    assertThat(
+            new String(new JsonCodec<>(Stop[].class).encodeUpdate(stored, stops), UTF_8)
+                .replace('"', '\''))
+        .isEqualTo("[{'region':'eu','id':3},{'id':2,'region':'asia','x':2}]");
+  }
+
+  @Test
   void replacedObjectLosesItsMembers() throws IOException {
     assertThat(
             updateDevice("{'position':{'latitude':1,'x':2}}", _ -> new Device("acme", null, null)))
