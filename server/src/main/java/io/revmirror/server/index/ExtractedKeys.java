@@ -60,6 +60,7 @@ public final class ExtractedKeys {
   }
 
   /** Returns the sorted index keys of {@code row}, or null if they were not extracted. */
+  @SuppressWarnings("ReferenceEquality") // Identity spares comparing the whole value.
   @Nullable List<byte[]> findKeys(int indexId, StoredRow row) {
     IdentityHashMap<byte[], Entry> entries = entriesByIndexId.get(indexId);
     Entry entry = entries == null ? null : entries.get(row.key());
