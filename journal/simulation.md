@@ -71,3 +71,9 @@ Each defect below was planted in a copy of one class, and seeds 0 to 99 were run
 Wrong guess: we expected independent random faults to expose a vote from an old disk. They did not,
 because it takes four steps in order: isolate a minority, commit, roll back one of the others, and
 isolate the rest. That sequence is now a fault type of its own.
+
+## Coverage
+
+JaCoCo over 358 seeds: 96% of the lines of `raft`, 90% of `server` and 79% of `client`, counting the
+classes that the simulation links. The largest gaps are typed JSON values, a transaction's reads of
+its own writes, roles, row history, restore, and a mirror's reaction to a replaced cluster.
