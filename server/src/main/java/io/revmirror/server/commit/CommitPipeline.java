@@ -168,7 +168,7 @@ public final class CommitPipeline {
         batcher.awaitOpenBatch(new DeferredReply(receiver, reply, false));
       }
       case MirrorProgress progress -> {
-        mirrorLag.recordProgress(clientId, progress.revision(), environment.nanoTime());
+        mirrorLag.recordProgress(clientId, progress, environment.nanoTime());
         receiver.accept(new Success());
       }
       default ->

@@ -10,8 +10,9 @@ import java.util.concurrent.TimeUnit;
 /**
  * Detects from the mirrors' progress reports that large batches are queueing on the way to them.
  *
- * <p>A mirror lags if the oldest large batch that it lacks is older than the shortest delay that it
- * has ever shown, plus a target. Distance alone is therefore not lag. All times are the leader's.
+ * <p>A mirror lags if it is saturated, or if the oldest large batch that it lacks is older than the
+ * shortest delay that it has ever shown, plus a target. Distance alone is therefore not lag. All
+ * times are the leader's.
  */
 final class MirrorLagMonitor {
   private static final long TARGET_QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
@@ -48,17 +49,18 @@ final class MirrorLagMonitor {
     }
   }
 
-  void recordProgress(long clientId, long revision, long nowNanos) {
+  void recordProgress(long clientId, MirrorProgress progress, long nowNanos) {
     MirrorState mirror = mirrorsByClientId.computeIfAbsent(clientId, _ -> new MirrorState());
     mirror.lastReportNanos = nowNanos;
-    Long applyNanos = applyNanosByRevision.get(revision);
+    Long applyNanos = applyNanosByRevision.get(progress.revision());
     if (applyNanos != null) {
       mirror.baseDelayNanos = Math.min(mirror.baseDelayNanos, nowNanos - applyNanos);
     }
-    Map.Entry<Long, Long> missing = applyNanosByRevision.higherEntry(revision);
-    boolean isLagging =
+    Map.Entry<Long, Long> missing = applyNanosByRevision.higherEntry(progress.revision());
+    boolean isQueueing =
         missing != null
             && nowNanos - missing.getValue() > mirror.baseDelayNanos + TARGET_QUEUEING_NANOS;
+    boolean isLagging = isQueueing || progress.isSaturated();
     mirror.hasLaggingReport |= isLagging;
     mirror.hasTimelyReport |= !isLagging;
   }

@@ -41,12 +41,20 @@ class BulkPacerTest {
   void lateReportAloneInItsRoundIsNotCongestion() {
     MirrorLagMonitor monitor = new MirrorLagMonitor();
     monitor.recordBatch(createLargeBatch(1), 0);
-    monitor.recordProgress(0, 2, 1_000_000);
-    monitor.recordProgress(1, 2, 1_000_000);
+    monitor.recordProgress(0, new MirrorProgress(2, false), 1_000_000);
+    monitor.recordProgress(1, new MirrorProgress(2, false), 1_000_000);
     monitor.recordBatch(createLargeBatch(2), 2_000_000);
     assertThat(monitor.endRound(40_000_000)).isEqualTo(MirrorLagMonitor.Signal.CLEAR);
-    monitor.recordProgress(1, 2, 70_000_000);
+    monitor.recordProgress(1, new MirrorProgress(2, false), 70_000_000);
     assertThat(monitor.endRound(80_000_000)).isEqualTo(MirrorLagMonitor.Signal.CLEAR);
+  }
+
+  @Test
+  void saturatedMirrorIsCongestedBeforeItFallsBehind() {
+    MirrorLagMonitor monitor = new MirrorLagMonitor();
+    monitor.recordBatch(createLargeBatch(1), 0);
+    monitor.recordProgress(0, new MirrorProgress(2, true), 1_000_000);
+    assertThat(monitor.endRound(40_000_000)).isEqualTo(MirrorLagMonitor.Signal.CONGESTED);
   }
 
   @Test
@@ -67,7 +75,8 @@ class BulkPacerTest {
     for (long now = 0; now < DURATION_NANOS; now += STEP_NANOS) {
       while (!reports.isEmpty() && reports.peek().arrivalNanos() <= now) {
         Report report = reports.remove();
-        monitor.recordProgress(report.mirrorIndex(), report.revision(), now);
+        monitor.recordProgress(
+            report.mirrorIndex(), new MirrorProgress(report.revision(), false), now);
       }
       pacer.adjustRate(now);
       if (pacer.requestDelayNanos(now) > 0) {

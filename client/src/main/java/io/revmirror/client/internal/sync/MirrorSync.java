@@ -5,10 +5,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.revmirror.client.MirrorState;
 import io.revmirror.client.MirrorStatistics;
 import io.revmirror.client.internal.ClientContext;
-import io.revmirror.client.internal.commit.StreamedOutcomes;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.cluster.ClusterConnections;
+import io.revmirror.client.internal.commit.StreamedOutcomes;
 import io.revmirror.client.internal.read.ReadBackend;
 import io.revmirror.client.internal.replica.AnsweredProbe;
 import io.revmirror.client.internal.replica.Replica;
@@ -17,9 +17,9 @@ import io.revmirror.client.internal.replica.ReplicaWaiters;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.read.Probe;
-import io.revmirror.protocol.stream.StreamDemand;
 import io.revmirror.protocol.read.ProbeReply;
 import io.revmirror.protocol.rpc.RpcException;
+import io.revmirror.protocol.stream.StreamDemand;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -53,7 +53,7 @@ public final class MirrorSync implements Replica.Observer, StreamFollower.Observ
   private final ProgressReporter progressReporter;
   private final ReplicaWaiters waiters;
   private final EngineLoader loader;
-private final StreamedOutcomes streamedOutcomes = new StreamedOutcomes(this::subscribeSession);
+  private final StreamedOutcomes streamedOutcomes = new StreamedOutcomes(this::subscribeSession);
   private final List<BatchSubscriber> subscribers = new CopyOnWriteArrayList<>();
   private final AtomicLong reloadCount = new AtomicLong();
   private final AtomicLong digestMismatchCount = new AtomicLong();
@@ -82,9 +82,11 @@ private final StreamedOutcomes streamedOutcomes = new StreamedOutcomes(this::sub
     cluster.setDemandHandler(follower::sendDemand);
   }
 
-  public StreamedOutcomes getStreamedOutcomes() { return streamedOutcomes; }
+  public StreamedOutcomes getStreamedOutcomes() {
+    return streamedOutcomes;
+  }
 
-public ReadBackend createBackend() {
+  public ReadBackend createBackend() {
     return new ReplicaBackend(context, cluster, replica, waiters);
   }
 
@@ -134,9 +136,10 @@ public ReadBackend createBackend() {
   @Override
   public void onBatch(ChangeBatch batch) {
     try {
+      long startNanos = context.getNanoTime();
       replica.applyBatch(batch);
-      progressReporter.onBatchApplied(batch);
-streamedOutcomes.onBatchApplied(batch);
+      progressReporter.onBatchApplied(batch, startNanos);
+      streamedOutcomes.onBatchApplied(batch);
     } catch (RuntimeException | OutOfMemoryError e) {
       LOGGER.error("Reloading the mirror: cannot apply the {}", batch, e);
       discardCopy();
@@ -183,10 +186,12 @@ streamedOutcomes.onBatchApplied(batch);
   }
 
   private boolean subscribeSession(long sessionId) {
-follower.sendDemand(new StreamDemand(0, sessionId));
-return follower.getConnection() != null && replica.getState(context.getNanoTime()) == MirrorState.READY; }
+    follower.sendDemand(new StreamDemand(0, sessionId));
+    return follower.getConnection() != null
+        && replica.getState(context.getNanoTime()) == MirrorState.READY;
+  }
 
-private Probe createProbe() {
+  private Probe createProbe() {
     return new Probe(
         replica.getRevision(),
         replica.getState(context.getNanoTime()).name(),

@@ -12,10 +12,14 @@ final class ProgressReporter {
   private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long REPLY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** Latency rises abruptly as the loop nears full use, before any lag would show. */
+  private static final int SATURATED_PERCENT = 70;
+
   private final ClientContext context;
   private final ClusterConnections cluster;
   private long lastReportNanos;
   private long largeBatchRevision;
+  private long busyNanos;
 
   ProgressReporter(ClientContext context, ClusterConnections cluster) {
     this.context = context;
@@ -23,22 +27,27 @@ final class ProgressReporter {
     this.lastReportNanos = context.getNanoTime();
   }
 
-  void onBatchApplied(ChangeBatch batch) {
+  void onBatchApplied(ChangeBatch batch, long startNanos) {
+    long nowNanos = context.getNanoTime();
+    busyNanos += nowNanos - startNanos;
     if (batch.getBytes().length < MirrorProgress.MIN_BATCH_BYTES) {
       return;
     }
     largeBatchRevision = batch.getRevision();
-    if (context.hasPassed(lastReportNanos + MIN_INTERVAL_NANOS)) {
-      lastReportNanos = context.getNanoTime();
+    long intervalNanos = nowNanos - lastReportNanos;
+    if (intervalNanos >= MIN_INTERVAL_NANOS) {
+      boolean isSaturated = busyNanos > intervalNanos / 100 * SATURATED_PERCENT;
+      lastReportNanos = nowNanos;
+      busyNanos = 0;
       // Batches arrive in bursts, and the first of a burst would look like lag.
-      context.getLoop().execute(this::sendReport);
+      context.getLoop().execute(() -> sendReport(isSaturated));
     }
   }
 
-  private void sendReport() {
+  private void sendReport(boolean isSaturated) {
     RpcConnection leader = cluster.getLeader();
     if (leader != null) {
-      var _ = leader.call(new MirrorProgress(largeBatchRevision), REPLY_TIMEOUT_NANOS);
+      var _ = leader.call(new MirrorProgress(largeBatchRevision, isSaturated), REPLY_TIMEOUT_NANOS);
     }
   }
 }
