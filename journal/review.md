@@ -22,7 +22,7 @@ All of it ran on one heavily loaded machine.
 | A documented rule gave a wrong result: a typed update moved unknown members to a different array element | Fixed; see [client-design.md](client-design.md) |
 | Twelve broken Javadoc references and tags. The formatter appears to remove imports that only Javadoc uses. | Fixed. `-Prelease` fails on new ones in the public API. |
 | Two forwarding `Environment`s, three copies of the build-if-changed script, three recursive deletes | Merged |
-| Six unused methods and one setting that nothing set | Removed |
+| Several unused methods and one setting that nothing set | Removed |
 | A client built minutes after its nodes failed every commit with `UNAVAILABLE`, and worked once the nodes were upgraded: the wire format had changed without its version | From the first release on, such a change must raise the protocol version. No test enforces that. |
 
 Two duplicates were kept. The benchmark's TCP proxy wakes at once when unblocked, while the fault test's polls overlapping

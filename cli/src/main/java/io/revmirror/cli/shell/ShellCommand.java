@@ -27,6 +27,7 @@ import picocli.CommandLine.Option;
 @Command(name = "shell", description = "Run client commands from standard input, one on each line.")
 public final class ShellCommand extends Subcommand {
   private static final Duration LOAD_PROGRESS_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration LOAD_POLL_INTERVAL = Duration.ofMillis(250);
 
   @Option(names = "--mirror", description = "Read from and commit through an embedded mirror.")
   boolean usesMirror;
@@ -66,15 +67,18 @@ public final class ShellCommand extends Subcommand {
 
   /** Delays the first line, so that piped reads succeed, unless the mirror makes no progress. */
   private void waitWhileLoading(Mirror mirror) {
+    long lastProgressNanos = System.nanoTime();
     while (true) {
       MirrorStatistics before = mirror.getStatistics();
       try {
-        mirror.waitUntilReady(LOAD_PROGRESS_TIMEOUT);
+        mirror.waitUntilReady(LOAD_POLL_INTERVAL);
         return;
       } catch (UnavailableException e) {
         MirrorStatistics after = mirror.getStatistics();
-        if (after.revision() == before.revision()
-            && after.snapshotBytes() == before.snapshotBytes()) {
+        if (after.revision() != before.revision()
+            || after.snapshotBytes() != before.snapshotBytes()) {
+          lastProgressNanos = System.nanoTime();
+        } else if (System.nanoTime() - lastProgressNanos > LOAD_PROGRESS_TIMEOUT.toNanos()) {
           getErrorOutput().println("Reads fail until the mirror has loaded: " + e.getMessage());
           return;
         }
