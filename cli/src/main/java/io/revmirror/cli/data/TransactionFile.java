@@ -3,7 +3,6 @@ package io.revmirror.cli.data;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -63,10 +62,10 @@ record TransactionFile(
 
   @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "op")
   @JsonSubTypes({
-    @Type(name = "mod_revision", value = ModRevision.class),
-    @Type(name = "absent", value = Absent.class),
-    @Type(name = "count_at_most", value = CountAtMost.class),
-    @Type(name = "count_at_least", value = CountAtLeast.class)
+    @JsonSubTypes.Type(name = "mod_revision", value = ModRevision.class),
+    @JsonSubTypes.Type(name = "absent", value = Absent.class),
+    @JsonSubTypes.Type(name = "count_at_most", value = CountAtMost.class),
+    @JsonSubTypes.Type(name = "count_at_least", value = CountAtLeast.class)
   })
   sealed interface Guard {}
 
@@ -80,9 +79,9 @@ record TransactionFile(
 
   @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "op")
   @JsonSubTypes({
-    @Type(name = "put", value = Put.class),
-    @Type(name = "delete", value = Delete.class),
-    @Type(name = "increment", value = Increment.class)
+    @JsonSubTypes.Type(name = "put", value = Put.class),
+    @JsonSubTypes.Type(name = "delete", value = Delete.class),
+    @JsonSubTypes.Type(name = "increment", value = Increment.class)
   })
   sealed interface Write {}
 
