@@ -12,6 +12,7 @@ All of it ran on one heavily loaded machine.
 | A script on five nodes: kill or pause a majority, wipe a disk, join an old disk to a lagging minority, compact under a paused mirror, resolve after compaction and a restart | No wrong answer. `LocalClusterTest` keeps part of it. |
 | The runbook from the unpacked archive, with TLS: deploy, three rolling restarts that replace the authority, replace a disk and a node, reboots with and without `vouch`, restore under a running mirror, etcdctl, metrics | Every step worked. Reboots were simulated by deleting markers; the systemd unit was not run. |
 | `install` from a clone in a path with a space, into an empty Maven repository, then the README's code in a new project, and the example servers | Worked |
+| `bin/revmirror demo` in a fresh clone with an empty Maven repository, pinned to 2 shared cores | Passed in 2 min 48 s, mostly the build |
 | Installing Maven, with the download replaced by a local copy of the archive | Worked |
 | Installing a JDK with micromamba | It installs and runs Maven. It did not trust the certificate of this machine's package proxy, so the build used the system's JDK. The download from Adoptium was not tested. |
 
