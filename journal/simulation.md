@@ -77,3 +77,7 @@ isolate the rest. That sequence is now a fault type of its own.
 JaCoCo over 358 seeds: 96% of the lines of `raft`, 90% of `server` and 79% of `client`, counting the
 classes that the simulation links. The largest gaps are typed JSON values, a transaction's reads of
 its own writes, roles, row history, restore, and a mirror's reaction to a replaced cluster.
+
+## The long run
+
+Seeds 0 to 100,799 ran at commit `756997f` on twelve 8-core virtual machines. None failed.

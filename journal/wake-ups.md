@@ -24,7 +24,11 @@ Dropping the reply altogether was rejected: a mirror whose stream stalls would h
 
 That shows no gain beyond the noise. At this rate the expected saving is about one call in 21,
 because heartbeats, probes and unbatched replication dominate. Runs at 800 and 1,500 txn/s were
-unusable: one build had a p50 of 6 ms and then 132 ms. The change rests on the packet bound above.
+unusable: one build had a p50 of 6 ms and then 132 ms.
+
+On 66 virtual machines, at 6,000 txn/s with a million rows, p50 was 22.2 and 23.2 ms with the change
+and 27.2 ms without; under another retry policy it was 26.9 and 31.9 ms with it and 24.2 ms without.
+That too is within the noise. The change rests on the packet bound alone.
 
 ## Publishing once per read burst: not built
 

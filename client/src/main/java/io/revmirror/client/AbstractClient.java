@@ -1,10 +1,10 @@
 package io.revmirror.client;
 
 import io.revmirror.client.internal.ClientContext;
-import io.revmirror.client.internal.commit.StreamedOutcomes;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.client.internal.commit.CommitSender;
+import io.revmirror.client.internal.commit.StreamedOutcomes;
 import io.revmirror.client.internal.read.ReadBackend;
 import io.revmirror.client.internal.read.SourceView;
 import io.revmirror.client.internal.transaction.TransactionRunner;
@@ -19,10 +19,16 @@ abstract class AbstractClient implements Client {
   private final ReadBackend backend;
   private final TransactionRunner transactions;
 
-  AbstractClient(ClientContext context, ClusterConnections cluster, ReadBackend backend, StreamedOutcomes streamedOutcomes) {
+  AbstractClient(
+      ClientContext context,
+      ClusterConnections cluster,
+      ReadBackend backend,
+      StreamedOutcomes streamedOutcomes) {
     this.context = context;
     this.backend = backend;
-    this.transactions = new TransactionRunner(context, backend, new CommitSender(context, cluster, streamedOutcomes));
+    this.transactions =
+        new TransactionRunner(
+            context, backend, new CommitSender(context, cluster, streamedOutcomes));
   }
 
   @Override

@@ -3,7 +3,6 @@ package io.revmirror.client;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.client.internal.ClientContext;
-import io.revmirror.client.internal.commit.StreamedOutcomes;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.client.internal.sync.LoadOptions;

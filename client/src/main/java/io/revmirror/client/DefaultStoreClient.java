@@ -1,8 +1,8 @@
 package io.revmirror.client;
 
 import io.revmirror.client.internal.ClientContext;
-import io.revmirror.client.internal.commit.StreamedOutcomes;
 import io.revmirror.client.internal.cluster.ClusterConnections;
+import io.revmirror.client.internal.commit.StreamedOutcomes;
 import io.revmirror.client.internal.remote.RemoteBackend;
 
 /** Assembles a client whose views are on the store nodes. */

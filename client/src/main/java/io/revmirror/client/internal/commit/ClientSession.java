@@ -66,7 +66,11 @@ final class ClientSession {
     announcedAttempts.countTick(openSequences::remove);
   }
 
-  CommitRequest createRequest(TransactionId transactionId, CommitPayload payload, long grantToken, boolean allowsDelayedReply) {
+  CommitRequest createRequest(
+      TransactionId transactionId,
+      CommitPayload payload,
+      long grantToken,
+      boolean allowsDelayedReply) {
     return new CommitRequest(
         transactionId,
         openSequences.getFirst() - 1,
@@ -76,7 +80,8 @@ final class ClientSession {
         payload.readRanges(),
         payload.guards(),
         payload.writes(),
-        grantToken, allowsDelayedReply);
+        grantToken,
+        allowsDelayedReply);
   }
 
   /** Records that the store has replicated the unresolved sequences of {@code request}. */

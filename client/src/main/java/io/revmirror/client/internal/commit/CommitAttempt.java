@@ -38,7 +38,7 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
 
   private final SessionOpener sessionOpener;
   private final StreamedOutcomes streamedOutcomes;
-private final EventLoop loop;
+  private final EventLoop loop;
   private final CommitPayload payload;
   private final long grantToken;
   private final @Nullable Function<TransactionId, CompletableFuture<?>> idAnnouncer;
@@ -50,10 +50,13 @@ private final EventLoop loop;
   CommitAttempt(
       ClientContext context,
       ClusterConnections cluster,
-      SessionOpener sessionOpener, StreamedOutcomes streamedOutcomes, CommitSubmission submission,
+      SessionOpener sessionOpener,
+      StreamedOutcomes streamedOutcomes,
+      CommitSubmission submission,
       CompletableFuture<AttemptResult> future) {
     super(context, cluster, submission.deadlineNanos(), future);
-    this.sessionOpener = sessionOpener; this.streamedOutcomes = streamedOutcomes;
+    this.sessionOpener = sessionOpener;
+    this.streamedOutcomes = streamedOutcomes;
     this.loop = context.getLoop();
     this.payload = submission.payload();
     this.callResult = submission.callResult();
@@ -126,10 +129,17 @@ private final EventLoop loop;
 
   private void sendCommit(
       RpcConnection leader, ClientSession session, TransactionId transactionId) {
-    // A commit that changes nothing is not streamed, and only a put or increment surely changes a row.
-boolean isStreamed = payload.writes().stream().anyMatch(write -> write instanceof Write.Put || write instanceof Write.Increment) && streamedOutcomes.subscribeSession(transactionId.sessionId());
-CommitRequest request = session.createRequest(transactionId, payload, grantToken, isStreamed);
-if (isStreamed) { streamedOutcomes.addHandler(transactionId, revision -> onCommitReply(session, request, new Committed(revision))); }
+    // A commit that changes nothing is not streamed, and only a put or increment surely changes a
+    // row.
+    boolean isStreamed =
+        payload.writes().stream()
+                .anyMatch(write -> write instanceof Write.Put || write instanceof Write.Increment)
+            && streamedOutcomes.subscribeSession(transactionId.sessionId());
+    CommitRequest request = session.createRequest(transactionId, payload, grantToken, isStreamed);
+    if (isStreamed) {
+      streamedOutcomes.addHandler(
+          transactionId, revision -> onCommitReply(session, request, new Committed(revision)));
+    }
     mayCommit = true;
     sendRequest(
         leader,
@@ -209,7 +219,7 @@ if (isStreamed) { streamedOutcomes.addHandler(transactionId, revision -> onCommi
     if (registration == null) {
       return;
     }
-streamedOutcomes.removeHandler(registration.transactionId());
+    streamedOutcomes.removeHandler(registration.transactionId());
     if (idAnnouncer != null && !mayCommit) {
       registration.session().endAnnouncedAttempt(registration.transactionId(), callResult);
     } else {

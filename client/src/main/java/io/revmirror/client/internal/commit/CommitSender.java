@@ -23,12 +23,14 @@ public final class CommitSender {
 
   private final ClientContext context;
   private final ClusterConnections cluster;
-private final StreamedOutcomes streamedOutcomes;
+  private final StreamedOutcomes streamedOutcomes;
   private final Set<LeaderCall<?>> pendingCalls = new LinkedHashSet<>();
   private final SessionOpener sessionOpener = new SessionOpener(this::advanceCalls);
   private long pendingBytes;
 
-  public CommitSender(ClientContext context, ClusterConnections cluster, StreamedOutcomes streamedOutcomes) { this.streamedOutcomes = streamedOutcomes;
+  public CommitSender(
+      ClientContext context, ClusterConnections cluster, StreamedOutcomes streamedOutcomes) {
+    this.streamedOutcomes = streamedOutcomes;
     this.context = context;
     this.cluster = cluster;
     context.addComponent(this::onTick, this::abortCalls);
@@ -39,7 +41,8 @@ private final StreamedOutcomes streamedOutcomes;
     return context.callOnLoop(
         future ->
             startCall(
-                new CommitAttempt(context, cluster, sessionOpener, streamedOutcomes, submission, future),
+                new CommitAttempt(
+                    context, cluster, sessionOpener, streamedOutcomes, submission, future),
                 submission.payload().byteCount()));
   }
 
