@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
@@ -33,6 +34,9 @@ public record ClusterLayout(UUID clusterId, int nodeCount, int basePort) {
   private static final int MIN_FREE_BLOCK = 9_000 / PORT_BLOCK_SIZE;
 
   private static final int MAX_FREE_BLOCK = 16_000 / PORT_BLOCK_SIZE;
+
+  /** Keeps the sockets reachable, because the garbage collector would close them. */
+  private static final List<ServerSocket> BLOCK_RESERVATIONS = new CopyOnWriteArrayList<>();
 
   public ClusterLayout {
     if (nodeCount < 1 || nodeCount > MAX_NODE_COUNT) {
@@ -61,14 +65,16 @@ public record ClusterLayout(UUID clusterId, int nodeCount, int basePort) {
         StandardOpenOption.SYNC);
   }
 
-  /** Returns the first port of a block of 30 loopback ports that are all free now. */
+  /**
+   * Returns the first port of a block of 30 loopback ports that are all free now. Its last port,
+   * which no node uses, stays bound until this process exits, so that no other caller picks the
+   * block while the nodes are starting or stopped.
+   */
   public static int findFreeBasePort() {
     return ThreadLocalRandom.current()
         .ints(100, MIN_FREE_BLOCK, MAX_FREE_BLOCK)
         .map(block -> block * PORT_BLOCK_SIZE)
-        .filter(
-            port ->
-                IntStream.range(port, port + PORT_BLOCK_SIZE).allMatch(ClusterLayout::isPortFree))
+        .filter(ClusterLayout::tryReserveBlock)
         .findFirst()
         .orElseThrow(
             () -> new CommandException(ErrorCode.UNAVAILABLE, "found no free block of ports"));
@@ -111,6 +117,17 @@ public record ClusterLayout(UUID clusterId, int nodeCount, int basePort) {
     return IntStream.range(0, nodeCount)
         .mapToObj(index -> new Endpoint("127.0.0.1", basePort + portOffset + index))
         .toList();
+  }
+
+  /** Reserves before it probes, because a probe could make the bind of a restarting node fail. */
+  private static boolean tryReserveBlock(int basePort) {
+    int lastPort = basePort + PORT_BLOCK_SIZE - 1;
+    try {
+      BLOCK_RESERVATIONS.add(new ServerSocket(lastPort, 1, InetAddress.getLoopbackAddress()));
+    } catch (IOException e) {
+      return false;
+    }
+    return IntStream.range(basePort, lastPort).allMatch(ClusterLayout::isPortFree);
   }
 
   private static boolean isPortFree(int port) {
