@@ -50,6 +50,18 @@ figures. A rate is what the mirrors offered; a client that is stopped, stale or 
 | 5 | 1 | 300 | 0 | 4,908 | Passed; one external node with TLS |
 | 6 | 3 | 6,000 | 145 of 500 | 629,252 | Failed: test defect 3. Also showed product finding 2. |
 | 7 | 3 | 6,000 | 125 of 500 | not kept | No violation; stopped by us to free the machine, 58 unchecked faults later |
+| 8 | 4 | 25,000 | 10 | 62,819 | Passed |
+
+Each seed below ran 60 faults on its own 8-core VM, with the whole cluster and its clients on that VM.
+
+| Run | Seeds | Rate | Faults | Committed | Result |
+|---|---|---|---|---|---|
+| 9 | 169-180 | 6,000 | | | 5 passed, 6 failed by test defect 4, and 1 had not finished. The 3 failed histories that were checked had no violation. |
+| 10 | 169-180 | 6,000 | 720 | 3,265,843 | All 12 passed. About 1,700 transactions a second committed on each VM. |
+
+| Checks without a violation | P1 | P2 | P3 | P4 | P5 | P6 | P7 | P8 | P9 | Notifications |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Run 10 | 8,526,086 | 337,280 | 7,878,903 | 13,455,852 | 4,574,408 | 4,552,004 | 1,511,498 | 3,177,496 | 1,497,008 | 292,361 |
 
 ## Findings in the product
 
@@ -70,6 +82,7 @@ figures. A rate is what the mirrors offered; a client that is stopped, stale or 
 | 1 | `CLOSED` counted as an undocumented exception | Reads raced with `close()`, where that error is documented. | Accepted only once the worker has begun to close. A second model checked the change. |
 | 2 | `ReportedBugTest` expected a second reload and saw none | Nodes keep the history after a snapshot for 10 s after it was loaded, so the mirror could resume. | The mirror first applies one more commit. The assertion is unchanged. |
 | 3 | A client made no progress for 90 s | Two faults of all nodes, with their restarts, took 108 s in a row. | The timeout is still 90 s, but is suspended during such a fault, which has its own timeout. The seed was run again. |
+| 4 | A node exited with "Address already in use" | The VMs' ephemeral ports start at 16384, inside the range from which test clusters took their ports. | Test clusters take other ports. The same seeds were run again. |
 
 ## Second reading of other changed tests
 
