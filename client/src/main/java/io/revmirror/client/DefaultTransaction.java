@@ -26,7 +26,8 @@ final class DefaultTransaction extends DefaultView implements Transaction {
   @Override
   public <T> void put(Table<T> table, String key, T value) {
     byte[] rawKey = table.toRawKey(key);
-    buffer.putRow(rawKey, table.encodeValue(rawKey, buffer.getKnownValue(rawKey), value));
+    byte[] previousBytes = table.usesPreviousValue() ? buffer.getKnownValue(rawKey) : null;
+    buffer.putRow(rawKey, table.encodeValue(rawKey, previousBytes, value));
   }
 
   @Override

@@ -107,6 +107,11 @@ public final class Table<T> {
     }
   }
 
+  /** Returns false if {@link #encodeValue} is known to ignore {@code previousBytes}. */
+  boolean usesPreviousValue() {
+    return !(codec instanceof BytesCodec || codec instanceof Utf8Codec);
+  }
+
   byte[] encodeValue(byte[] rawKey, byte @Nullable [] previousBytes, T value) {
     requireNonNull(value, "value");
     try {

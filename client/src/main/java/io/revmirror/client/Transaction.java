@@ -17,8 +17,9 @@ public interface Transaction extends View {
   void put(byte[] key, byte[] value);
 
   /**
-   * Writes {@code value} at {@code key}. If this transaction has read the row, JSON members that
-   * the class of {@code value} does not know are kept; otherwise the row is replaced whole.
+   * Writes {@code value} at {@code key}. If this transaction has read the row or has called {@link
+   * #requireModRevision} for it, JSON members that the class of {@code value} does not know are
+   * kept; otherwise the row is replaced whole.
    */
   <T> void put(Table<T> table, String key, T value);
 

@@ -201,6 +201,22 @@ class TransactionTest {
   }
 
   @Test
+  void typedCompareAndSwapKeepsUnknownMembers() {
+    writer.put(TEXT, "devices/b", "{\"price\":1.10,\"owner\":\"acme\",\"year\":1}");
+    var row = writer.read(view -> view.getRow(DEVICES, "b")).value().orElseThrow();
+    Consumer<Transaction> swap =
+        txn -> {
+          txn.requireModRevision(DEVICES, "b", row.modRevision());
+          txn.put(DEVICES, "b", row.value().withOwner("globex"));
+        };
+    client.write(swap);
+
+    assertThat(readText(client, "devices/b"))
+        .contains("{\"price\":1.10,\"owner\":\"globex\",\"year\":1}");
+    assertFailsWith(ErrorCode.GUARD_FAILED, () -> client.write(swap));
+  }
+
+  @Test
   void invalidInputIsNamedAndChangesNothing() {
     long revision = writer.read(View::getRevision).value();
     byte[] key = {1};

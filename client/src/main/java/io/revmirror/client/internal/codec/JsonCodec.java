@@ -15,6 +15,9 @@ public final class JsonCodec<T> implements ValueCodec<T> {
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
+  private static final String MERGE_FAILURE =
+      "merging with the stored JSON would change the new value, for example through a member under an alias; delete the row before the put to replace it whole";
+
   private final ObjectReader reader;
   private final ObjectWriter writer;
 
@@ -50,13 +53,36 @@ public final class JsonCodec<T> implements ValueCodec<T> {
     byte[] updated = encode(value);
     byte[] known;
     try {
-      known = encode(decode(previousBytes));
+      known = reencodeValue(previousBytes);
     } catch (IOException _) {
       // The caller cannot have derived the new value from an undecodable one: this is a repair.
       return updated;
     }
-    return Arrays.equals(known, previousBytes)
-        ? updated
-        : JsonMerge.mergeUpdate(previousBytes, known, updated);
+    if (Arrays.equals(known, previousBytes)) {
+      return updated;
+    }
+    byte[] merged = JsonMerge.mergeUpdate(previousBytes, known, updated);
+    requireSameValue(merged, updated);
+    return merged;
+  }
+
+  /** The merge sees only JSON, so only decoding its result shows that it kept the new value. */
+  private void requireSameValue(byte[] merged, byte[] updated) throws IOException {
+    byte[] expected = reencodeValue(updated);
+    byte[] actual;
+    try {
+      actual = reencodeValue(merged);
+    } catch (IOException e) {
+      throw new IOException(MERGE_FAILURE, e);
+    }
+    // A class whose own round trips differ, for example by a timestamp, cannot be compared.
+    if (!JsonMerge.hasSameContent(actual, expected)
+        && JsonMerge.hasSameContent(reencodeValue(updated), expected)) {
+      throw new IOException(MERGE_FAILURE);
+    }
+  }
+
+  private byte[] reencodeValue(byte[] bytes) throws IOException {
+    return encode(decode(bytes));
   }
 }

@@ -8,9 +8,11 @@ import io.revmirror.client.internal.codec.JsonTree.ObjectTree;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -33,6 +35,25 @@ final class JsonMerge {
       merged.writeTo(generator);
     }
     return output.toByteArray();
+  }
+
+  /** Returns whether two documents are equal except for the order of members and elements. */
+  static boolean hasSameContent(byte[] first, byte[] second) throws IOException {
+    return Arrays.equals(first, second)
+        || toUnordered(parseTree(first)).equals(toUnordered(parseTree(second)));
+  }
+
+  private static Object toUnordered(JsonTree tree) {
+    return switch (tree) {
+      case ObjectTree(var members) ->
+          members.entrySet().stream()
+              .collect(
+                  Collectors.toMap(Map.Entry::getKey, member -> toUnordered(member.getValue())));
+      case ArrayTree(var elements) ->
+          elements.stream()
+              .collect(Collectors.groupingBy(JsonMerge::toUnordered, Collectors.counting()));
+      case JsonTree.Scalar scalar -> scalar;
+    };
   }
 
   private static JsonTree parseTree(byte[] json) throws IOException {
@@ -79,7 +100,7 @@ final class JsonMerge {
 
   private static JsonTree mergeArrays(
       List<JsonTree> stored, List<JsonTree> known, List<JsonTree> updated) throws IOException {
-    List<JsonTree> originals = findOriginals(stored, known);
+    List<JsonTree> originals = StoredElements.findOriginals(stored, known);
     int[] knownIndexes = ElementMatcher.matchElements(known, updated);
     boolean[] isKept = new boolean[known.size()];
     boolean hasNewElement = false;
@@ -103,28 +124,6 @@ final class JsonMerge {
     return new ArrayTree(merged);
   }
 
-  /** Returns the stored form of each known element. A class that binds a Set may reorder them. */
-  private static List<JsonTree> findOriginals(List<JsonTree> stored, List<JsonTree> known) {
-    int[] storedIndexes = ElementMatcher.matchElements(stored, known);
-    boolean isSameOrder =
-        stored.size() == known.size()
-            && IntStream.range(0, known.size())
-                .allMatch(
-                    index ->
-                        storedIndexes[index] == index
-                            || storedIndexes[index] == ElementMatcher.NO_MATCH);
-    if (isSameOrder) {
-      return stored;
-    }
-    return IntStream.range(0, known.size())
-        .mapToObj(
-            index ->
-                storedIndexes[index] == ElementMatcher.NO_MATCH
-                    ? known.get(index)
-                    : stored.get(storedIndexes[index]))
-        .toList();
-  }
-
   /**
    * An element that disappears while another appears was either edited or replaced. A wrong guess
    * would lose its unknown members, or give them, say a permission, to another element.
@@ -143,7 +142,7 @@ final class JsonMerge {
   private static boolean hasUnknownMembers(JsonTree stored, JsonTree known) {
     if (stored instanceof ArrayTree(var storedElements)
         && known instanceof ArrayTree(var knownElements)) {
-      List<JsonTree> originals = findOriginals(storedElements, knownElements);
+      List<JsonTree> originals = StoredElements.findOriginals(storedElements, knownElements);
       return IntStream.range(0, originals.size())
           .anyMatch(index -> hasUnknownMembers(originals.get(index), knownElements.get(index)));
     }

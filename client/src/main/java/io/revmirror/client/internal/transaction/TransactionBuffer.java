@@ -17,7 +17,9 @@ import io.revmirror.protocol.commit.Write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,7 @@ public final class TransactionBuffer implements SourceView {
   private final WrittenRows writtenRows = new WrittenRows();
   private final Map<Integer, SpaceOverlay> overlays = new TreeMap<>();
   private final List<Guard> guards = new ArrayList<>();
+  private final Set<byte[]> revisionGuardKeys = new TreeSet<>(Keys.ORDER);
   private final List<Write> writes = new ArrayList<>();
   private final RequestLimits limits = new RequestLimits();
   private @Nullable Consumer<TransactionId> beforeCommitAction;
@@ -97,9 +100,14 @@ public final class TransactionBuffer implements SourceView {
         : getOverlay(space, range).countMembers(range);
   }
 
-  /** Returns the current value at {@code key} if that needs no new read dependency, else null. */
+  /**
+   * Returns the current value at {@code key} if the body has read, written or guarded that row,
+   * else null.
+   */
   public byte @Nullable [] getKnownValue(byte[] key) {
-    StoredRow row = writtenRows.containsKey(key) || readSet.containsRow(key) ? getRow(key) : null;
+    boolean isKnown =
+        writtenRows.containsKey(key) || readSet.containsRow(key) || revisionGuardKeys.contains(key);
+    StoredRow row = isKnown ? getRow(key) : null;
     return row == null ? null : row.value();
   }
 
@@ -134,6 +142,9 @@ public final class TransactionBuffer implements SourceView {
     requireOpen();
     limits.addItem(keyBytes);
     guards.add(guard);
+    if (guard instanceof Guard.ModRevisionEquals revisionGuard) {
+      revisionGuardKeys.add(revisionGuard.key());
+    }
   }
 
   public void addBeforeCommitAction(Consumer<TransactionId> action) {

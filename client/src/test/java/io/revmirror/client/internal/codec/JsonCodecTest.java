@@ -4,8 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -76,6 +80,47 @@ class JsonCodecTest {
   }
 
   @Test
+  void removesTheRightElementFromASetWhoseClassAddsAMember() throws IOException {
+    record Member(String role, String user, int level) {}
+    record Group(Set<Member> members) {}
+    JsonCodec<Group> groupCodec = new JsonCodec<>(Group.class);
+    Group onlyAnn = new Group(Set.of(new Member("reader", "ann", 0)));
+    String ann = "{'role':'reader','user':'ann','x':1}";
+    String bob = "{'role':'reader','user':'bob','x':2}";
+
+    for (List<String> members : List.of(List.of(ann, bob), List.of(bob, ann))) {
+      assertThat(groupCodec.encodeUpdate(toJson("{'members':" + members + "}"), onlyAnn))
+          .isEqualTo(toJson("{'members':[{'role':'reader','user':'ann','x':1,'level':0}]}"));
+    }
+  }
+
+  @Test
+  void refusesAMergeThatWouldNotDecodeToTheNewValue() {
+    record Renamed(@JsonAlias("tenant") String owner, int year) {}
+    JsonCodec<Renamed> renamedCodec = new JsonCodec<>(Renamed.class);
+    for (String stored :
+        List.of("{'tenant':'a','year':1}", "{'owner':'a','tenant':'a','year':1}")) {
+      assertThatThrownBy(() -> renamedCodec.encodeUpdate(toJson(stored), new Renamed("b", 1)))
+          .hasMessageContaining("would change the new value");
+    }
+  }
+
+  @Test
+  void mergesAClassWhoseEncodingVaries() throws IOException {
+    record Traced(String owner) {
+      @JsonProperty
+      @SuppressWarnings("UnusedMethod") // Jackson calls it.
+      UUID getTraceId() {
+        return UUID.randomUUID();
+      }
+    }
+    assertThat(
+            new JsonCodec<>(Traced.class)
+                .encodeUpdate(toJson("{'owner':'a','x':1}"), new Traced("b")))
+        .startsWith(toJson("{'owner':'b','x':1,'traceId':"));
+  }
+
+  @Test
   void replacedObjectLosesItsMembers() throws IOException {
     assertThat(
             updateDevice("{'position':{'latitude':1,'x':2}}", _ -> new Device("acme", null, null)))
@@ -92,12 +137,16 @@ class JsonCodecTest {
     }
   }
 
+  private static byte[] toJson(String singleQuoted) {
+    return singleQuoted.replace('\'', '"').getBytes(UTF_8);
+  }
+
   private String updateGrants(Grant... grants) throws IOException {
     return updateDevice(GRANTS, _ -> new Device(null, null, List.of(grants)));
   }
 
   private String updateDevice(String stored, UnaryOperator<Device> update) throws IOException {
-    byte[] bytes = stored.replace('\'', '"').getBytes(UTF_8);
+    byte[] bytes = toJson(stored);
     return new String(codec.encodeUpdate(bytes, update.apply(codec.decode(bytes))), UTF_8)
         .replace('"', '\'');
   }
