@@ -23,6 +23,7 @@ final class CsvRowParser implements RowParser {
   private final Map<String, ColumnType> typesByName;
   private final Consumer<String> noteOutput;
   private @Nullable Body body;
+  private List<String> cells = List.of();
   private long lineNumber;
 
   CsvRowParser(
@@ -37,7 +38,7 @@ final class CsvRowParser implements RowParser {
   }
 
   @Override
-  public @Nullable ParsedRow readRow() throws IOException {
+  public boolean nextRow() throws IOException {
     if (body == null) {
       CsvHeader header = readHeader();
       body =
@@ -48,12 +49,17 @@ final class CsvRowParser implements RowParser {
     }
     while (body.parser().nextToken() != null) {
       lineNumber = body.headerLine() + body.parser().currentLocation().getLineNr();
-      List<String> cells = CsvHeader.readCells(body.parser());
+      cells = CsvHeader.readCells(body.parser());
       if (!cells.stream().allMatch(String::isBlank)) {
-        return body.mapping().convertRow(cells);
+        return true;
       }
     }
-    return null;
+    return false;
+  }
+
+  @Override
+  public ParsedRow parseRow() throws IOException {
+    return Objects.requireNonNull(body).mapping().convertRow(cells);
   }
 
   @Override

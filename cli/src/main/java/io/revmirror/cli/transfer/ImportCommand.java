@@ -124,9 +124,10 @@ final class ImportCommand extends Subcommand {
     long rowCount = 0;
     try {
       skipByteOrderMark(reader);
-      for (RowParser.ParsedRow row = parser.readRow(); row != null; row = parser.readRow()) {
+      while (parser.nextRow()) {
         limit.startRow();
         if (parser.getLineNumber() >= firstLine) {
+          RowParser.ParsedRow row = parser.parseRow();
           action.accept(parser.getLineNumber(), prefixAndCheckRow(row, parser.getLineNumber()));
           rowCount++;
         }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class JsonLinesParser implements RowParser {
   private final BufferedReader reader;
   private final @Nullable String keyField;
+  private String line = "";
   private long lineNumber;
 
   JsonLinesParser(BufferedReader reader, @Nullable String keyField) {
@@ -27,15 +28,20 @@ final class JsonLinesParser implements RowParser {
   }
 
   @Override
-  public @Nullable ParsedRow readRow() throws IOException {
-    String line;
+  public boolean nextRow() throws IOException {
     do {
       lineNumber++;
-      line = reader.readLine();
-      if (line == null) {
-        return null;
+      String nextLine = reader.readLine();
+      if (nextLine == null) {
+        return false;
       }
+      line = nextLine;
     } while (line.isBlank());
+    return true;
+  }
+
+  @Override
+  public ParsedRow parseRow() throws IOException {
     try (JsonParser parser = Json.MAPPER.createParser(line)) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         throw new IllegalArgumentException("expected one JSON object on each line");

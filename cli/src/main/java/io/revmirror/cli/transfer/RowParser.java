@@ -3,19 +3,21 @@ package io.revmirror.cli.transfer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 
 /** Reads the rows of an import file one at a time. */
 interface RowParser {
   /** A key and the value to write at it. */
   record ParsedRow(byte[] key, byte[] value) {}
 
+  /** Advances to the next row, or returns false at the end of the file. */
+  boolean nextRow() throws IOException;
+
   /**
-   * Returns the next row, or null at the end of the file.
+   * Returns the key and value of the current row.
    *
    * @throws IllegalArgumentException if the row is invalid
    */
-  @Nullable ParsedRow readRow() throws IOException;
+  ParsedRow parseRow() throws IOException;
 
   /** Returns the line, counted from 1, on which the row last read or being read starts. */
   long getLineNumber();

@@ -199,6 +199,15 @@ class ImportExportTest {
     assertThat(readRows("indexed/")).hasSize(10_000);
   }
 
+  @Test
+  void resumesAfterAMalformedRow() throws IOException {
+    String options = "--key-field=id --prefix=resumed/ --from-line=3";
+    importText("rows.jsonl", "{\"id\":1}\n{malformed\n{\"id\":2}\n", options).waitForOutput();
+    importText("rows.csv", "id,owner\n3\n4,acme\n", options).waitForOutput();
+
+    assertThat(readRows("resumed/")).containsOnlyKeys("2", "4");
+  }
+
   private CommandRun importText(String fileName, String content, String options)
       throws IOException {
     Path file = Files.writeString(directory.resolve(fileName), content);
