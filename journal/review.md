@@ -30,6 +30,30 @@ Two duplicates were kept. The benchmark's TCP proxy wakes at once when unblocked
 one-way partitions. The storage tests have their own scheduler because the simulation's is in a module that depends on the
 server.
 
+## Second review: what the fault tests do not cover
+
+Another model that had written none of the code read the paths of indexes, queries, typed updates, roles, import and restore,
+and tried its suspicions on an embedded cluster.
+
+| Input | Was | Now |
+|---|---|---|
+| Remove one grant from a `Set` of records whose class has a member that the stored JSON lacks | **Another grant was removed.** No stored element equalled its round trip, so they were paired by position, although the set had reordered them. | They are paired by the members that the round trip preserves. |
+| Update or clear a member that is stored under a `@JsonAlias` | **The old value was read back, or the row no longer decoded.** The alias was kept as an unknown member. | Every merge is decoded and compared with the new value; a difference is `INVALID_VALUE`. This costs two more round trips for a row that needs a merge; we did not time it. |
+| `requireModRevision`, then a typed `put` | **Unknown members were lost**, because only a read in the same transaction kept them. | The guard counts as a read for that `put`. |
+| `import --from-line` beyond a malformed row | Failed on that row and advised the same command | Earlier rows are not converted. |
+| Delete a row that had grown to 180,000 index entries | `COMMIT_TOO_LARGE` | Documented |
+
+The first fix of the pairing still lost unknown members when the stored array had duplicates, which 20,000 random removals from
+sets and lists showed. With the final one, those removals gave no wrong value, lost member or refusal.
+
+Wrong guess: Jackson pads cached member names with 0xFF, so we expected a name with that byte to be accepted or rejected depending
+on earlier documents, and the row to be unparsable after a restart. Version 2.23 rejected it in both cases, and overlong UTF-8 too.
+
+Also tried without a finding: escaped duplicate names, a byte order mark, oversized numbers and names, a Cartesian product of
+4.9 billion entries, increments at odd spacing and at the 64-bit limit, a unique compound multi-valued index, extreme and inverted
+bounds, and resuming CSV with line breaks in cells. Roles, the Host check and restore were only read, beside their tests; that added
+two limits of key prefixes to [security.md](../docs/security.md#roles).
+
 ## Caveats that remain
 
 | Caveat | Why it stays |

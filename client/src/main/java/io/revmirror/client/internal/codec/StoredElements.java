@@ -3,15 +3,15 @@ package io.revmirror.client.internal.codec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /**
  * Pairs the elements of a stored array with those of its round trip through a class. The class may
- * reorder them, as a Set does, and may drop, add or normalize their members.
+ * reorder and deduplicate them, as a Set does, and may drop, add or normalize their members.
  *
  * <p>Elements are compared by the <em>stable</em> members: those whose values over the whole array
  * are the same in both. Elements that these cannot distinguish are paired in order.
@@ -23,22 +23,8 @@ final class StoredElements {
 
   /** Returns the stored form of each known element, or the element itself if there is none. */
   static List<JsonTree> findOriginals(List<JsonTree> stored, List<JsonTree> known) {
-    if (stored.size() == known.size()) {
-      return matchByStableMembers(stored, known);
-    }
-    int[] storedIndexes = ElementMatcher.matchElements(stored, known);
-    return IntStream.range(0, known.size())
-        .mapToObj(
-            index ->
-                storedIndexes[index] == ElementMatcher.NO_MATCH
-                    ? known.get(index)
-                    : stored.get(storedIndexes[index]))
-        .toList();
-  }
-
-  private static List<JsonTree> matchByStableMembers(List<JsonTree> stored, List<JsonTree> known) {
-    Map<String, Map<JsonTree, Integer>> stableMembers = countMemberValues(stored);
-    stableMembers.entrySet().retainAll(countMemberValues(known).entrySet());
+    Map<String, Set<JsonTree>> stableMembers = collectMemberValues(stored);
+    stableMembers.entrySet().retainAll(collectMemberValues(known).entrySet());
     Set<String> stableNames = stableMembers.keySet();
 
     Map<Map<String, JsonTree>, Queue<JsonTree>> candidates = new HashMap<>();
@@ -55,17 +41,23 @@ final class StoredElements {
     return originals;
   }
 
-  private static Map<String, Map<JsonTree, Integer>> countMemberValues(List<JsonTree> elements) {
-    Map<String, Map<JsonTree, Integer>> countsByName = new HashMap<>();
+  private static Map<String, Set<JsonTree>> collectMemberValues(List<JsonTree> elements) {
+    Map<String, List<JsonTree>> valuesByName = new HashMap<>();
     for (JsonTree element : elements) {
       copyNonNullMembers(element)
           .forEach(
               (name, value) ->
-                  countsByName
-                      .computeIfAbsent(name, _ -> new HashMap<>())
-                      .merge(value, 1, Integer::sum));
+                  valuesByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(value));
     }
-    return countsByName;
+    Map<String, Set<JsonTree>> distinctValuesByName = new HashMap<>();
+    valuesByName.forEach(
+        (name, values) -> {
+          if (values.size() < elements.size()) {
+            values.add(NULL);
+          }
+          distinctValuesByName.put(name, new HashSet<>(values));
+        });
+    return distinctValuesByName;
   }
 
   private static Map<String, JsonTree> selectMembers(JsonTree element, Set<String> names) {

@@ -88,7 +88,8 @@ class JsonCodecTest {
     String ann = "{'role':'reader','user':'ann','x':1}";
     String bob = "{'role':'reader','user':'bob','x':2}";
 
-    for (List<String> members : List.of(List.of(ann, bob), List.of(bob, ann))) {
+    for (List<String> members :
+        List.of(List.of(ann, bob), List.of(bob, ann), List.of(bob, bob, ann))) {
       assertThat(groupCodec.encodeUpdate(toJson("{'members':" + members + "}"), onlyAnn))
           .isEqualTo(toJson("{'members':[{'role':'reader','user':'ann','x':1,'level':0}]}"));
     }
