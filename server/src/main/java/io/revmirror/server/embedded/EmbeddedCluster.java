@@ -136,8 +136,9 @@ public final class EmbeddedCluster implements AutoCloseable {
 
   /** Waits until a node leads and every running node is ready, and returns the id of the leader. */
   public int waitUntilReady() {
-    long deadlineNanos = System.nanoTime() + WAIT_TIMEOUT_NANOS;
-    while (System.nanoTime() - deadlineNanos < 0) {
+    for (long waitedNanos = 0;
+        waitedNanos < WAIT_TIMEOUT_NANOS;
+        waitedNanos += POLL_INTERVAL_NANOS) {
       runningNodes.values().forEach(running -> running.node().getTermination().getNow(null));
       List<Integer> leaderIds = findLeaderIds();
       if (leaderIds.size() == 1
