@@ -2,6 +2,8 @@ package io.revmirror.bench.bulk;
 
 /** A kind of unpaced job. */
 enum BulkCase {
+  /** No job, as the control for the others. */
+  NONE,
   /** A bulk writer inserts indexed rows, and overwrites them once the table is full. */
   LOAD,
   /** Like {@link #LOAD}, in single commits close to the size limit. */

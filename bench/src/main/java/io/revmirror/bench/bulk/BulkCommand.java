@@ -106,6 +106,7 @@ public final class BulkCommand extends ScenarioCommand {
             "bulk_rows_per_second",
             "job_seconds",
             "p50_ms",
+            "p99_ms",
             "p99_during_job_ms",
             "propagation_p99_ms",
             "refused_reads",

@@ -43,6 +43,7 @@ final class BulkJobs {
   /** Runs a job until it is complete or {@code isRunning} is false, and returns its row count. */
   long runJob(BulkCase bulkCase, BooleanSupplier isRunning) {
     return switch (bulkCase) {
+      case NONE -> 0;
       case LOAD, SLOW_MIRROR -> loadRows(isRunning);
       case LARGE_COMMITS -> loadRowsInLargeCommits(isRunning);
       case DELETE -> deleteRows(isRunning);

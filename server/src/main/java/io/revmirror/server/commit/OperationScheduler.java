@@ -10,19 +10,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when each operation runs and when the open batch is proposed. One loop task runs the
- * waiting small operations up to a time budget, then one large operation if the pacer allows it.
+ * waiting small operations up to a time budget, then one large operation if no small one is left
+ * and the pacer allows it.
  */
 final class OperationScheduler {
   /** The validation time of one loop task, after which Raft messages get their turn. */
   private static final long MAX_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-  /**
-   * A transaction waits until every large commit before it is applied, so their count is capped.
-   */
-  private static final int MAX_UNAPPLIED_LARGE_OPERATIONS = 2;
+  /** A transaction waits until every large commit before it is applied, so their size is capped. */
+  private static final int MAX_UNAPPLIED_LARGE_BYTES = 32 << 10;
 
   /** How long after the last small operation that cap holds. */
   private static final long SHARING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** How long a backlog of small operations can hold back the next large one. */
+  private static final long MAX_YIELD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private static final Failure QUEUE_FULL =
       new Failure(ErrorCode.OVERLOADED, "the leader's commit queue is full");
@@ -34,8 +36,9 @@ final class OperationScheduler {
   private final BulkPacer pacer;
   private final Environment environment;
   private final EventLoop coreLoop;
-  private int unappliedLargeCount;
+  private long unappliedLargeBytes;
   private long sharingEndNanos;
+  private long lastLargeNanos;
   private boolean isTaskScheduled;
   private boolean isTimerScheduled;
   private boolean isPaused;
@@ -55,6 +58,7 @@ final class OperationScheduler {
     this.environment = environment;
     this.coreLoop = coreLoop;
     this.sharingEndNanos = environment.nanoTime();
+    this.lastLargeNanos = sharingEndNanos;
   }
 
   void enqueue(long clientId, long requestBytes, Operation operation) {
@@ -119,11 +123,14 @@ final class OperationScheduler {
       executeNext(smallOperations);
       sharingEndNanos = deadlineNanos + SHARING_NANOS;
     }
-    if (isActive() && findLargeDelayNanos() == 0) {
-      long startNanos = environment.nanoTime();
-      pacer.recordCommit(executeNext(largeOperations), startNanos);
-      unappliedLargeCount++;
-      batcher.awaitOpenBatch(BatchWaiter.of(() -> unappliedLargeCount--, _ -> {}));
+    long nowNanos = environment.nanoTime();
+    boolean mustYield = !smallOperations.isEmpty() && nowNanos - lastLargeNanos < MAX_YIELD_NANOS;
+    if (isActive() && !mustYield && findLargeDelayNanos() == 0) {
+      lastLargeNanos = nowNanos;
+      long costBytes = executeNext(largeOperations);
+      pacer.recordCommit(costBytes, nowNanos);
+      unappliedLargeBytes += costBytes;
+      batcher.awaitOpenBatch(BatchWaiter.of(() -> unappliedLargeBytes -= costBytes, _ -> {}));
     }
     if (isActive() && batcher.canPropose()) {
       batcher.proposeOpenBatch(clockMillis);
@@ -146,8 +153,8 @@ final class OperationScheduler {
     return !smallOperations.isEmpty() && batcher.hasCapacity();
   }
 
-  private boolean isLargeCountCapped() {
-    return unappliedLargeCount >= MAX_UNAPPLIED_LARGE_OPERATIONS
+  private boolean hasReachedLargeCap() {
+    return unappliedLargeBytes >= MAX_UNAPPLIED_LARGE_BYTES
         && environment.nanoTime() - sharingEndNanos < 0;
   }
 
@@ -155,7 +162,7 @@ final class OperationScheduler {
    * Returns the time until a large operation can run, or the maximum if time is not the obstacle.
    */
   private long findLargeDelayNanos() {
-    return largeOperations.isEmpty() || !batcher.hasCapacity() || isLargeCountCapped()
+    return largeOperations.isEmpty() || !batcher.hasCapacity() || hasReachedLargeCap()
         ? Long.MAX_VALUE
         : pacer.requestDelayNanos(environment.nanoTime());
   }
