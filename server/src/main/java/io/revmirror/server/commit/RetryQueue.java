@@ -19,7 +19,7 @@ final class RetryQueue {
   private static final long MAX_EXPECTED_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final ArrayDeque<RetryWaiter> waiters = new ArrayDeque<>(2);
-  private final ArrayDeque<RetryWaiter> reservations = new ArrayDeque<>(2);
+  private final ArrayDeque<Reservation> reservations = new ArrayDeque<>(2);
   private final List<Operation> deferredWrites = new ArrayList<>();
   private long meanServiceNanos = TimeUnit.MILLISECONDS.toNanos(1);
   private boolean hasPromotedWaiter;
@@ -56,12 +56,12 @@ final class RetryQueue {
     meanServiceNanos += (nowNanos - promotionNanos - meanServiceNanos) / 32;
   }
 
-  void addReservation(RetryWaiter waiter) {
-    reservations.add(waiter);
+  void addReservation(Reservation reservation) {
+    reservations.add(reservation);
   }
 
-  /** Returns the waiter with the oldest reservation, unless its turn has already begun. */
-  @Nullable RetryWaiter findNextHolder() {
+  /** Returns the oldest reservation, unless its turn has already begun. */
+  @Nullable Reservation findNextHolder() {
     return protectedRange == null ? reservations.peek() : null;
   }
 

@@ -18,6 +18,7 @@ import io.revmirror.server.validation.PendingState;
 import io.revmirror.server.validation.RowChange;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -43,7 +44,7 @@ final class RetryScheduler {
   private static final int MAX_WAITER_COUNT = 1 << 16;
   private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  private record Grant(RetryWaiter holder, Cancellable expiry) {}
+  private record Grant(Reservation holder, Cancellable expiry) {}
 
   private final TreeMap<ReadRange, RetryQueue> queues = new TreeMap<>(RetryClaims.BY_START);
 
@@ -97,9 +98,10 @@ final class RetryScheduler {
         new RetryWaiter(
             arrivalCount++, getElapsedNanos(), sessionId, claims, queuedClaim, change, receiver);
     waitersByArrivalIndex.put(waiter.arrivalIndex(), waiter);
-    getQueue(queuedClaim).addWaiter(waiter);
+    queue = getQueue(queuedClaim);
+    queue.addWaiter(waiter);
     // Only this waiter can begin a turn now, and nothing it read changed after that revision.
-    promoteNextWaiter(getQueue(queuedClaim), change.revision());
+    promoteNextWaiter(queue, change.revision());
   }
 
   /**
@@ -163,36 +165,39 @@ final class RetryScheduler {
         continue;
       }
       queue.beginPromotion(getElapsedNanos());
-      for (ReadRange claim : waiter.claims()) {
-        getQueue(claim).addReservation(waiter);
-      }
-      beginTurnIfFirst(waiter, revision);
+      var reservation =
+          new Reservation(waiter, queue, waiter.claims().stream().map(this::getQueue).toList());
+      reservation.queues().forEach(claimed -> claimed.addReservation(reservation));
+      beginTurnIfFirst(reservation, revision);
     }
   }
 
-  private void beginTurnIfFirst(RetryWaiter waiter, long revision) {
-    for (ReadRange claim : waiter.claims()) {
-      RetryWaiter nextHolder = getQueue(claim).findNextHolder();
-      if (nextHolder == null || nextHolder.arrivalIndex() != waiter.arrivalIndex()) {
+  private void beginTurnIfFirst(Reservation reservation, long revision) {
+    RetryWaiter waiter = reservation.waiter();
+    for (RetryQueue queue : reservation.queues()) {
+      Reservation nextHolder = queue.findNextHolder();
+      if (nextHolder == null || nextHolder.waiter().arrivalIndex() != waiter.arrivalIndex()) {
         return;
       }
     }
     waitersByArrivalIndex.remove(waiter.arrivalIndex());
-    waiter.claims().forEach(claim -> getQueue(claim).beginTurn(claim.range()));
+    Iterator<ReadRange> claims = waiter.claims().iterator();
+    reservation.queues().forEach(queue -> queue.beginTurn(claims.next().range()));
     if (!batcher.isApplied(revision)) {
       waiter.receiver().announceRetry(revision);
     }
     batcher.awaitRevision(
-        revision, BatchWaiter.of(() -> sendGrant(waiter, revision), waiter.receiver()));
+        revision, BatchWaiter.of(() -> sendGrant(reservation, revision), waiter.receiver()));
   }
 
   /** The token is the time of the grant, so that even a late retry tells how long it took. */
-  private void sendGrant(RetryWaiter waiter, long revision) {
+  private void sendGrant(Reservation reservation, long revision) {
+    RetryWaiter waiter = reservation.waiter();
     long token = Math.max(lastToken + 1, getElapsedNanos());
     lastToken = token;
     Cancellable expiry =
         coreLoop.schedule(durations.getGrantNanos(waiter.sessionId()), () -> endTurn(token));
-    grantsByToken.put(token, new Grant(waiter, expiry));
+    grantsByToken.put(token, new Grant(reservation, expiry));
     RecentChange change = waiter.change();
     waiter.receiver().accept(new Conflict(change.space(), change.position(), revision, token));
   }
@@ -203,27 +208,27 @@ final class RetryScheduler {
       return false;
     }
     grant.expiry().cancel();
-    for (ReadRange claim : grant.holder().claims()) {
-      getQueue(claim).drainDeferredWrites().forEach(priorityLane);
+    for (RetryQueue queue : grant.holder().queues()) {
+      queue.drainDeferredWrites().forEach(priorityLane);
     }
     // No new request runs before the priority lane is empty, so none is deferred in between.
     priorityLane.accept(Operation.of(() -> releaseClaims(grant.holder()), _ -> {}));
     return true;
   }
 
-  private void releaseClaims(RetryWaiter holder) {
-    holder.claims().forEach(claim -> getQueue(claim).endTurn());
-    for (ReadRange claim : holder.claims()) {
-      RetryWaiter nextHolder = getQueue(claim).findNextHolder();
+  private void releaseClaims(Reservation holder) {
+    holder.queues().forEach(RetryQueue::endTurn);
+    for (RetryQueue queue : holder.queues()) {
+      Reservation nextHolder = queue.findNextHolder();
       if (nextHolder != null) {
         beginTurnIfFirst(nextHolder, pending.getRevision());
       }
     }
-    RetryQueue queue = getQueue(holder.queuedClaim());
-    queue.endPromotion(getElapsedNanos());
-    promoteNextWaiter(queue, pending.getRevision());
-    for (ReadRange claim : holder.claims()) {
-      if (getQueueLength(claim) == 0) {
+    holder.sourceQueue().endPromotion(getElapsedNanos());
+    promoteNextWaiter(holder.sourceQueue(), pending.getRevision());
+    Iterator<RetryQueue> claimedQueues = holder.queues().iterator();
+    for (ReadRange claim : holder.waiter().claims()) {
+      if (claimedQueues.next().getLength() == 0) {
         queues.remove(claim);
       }
     }

@@ -7,6 +7,7 @@ import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.rpc.RpcConnection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -82,7 +83,12 @@ public final class CommitSender {
   }
 
   private void advanceCalls() {
-    List.copyOf(pendingCalls).forEach(LeaderCall::advance);
+    RpcConnection leader = cluster.getLeader();
+    long nowNanos = context.getNanoTime();
+    pendingCalls.stream()
+        .filter(call -> !call.isAwaitingReply(leader, nowNanos))
+        .toList()
+        .forEach(LeaderCall::advance);
   }
 
   private void abortCalls() {

@@ -86,6 +86,11 @@ abstract class LeaderCall<T> {
   /** Ends the operation without the leader's answer. */
   abstract void abort(RevmirrorException cause);
 
+  /** Returns whether {@link #advance} has nothing to do, at less cost than calling it. */
+  final boolean isAwaitingReply(@Nullable RpcConnection leader, long nowNanos) {
+    return leader != null && leader.equals(pendingLeader) && nowNanos - deadlineNanos < 0;
+  }
+
   /** Makes what progress is possible now. Called at each tick and change of the cluster. */
   final void advance() {
     if (future.isDone()) {
