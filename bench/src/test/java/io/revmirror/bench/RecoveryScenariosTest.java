@@ -1,0 +1,30 @@
+package io.revmirror.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RecoveryScenariosTest {
+  private static final String SMALL_RUN =
+      " --mirrors 1 --records 2000 --rate 50 --read-rate 1000 --seconds 6 --warm-up-seconds 0";
+
+  @ParameterizedTest
+  @CsvSource({"failover, longest_commit_gap_ms", "reload --mode cold, all_serving_seconds"})
+  void reportsItsFigureWithoutAWrongAnswer(
+      String arguments, String fieldName, @TempDir Path directory) throws IOException {
+    Path resultFile = directory.resolve("result.json");
+    int exitCode =
+        BenchMain.runCommand((arguments + SMALL_RUN + " --json --output " + resultFile).split(" "));
+
+    JsonNode result = new ObjectMapper().readTree(resultFile.toFile());
+    assertThat(exitCode).as(result.toString()).isZero();
+    assertThat(result.get("wrong_answers").asInt()).isZero();
+    assertThat(result.get(fieldName).asDouble()).isPositive();
+  }
+}
