@@ -81,7 +81,7 @@ Each seed below ran 60 faults on its own 8-core VM, with the whole cluster and i
 |---|---|---|---|
 | 1 | `CLOSED` counted as an undocumented exception | Reads raced with `close()`, where that error is documented. | Accepted only once the worker has begun to close. A second model checked the change. |
 | 2 | `ReportedBugTest` expected a second reload and saw none | Nodes keep the history after a snapshot for 10 s after it was loaded, so the mirror could resume. | The mirror first applies one more commit. The assertion is unchanged. |
-| 3 | A client made no progress for 90 s | Two faults of all nodes, with their restarts, took 108 s in a row. | The timeout is still 90 s, but is suspended during such a fault, which has its own timeout. The seed was run again. |
+| 3 | A client made no progress for 90 s | Two faults of all nodes, with their restarts, took 108 s in a row. | The timeout is still 90 s, but is suspended during such a fault, which has its own timeout. The seed was run again. A second model accepted the change, and noted that it is looser: the suspension also covers an isolated leader and lasts until all nodes are ready, so a longer stall that ends by itself can pass. |
 | 4 | A node exited with "Address already in use" | The VMs' ephemeral ports start at 16384, inside the range from which test clusters took their ports. | Test clusters take other ports. The same seeds were run again. |
 
 ## Second reading of other changed tests
