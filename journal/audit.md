@@ -62,6 +62,24 @@ Each seed below ran 60 faults on its own 8-core VM, with the whole cluster and i
 | Checks without a violation | P1 | P2 | P3 | P4 | P5 | P6 | P7 | P8 | P9 | Notifications |
 |---|---|---|---|---|---|---|---|---|---|---|
 | Run 10 | 8,526,086 | 337,280 | 7,878,903 | 13,455,852 | 4,574,408 | 4,552,004 | 1,511,498 | 3,177,496 | 1,497,008 | 292,361 |
+| Power losses | 1,144,053 | 4,418 | 1,270,133 | 1,841,821 | 375,170 | 375,152 | 84,727 | 299,004 | 250,828 | 29,064 |
+
+### Power losses
+
+Five nodes (commit 2e3ceee) ran on separate VMs with TLS. Clients on a sixth offered 3,000 transactions a second for 200 s,
+with seed 7. Each power loss was emulated by the host: it killed the node without closing its connections, and dropped its
+unsynced writes. All 486,118 saved transactions and 82,000 saved bulk rows survived, and all 2,209 ambiguous attempts resolved.
+
+| Nodes that lost power | Markers |
+|---|---|
+| The leader | Removed |
+| Two | One removed |
+| All five at once | Kept |
+| All five at once | Removed |
+| All five in quick succession | Removed |
+
+The nodes closed 7,321 client connections on a truncated message. The likely cause is that the clients ran an older build,
+whose `MirrorProgress` message lacks a field. The mirrors therefore also reconnected throughout this run.
 
 ## Findings in the product
 
