@@ -30,10 +30,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -53,6 +55,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 final class ReportedBugTest {
   private static final String MIRROR_NAME = "mirror";
+  private static final long MAX_LOADER_REGION_BYTES = 8L * (128 << 10);
   private static final int COMMIT_COUNT = 200;
   private static final int LARGE_VALUE_BYTES = 512 << 10;
   private static final int LARGE_VALUE_COUNT = 128;
@@ -186,12 +189,15 @@ final class ReportedBugTest {
     }
   }
 
-  /** etcd-io/etcd#16839. Once the log is compacted, the node can send only what it had queued. */
+  /** etcd-io/etcd#16839. Once the log is deleted, the node can send only what it had queued. */
   @Test
   void nodeQueuesBoundedBytesForStalledSubscriber() {
+    ServerProcess leader = cluster.waitForLeader();
     try (StalledSubscriber subscriber = new StalledSubscriber(getLeaderEndpoint())) {
       long revision = writeLargeValues();
       cluster.compactHistory();
+      // Leases keep compacted history on disk for a while. The current and next segment remain.
+      Progress.waitUntil("the deletion of the history", () -> leader.countLogSegments() <= 2);
       subscriber.readUntil(revision);
       assertThat(subscriber.getByteCount())
           .isLessThan((long) LARGE_VALUE_BYTES * LARGE_VALUE_COUNT / 2);
@@ -273,8 +279,13 @@ final class ReportedBugTest {
         "the commit", () -> writer.read(view -> view.get(devices, "late")).value().isPresent());
     long deleteRevision = commitWrites(transaction -> transaction.delete(devices, "late"));
     Progress.waitUntil("the delete", () -> mirror.getStatistics().revision() >= deleteRevision);
-    assertThat(commit).isNotDone();
+    // The stream has ended the commit, but the reply is still held, with this later one behind it.
+    CompletableFuture<?> laterReply = mirror.resolveCommitAsync(commit.join().transactionId());
+    assertThat(laterReply)
+        .failsWithin(Duration.ofMillis(200))
+        .withThrowableOfType(TimeoutException.class);
     cluster.getNetwork().removeAllPartitions();
+    laterReply.join();
     assertThat(commit.join().revision()).isLessThan(deleteRevision);
     assertFreshView(view -> assertThat(view.get(devices, "late")).isEmpty());
   }
@@ -316,7 +327,9 @@ final class ReportedBugTest {
       assertThat(mirror.getStatistics().reloadCount()).isEqualTo(round);
       memoryBytes.add(mirror.getStatistics().memoryBytes());
     }
-    assertThat(memoryBytes).containsOnly(memoryBytes.getFirst());
+    // Each loader thread that happens to take part reserves a region of its own.
+    assertThat(Collections.max(memoryBytes) - Collections.min(memoryBytes))
+        .isLessThan(MAX_LOADER_REGION_BYTES);
   }
 
   /** cilium/cilium#3011. */

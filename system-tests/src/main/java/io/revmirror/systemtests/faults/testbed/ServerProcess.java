@@ -7,11 +7,13 @@ import io.revmirror.cli.cluster.FileTrees;
 import io.revmirror.cli.cluster.LocalCluster;
 import io.revmirror.protocol.Endpoint;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** One store node: its process, its data directory and its marker. Used by one thread at a time. */
 public final class ServerProcess {
@@ -70,6 +72,14 @@ public final class ServerProcess {
     Programs.runProgram(
         "cp", "-a", "--sparse=always", dataDirectory.toString(), imageDirectory.toString());
     process.resume();
+  }
+
+  public long countLogSegments() {
+    try (Stream<Path> files = Files.list(dataDirectory)) {
+      return files.filter(file -> file.getFileName().toString().matches("log-\\d+")).count();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public void restoreDiskImage() throws IOException {
