@@ -110,3 +110,4 @@ whose `MirrorProgress` message lacks a field. The mirrors therefore also reconne
 | `ChangeFeedTest` | Lets 10 ms of simulated time pass | The same frames are required. It no longer requires delivery without delay, which stream coalescing gave up on purpose. |
 | `RetentionTest` | Passes a new constructor argument | No assertion changed in any commit. The present ones match the documented retention rules. |
 | `SimulationTest` | The first four corrections in [simulation.md](simulation.md) | Agreed, from their descriptions. |
+| `ReportedBugTest` | The three corrections in [regression-tests.md](regression-tests.md) | Two are as strict. The memory bound is looser, and neither version could see a leaked old copy. The test now also requires that a reload expires an abandoned snapshot. It does not measure the process's memory. |

@@ -317,6 +317,7 @@ final class ReportedBugTest {
     List<Long> memoryBytes = new ArrayList<>();
     for (int round = 1; round <= 4; round++) {
       Device device = new Device("owner-" + round, round);
+      Snapshot abandonedSnapshot = Progress.retryOperation("a view", mirror::pinSnapshot);
       commitAndCompactBehindMirror(transaction -> transaction.put(devices, "0", device));
       assertFreshView(
           view ->
@@ -325,6 +326,11 @@ final class ReportedBugTest {
                   .containsExactly(device));
       assertFreshView(view -> assertThat(view.count(byOwner)).isEqualTo(1));
       assertThat(mirror.getStatistics().reloadCount()).isEqualTo(round);
+      // memoryBytes covers only the current copy. An open snapshot must not keep the old one.
+      assertThatThrownBy(() -> abandonedSnapshot.find(byOwner))
+          .isInstanceOfSatisfying(
+              UnavailableException.class,
+              failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.VIEW_EXPIRED));
       memoryBytes.add(mirror.getStatistics().memoryBytes());
     }
     // Each loader thread that happens to take part reserves a region of its own.
