@@ -55,7 +55,7 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $value }} mirrors of {{ $labels.job }} refuse default reads."
+          summary: "Mirrors of {{ $labels.job }} refuse default reads."
 
       - alert: RevmirrorIndexBuildFailed
         expr: count by (job, index) (revmirror_index_build_ratio{state="FAILED"}) > 0

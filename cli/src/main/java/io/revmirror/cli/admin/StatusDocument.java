@@ -10,10 +10,14 @@ import io.revmirror.protocol.admin.IndexStatus;
 import io.revmirror.protocol.admin.MirrorStatus;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.admin.ReplicaStatus;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,15 +64,34 @@ public record StatusDocument(
         newest.map(status -> status.replica().revision()).orElse(null),
         leader.map(NodeStatus::commitLatency).orElse(CommitLatency.NONE),
         cluster.nodes().stream().map(StatusDocument::toNode).toList(),
-        statuses.stream()
-            .flatMap(
-                status ->
-                    status.mirrors().stream()
-                        .map(mirror -> new AttachedMirror(status.nodeId(), mirror)))
-            .sorted(Comparator.comparing(attached -> attached.mirror().name()))
-            .toList(),
+        mergeReports(
+            statuses.stream()
+                .flatMap(
+                    status ->
+                        status.mirrors().stream()
+                            .map(mirror -> new AttachedMirror(status.nodeId(), mirror)))
+                .toList()),
         newest.map(NodeStatus::indexes).orElse(List.of()),
         leader.map(NodeStatus::hotEntries).orElse(List.of()));
+  }
+
+  /** Keeps, for each name and host, the reports of streams, or else the newest report. */
+  static List<AttachedMirror> mergeReports(List<AttachedMirror> reports) {
+    Map<String, List<AttachedMirror>> reportsByMirror =
+        reports.stream()
+            .sorted(Comparator.comparingLong(report -> report.mirror().probeAgeMillis()))
+            .collect(
+                Collectors.groupingBy(
+                    report -> report.mirror().name() + " " + report.mirror().address().host(),
+                    TreeMap::new,
+                    Collectors.toList()));
+    List<AttachedMirror> mirrors = new ArrayList<>();
+    for (List<AttachedMirror> group : reportsByMirror.values()) {
+      List<AttachedMirror> streams =
+          group.stream().filter(report -> report.mirror().streaming()).toList();
+      mirrors.addAll(streams.isEmpty() ? List.of(group.getFirst()) : streams);
+    }
+    return mirrors;
   }
 
   private static Node toNode(NodeReport report) {

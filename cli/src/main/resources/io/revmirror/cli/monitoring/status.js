@@ -4,7 +4,8 @@
 /**
  * @typedef {{id: number, endpoint: string, role: string, ready: boolean, revision: number | null,
  *   row_count?: number, memory_bytes?: number, disk_bytes?: number, detail: string}} NodeStatus
- * @typedef {{name: string, address: string, node_id: number, state: string, revision: number,
+ * @typedef {{name: string, address: {host: string, port: number}, node_id: number,
+ *   state: string, revision: number,
  *   lag_revisions: number, loaded_bytes: number, total_bytes: number}} MirrorStatus
  * @typedef {{name: string, state: string, indexed_row_count: number, covered_row_count: number,
  *   failure: string}} IndexStatus
@@ -178,7 +179,7 @@ function renderTables(status) {
     (mirror) => mirror.state === "READY",
     (mirror) => ({
       Mirror: mirror.name,
-      Address: mirror.address,
+      Address: `${mirror.address.host}:${mirror.address.port}`,
       Node: mirror.node_id,
       State: mirror.state,
       Revision: formatNumber(mirror.revision),

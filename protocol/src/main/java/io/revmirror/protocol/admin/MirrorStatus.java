@@ -2,16 +2,20 @@ package io.revmirror.protocol.admin;
 
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.protocol.Endpoint;
 
 /**
  * A mirror as of its last probe.
  *
+ * @param streaming false if the mirror only probes on this connection, as it does on several nodes
+ *     while it loads
  * @param lagRevisions how far the mirror was behind the node when the probe arrived
  * @param totalBytes the size of the snapshot that the mirror is loading, or 0
  */
 public record MirrorStatus(
     String name,
-    String address,
+    Endpoint address,
+    boolean streaming,
     String state,
     long revision,
     long lagRevisions,
@@ -21,7 +25,8 @@ public record MirrorStatus(
   public static MirrorStatus readFrom(ByteReader reader) {
     return new MirrorStatus(
         reader.readString(),
-        reader.readString(),
+        Endpoint.readFrom(reader),
+        reader.readBoolean(),
         reader.readString(),
         reader.readVarLong(),
         reader.readVarLong(),
@@ -32,7 +37,8 @@ public record MirrorStatus(
 
   public void writeTo(ByteWriter writer) {
     writer.writeString(name);
-    writer.writeString(address);
+    address.writeTo(writer);
+    writer.writeBoolean(streaming);
     writer.writeString(state);
     writer.writeVarLong(revision);
     writer.writeVarLong(lagRevisions);

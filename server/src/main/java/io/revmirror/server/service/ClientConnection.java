@@ -132,7 +132,8 @@ final class ClientConnection {
     Probe probe = received.probe();
     return new MirrorStatus(
         clientName,
-        connection.getRemoteEndpoint().toString(),
+        connection.getRemoteEndpoint(),
+        subscription != null,
         probe.state(),
         probe.appliedRevision(),
         Math.max(0, received.nodeRevision() - probe.appliedRevision()),

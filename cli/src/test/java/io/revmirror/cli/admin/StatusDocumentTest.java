@@ -1,0 +1,36 @@
+package io.revmirror.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.cli.admin.StatusDocument.AttachedMirror;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.admin.MirrorStatus;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class StatusDocumentTest {
+  @Test
+  void listsEachMirrorOnce() {
+    AttachedMirror firstStream = createReport(1, "app1", true, 90);
+    AttachedMirror secondStream = createReport(2, "app1", true, 95);
+    AttachedMirror newestWhileLoading = createReport(3, "app2", false, 10);
+    List<AttachedMirror> reports =
+        List.of(
+            createReport(4, "app2", false, 500),
+            newestWhileLoading,
+            createReport(5, "app1", false, 5),
+            firstStream,
+            secondStream);
+
+    assertThat(StatusDocument.mergeReports(reports))
+        .containsExactly(firstStream, secondStream, newestWhileLoading);
+  }
+
+  private static AttachedMirror createReport(
+      int nodeId, String host, boolean streaming, long probeAgeMillis) {
+    return new AttachedMirror(
+        nodeId,
+        new MirrorStatus(
+            "pid-1", new Endpoint(host, nodeId), streaming, "", 0, 0, probeAgeMillis, 0, 0));
+  }
+}
