@@ -7,8 +7,6 @@ import io.revmirror.protocol.Message;
 import io.revmirror.protocol.Success;
 import io.revmirror.protocol.admin.HotEntryStatus;
 import io.revmirror.protocol.commit.CommitRequest;
-import io.revmirror.protocol.commit.Conflict;
-import io.revmirror.protocol.commit.LoadShedder;
 import io.revmirror.protocol.commit.MirrorProgress;
 import io.revmirror.protocol.commit.OpenSession;
 import io.revmirror.protocol.commit.ResolveRequest;
@@ -44,7 +42,6 @@ public final class CommitPipeline {
 
   private final CommitConfig config;
   private final Environment environment;
-  private final LoadShedder shedder = new LoadShedder();
   private final PendingState pending;
   private final Batcher batcher;
   private final PendingSessions sessions;
@@ -96,22 +93,10 @@ public final class CommitPipeline {
    */
   public void submit(
       long clientId, Message request, ExtractedKeys extracted, ReplyReceiver receiver) {
-    long enqueuedNanos = environment.nanoTime();
-    Runnable handler =
-        () -> {
-          if (request instanceof CommitRequest commit && shouldShed(commit, enqueuedNanos)) {
-            receiver.accept(
-                new Failure(
-                    ErrorCode.OVERLOADED,
-                    "the leader receives more transactions than it can validate"));
-          } else {
-            handleRequest(clientId, request, extracted, receiver);
-          }
-        };
     scheduler.enqueue(
         clientId,
         request instanceof CommitRequest commit ? RequestSizes.estimateBytes(commit) : 0,
-        Operation.of(handler, receiver));
+        Operation.of(() -> handleRequest(clientId, request, extracted, receiver), receiver));
   }
 
   /** Runs {@code procedure}. The future fails with a {@link CommitException} or what it threw. */
@@ -171,13 +156,6 @@ public final class CommitPipeline {
     scheduler.close(failure);
     batcher.abandonBatches(failure);
     retries.close(failure);
-  }
-
-  /** Blind writes do not age in the queue, and a retry has already waited for its turn. */
-  private boolean shouldShed(CommitRequest commit, long enqueuedNanos) {
-    return !(commit.readKeys().isEmpty() && commit.readRanges().isEmpty())
-        && shedder.shouldShed(enqueuedNanos, environment.nanoTime())
-        && commit.grantToken() == Conflict.NO_GRANT;
   }
 
   private void handleRequest(

@@ -7,8 +7,6 @@ import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
-import io.revmirror.protocol.commit.Conflict;
-import io.revmirror.protocol.commit.LoadShedder;
 import io.revmirror.protocol.rpc.RpcConnection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,7 +27,6 @@ public final class CommitSender {
   private final StreamedOutcomes streamedOutcomes;
   private final Set<LeaderCall<?>> pendingCalls = new LinkedHashSet<>();
   private final SessionOpener sessionOpener = new SessionOpener(this::advanceCalls);
-  private final LoadShedder shedder = new LoadShedder();
   private long pendingBytes;
 
   public CommitSender(
@@ -42,32 +39,17 @@ public final class CommitSender {
   }
 
   public CompletableFuture<AttemptResult> submitAttempt(CommitSubmission submission) {
-    long enqueuedNanos = context.getNanoTime();
     return context.callOnLoop(
-        future -> {
-          var attempt =
-              new CommitAttempt(
-                  context, cluster, sessionOpener, streamedOutcomes, submission, future);
-          if (shouldShed(submission, enqueuedNanos)) {
-            attempt.abort(
-                Failures.fromCode(
-                    ErrorCode.OVERLOADED, "this client starts more transactions than it can send"));
-          } else {
-            startCall(attempt, submission.payload().byteCount());
-          }
-        });
+        future ->
+            startCall(
+                new CommitAttempt(
+                    context, cluster, sessionOpener, streamedOutcomes, submission, future),
+                submission.payload().byteCount()));
   }
 
   public CompletableFuture<CommitOutcome> resolveCommit(TransactionId transactionId) {
     return context.callOnLoop(
         future -> startCall(new ResolveCall(context, cluster, transactionId, future), 0));
-  }
-
-  private boolean shouldShed(CommitSubmission submission, long enqueuedNanos) {
-    CommitPayload payload = submission.payload();
-    return !(payload.readKeys().isEmpty() && payload.readRanges().isEmpty())
-        && shedder.shouldShed(enqueuedNanos, context.getNanoTime())
-        && submission.grantToken() == Conflict.NO_GRANT;
   }
 
   private void startCall(LeaderCall<?> call, int byteCount) {
