@@ -50,3 +50,28 @@ average was 120 on 32 cores, so the load times (13 to 19 s) are not performance 
 ## Still open
 
 A peer that is slow but inside the 3 s timeout holds the fleet to about its own upload rate (15 s against 4.6 s).
+
+## One mirror with 20 million rows (T7)
+
+Commit 2f8ac80, five nodes on loopback, 6,000 transactions a second from one other mirror, a snapshot of 0.76 GB. The mirror was
+limited to 8 cores with `taskset`, but **shared them with unrelated work**: the load average was 35 to 66 on 32 cores. The
+command was `bench reload --records 20000000 --mirrors 1 --read-rate 10000 --seconds 22` with `--listen` and `--endpoints`. No run
+had a wrong answer, and peak resident memory was 4.7 to 4.8 GB.
+
+| Start | Seconds until serving | Target |
+|---|---|---|
+| `--mode cache`, no snapshot bytes transferred | 5.6, 3.2, 3.8 | 6: met |
+| `--mode cold --compact-first` | 13.0, 9.95, 9.6 | 10: met in two of three |
+| `--mode cold` | 17.5, 13.0, 11.2 | 10: **missed** |
+
+Polling the status during the 13.0 s run without compaction showed 2.3 s until the first chunk was loaded, 6.0 s for the chunks,
+0.4 s to finish the engine and 3.9 s to replay 580,000 commits on one thread. A further run with a profiler (12.0 s) had SHA-256 as
+most of its first samples, presumably not yet compiled, and then allocation (presumably page faults), decompression and hashing.
+
+Replay is the part that grows: a checkpoint is written after an eighth of the data size in log bytes. Halving that interval would
+save about 2 s in the case above, but doubles the checkpoint writes that disturb commits. That was not tried, and nothing was changed.
+
+The real ten-minute pause ran once, on commit 756997f, with two other mirrors and without a core limit. The mirror missed 3.96
+million revisions, which were compacted, and served 6.8 s after it woke, with a peak of 4.7 GB. There was no wrong answer, no
+election and no snapshot byte from the leader. Latency was poor on that overloaded machine: p99 was 2.6 s during the reload, for a
+cause that we did not find, and 2,212 transactions failed in the first 11 s of the run.
