@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BulkCommit {
   /** Stands for the per-row work of the store, so that commits of tiny rows stay short too. */
-  private static final int ROW_OVERHEAD_BYTES = 64;
+  private static final int MIN_ROW_BYTES = 210;
 
   private static final long MIN_BACKOFF_MILLIS = 10;
   private static final long MAX_BACKOFF_MILLIS = 1000;
@@ -43,7 +43,7 @@ final class BulkCommit {
 
   void addWrite(byte[] key, byte @Nullable [] value) {
     writes.add(new RowWrite(key, value));
-    byteCount += (long) ROW_OVERHEAD_BYTES + key.length + (value == null ? 0 : value.length);
+    byteCount += Math.max(MIN_ROW_BYTES, (long) key.length + (value == null ? 0 : value.length));
   }
 
   void forEachKey(Consumer<ByteBuffer> action) {

@@ -9,7 +9,7 @@ import io.revmirror.protocol.commit.Write;
 /** Estimates the size of a decoded request, for admission. */
 public final class RequestSizes {
   /** Counted for each key, range, guard and write, so that many tiny ones are not free. */
-  private static final int ITEM_BYTES = 32;
+  private static final int ITEM_BYTES = 96;
 
   private RequestSizes() {}
 
