@@ -26,6 +26,8 @@ final class OperationScheduler {
   /** How long a backlog of small operations can hold back the next large one. */
   private static final long MAX_YIELD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  private static final long MAX_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private static final Failure QUEUE_FULL =
       new Failure(ErrorCode.OVERLOADED, "the leader's commit queue is full");
 
@@ -126,17 +128,33 @@ final class OperationScheduler {
     long nowNanos = environment.nanoTime();
     boolean mustYield = !smallOperations.isEmpty() && nowNanos - lastLargeNanos < MAX_YIELD_NANOS;
     if (isActive() && !mustYield && findLargeDelayNanos() == 0) {
-      lastLargeNanos = nowNanos;
-      long costBytes = executeNext(largeOperations);
-      pacer.recordCommit(costBytes, nowNanos);
-      unappliedLargeBytes += costBytes;
-      batcher.awaitOpenBatch(BatchWaiter.of(() -> unappliedLargeBytes -= costBytes, _ -> {}));
+      executeLargeOperation(nowNanos);
     }
     if (isActive() && batcher.canPropose()) {
       batcher.proposeOpenBatch(clockMillis);
     }
     isTaskScheduled = false;
     scheduleTask();
+  }
+
+  private void executeLargeOperation(long startNanos) {
+    long costBytes = executeNext(largeOperations);
+    lastLargeNanos = startNanos;
+    pacer.recordCommit(costBytes, startNanos);
+    unappliedLargeBytes += costBytes;
+    batcher.awaitOpenBatch(BatchWaiter.of(() -> onLargeApplied(costBytes, startNanos), _ -> {}));
+  }
+
+  /**
+   * Counts the operation against the cap for as long again, so that transactions get idle loops.
+   */
+  private void onLargeApplied(long costBytes, long startNanos) {
+    coreLoop.schedule(
+        Math.min(environment.nanoTime() - startNanos, MAX_GAP_NANOS),
+        () -> {
+          unappliedLargeBytes -= costBytes;
+          scheduleTask();
+        });
   }
 
   private static long executeNext(AdmissionQueue queue) {
