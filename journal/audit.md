@@ -111,3 +111,7 @@ whose `MirrorProgress` message lacks a field. The mirrors therefore also reconne
 | `RetentionTest` | Passes a new constructor argument | No assertion changed in any commit. The present ones match the documented retention rules. |
 | `SimulationTest` | The first four corrections in [simulation.md](simulation.md) | Agreed, from their descriptions. |
 | `ReportedBugTest` | The three corrections in [regression-tests.md](regression-tests.md) | Two are as strict. The memory bound is looser, and neither version could see a leaked old copy. The test now also requires that a reload expires an abandoned snapshot. It does not measure the process's memory. |
+| `CommitModelTest` | Ranks a failed guard before a unique violation | Agreed, from its description: the model still predicts one exact reply. |
+| `CommitModelTest` | Lets each grant expire before the next request | The assertions are unchanged, but the workload is narrower: no write is deferred by a grant. The simulation and the fault test check that path for missed conflicts, but not for false ones. |
+| `RetryGrantTest` | Does not advance the clock during a retry | As strict: one grant at a time, and each retry must commit. |
+| `ArchitectureTest` | None | The product was corrected instead. |
