@@ -81,6 +81,37 @@ unsynced writes. All 486,118 saved transactions and 82,000 saved bulk rows survi
 The nodes closed 7,321 client connections on a truncated message. The likely cause is that the clients ran an older build,
 whose `MirrorProgress` message lacks a field. The mirrors therefore also reconnected throughout this run.
 
+## The final audit
+
+Commit 118706f ran with new seeds, one on each of twelve 8-core VMs: seeds 369-378 with 60 faults at 6,000 offered
+transactions a second, and 379-380 with 30 faults at 15,000. That gave 660 faults and 3,995,952 commits, about 2,000 a
+second on each VM. No run was near the store's capacity on separate machines.
+
+The power losses were repeated with clients and nodes of that commit, with seed 8 for 140 s: the leader without its marker, two
+nodes, all five with markers, and all five without. All 373,960 saved transactions survived. No message was truncated this time.
+
+| Promise | Checks under 660 faults | Checks under power losses | Violations |
+|---|---|---|---|
+| P1 | 9,097,866 | 819,642 | 0 |
+| P2 | 323,363 | 3,758 | 0 |
+| P3 | 9,226,993 | 977,639 | 0 |
+| P4 | 14,077,025 | 1,155,465 | 0 |
+| P5 | 4,995,690 | 283,634 | 0 |
+| P6 | 4,962,954 | 283,603 | 0 |
+| P7 | 1,670,370 | 63,438 | 0 |
+| P8 | 3,447,915 | 226,711 | 0 |
+| P9 | 1,604,925 | 29,050 | 0 |
+| Notifications | 361,735 | 22,311 | 0 |
+
+**Open: index builds are very slow on a saturated machine, and the test can hide it.** All twelve runs printed `PASSED`, but
+seed 378 waited 89.5 s between its last fault and the end of the injection. Four other seeds waited 21 to 57 s. The only
+work left at that point is the last index rebuild, of about 50,000 rows in that run. 89.5 s matches the progress timeout, so
+that rebuild probably timed out. `FaultInjector.injectFaults` discards a failure that comes after the last fault, which is
+a defect of the test. Transactions kept committing at about 3,500 a second, and 62 bulk jobs of that run ended with an
+unknown outcome. The suspected cause is that `OperationScheduler` admits one large operation at a time and then waits, so
+that backfill and bulk steps slow down with the commit latency. Neither is fixed. Next: await the rebuild's result, and run
+seed 378 again.
+
 ## Findings in the product
 
 1. **Saved ids expired (P2).** Of 12,196 attempts without a definite outcome, 1,332 resolved to `OUTCOME_EXPIRED`
