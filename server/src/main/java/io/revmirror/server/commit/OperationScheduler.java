@@ -2,6 +2,7 @@ package io.revmirror.server.commit;
 
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.runtime.Cancellable;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
 import java.util.List;
@@ -41,8 +42,13 @@ final class OperationScheduler {
   private long unappliedLargeBytes;
   private long sharingEndNanos;
   private long lastLargeNanos;
+
+  /** When the cap stops holding back the next large operation, which guarantees a minimum rate. */
+  private long capExpiryNanos;
+
   private boolean isTaskScheduled;
-  private boolean isTimerScheduled;
+  private @Nullable Cancellable timer;
+  private long timerNanos;
   private boolean isPaused;
 
   /** The answer to all operations after {@link #close}. */
@@ -107,14 +113,25 @@ final class OperationScheduler {
     if (canExecuteSmall() || batcher.canPropose() || largeDelayNanos == 0) {
       isTaskScheduled = true;
       coreLoop.execute(this::runTask);
-    } else if (largeDelayNanos != Long.MAX_VALUE && !isTimerScheduled) {
-      isTimerScheduled = true;
-      coreLoop.schedule(largeDelayNanos, this::onTimer);
+    } else if (largeDelayNanos != Long.MAX_VALUE) {
+      scheduleTimer(largeDelayNanos);
     }
   }
 
+  private void scheduleTimer(long delayNanos) {
+    long dueNanos = environment.nanoTime() + delayNanos;
+    if (timer != null) {
+      if (timerNanos - dueNanos <= MAX_TASK_NANOS) {
+        return;
+      }
+      timer.cancel();
+    }
+    timerNanos = dueNanos;
+    timer = coreLoop.schedule(delayNanos, this::onTimer);
+  }
+
   private void onTimer() {
-    isTimerScheduled = false;
+    timer = null;
     scheduleTask();
   }
 
@@ -140,6 +157,7 @@ final class OperationScheduler {
   private void executeLargeOperation(long startNanos) {
     long costBytes = executeNext(largeOperations);
     lastLargeNanos = startNanos;
+    capExpiryNanos = startNanos + (long) (1e9 * costBytes / BulkPacer.MIN_BYTES_PER_SECOND);
     pacer.recordCommit(costBytes, startNanos);
     unappliedLargeBytes += costBytes;
     batcher.awaitOpenBatch(BatchWaiter.of(() -> onLargeApplied(costBytes, startNanos), _ -> {}));
@@ -180,8 +198,13 @@ final class OperationScheduler {
    * Returns the time until a large operation can run, or the maximum if time is not the obstacle.
    */
   private long findLargeDelayNanos() {
-    return largeOperations.isEmpty() || !batcher.hasCapacity() || hasReachedLargeCap()
-        ? Long.MAX_VALUE
-        : pacer.requestDelayNanos(environment.nanoTime());
+    if (largeOperations.isEmpty() || !batcher.hasCapacity()) {
+      return Long.MAX_VALUE;
+    }
+    long nowNanos = environment.nanoTime();
+    long capDelayNanos = capExpiryNanos - nowNanos;
+    return capDelayNanos > 0 && hasReachedLargeCap()
+        ? capDelayNanos
+        : pacer.requestDelayNanos(nowNanos);
   }
 }

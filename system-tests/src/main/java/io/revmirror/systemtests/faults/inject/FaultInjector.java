@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
@@ -68,20 +69,23 @@ public final class FaultInjector {
       // Each side has enough faults queued for the whole run, so both stay busy until its end.
       for (FaultType type : shuffleTypes(types, faultCount, random)) {
         long faultSeed = random.nextLong();
-        submitTask(
-            type.targetsNodes() ? nodeThreads : clientThreads,
-            completion,
-            () -> {
-              if (unstartedCount.getAndDecrement() <= 0) {
-                return false;
-              }
-              injectFault(type, faultSeed);
-              return unfinishedCount.decrementAndGet() == 0 && completion.complete(true);
-            });
+        var _ =
+            submitTask(
+                type.targetsNodes() ? nodeThreads : clientThreads,
+                completion,
+                () -> {
+                  if (unstartedCount.getAndDecrement() <= 0) {
+                    return false;
+                  }
+                  injectFault(type, faultSeed);
+                  return unfinishedCount.decrementAndGet() == 0 && completion.complete(true);
+                });
       }
-      submitTask(indexThread, completion, this::rebuildIndexRepeatedly);
+      Future<Boolean> rebuilds =
+          submitTask(indexThread, completion, () -> rebuildIndexUntil(completion));
       try {
         completion.get();
+        rebuilds.get();
       } finally {
         List.of(nodeThreads, clientThreads, indexThread).forEach(ExecutorService::shutdownNow);
       }
@@ -125,12 +129,13 @@ public final class FaultInjector {
     return new FaultContext(cluster, fleet, random, nodes, workers);
   }
 
-  private boolean rebuildIndexRepeatedly() throws InterruptedException {
-    while (true) {
+  private boolean rebuildIndexUntil(Future<?> completion) throws InterruptedException {
+    while (!completion.isDone()) {
       Thread.sleep(INDEX_LIFETIME);
       fleet.getInspector().dropIndex(Items.COLOR);
       fleet.getInspector().buildIndex(Items.COLOR);
     }
+    return true;
   }
 
   /** Returns permutations in which a fault of one process is three times as frequent as others. */
@@ -150,14 +155,15 @@ public final class FaultInjector {
     return sequence;
   }
 
-  private static void submitTask(
+  private static Future<Boolean> submitTask(
       ExecutorService executor, CompletableFuture<Boolean> completion, Callable<Boolean> task) {
-    executor.execute(
+    return executor.submit(
         () -> {
           try {
-            task.call();
+            return task.call();
           } catch (Exception e) {
             completion.completeExceptionally(e);
+            throw e;
           }
         });
   }
