@@ -73,6 +73,12 @@ One 6 s phase each, in one run, in this order.
 In another run eight in flight gave the worst p50: 56 ms, against 20 to 40 ms with three. Delaying the leader's
 replies ([wake-ups.md](wake-ups.md)) gave 22-23 ms against 27 ms with grants, and 27-32 against 24 with racing: no verdict.
 
+### An unexplained difference
+
+At aa9aca4 the full-size run gave p50 46, 31 and 19 ms at 6,000 a second, and never again the first run's p99 of 54 ms.
+The leader was on another VM, fifteen more busy VMs had joined, and the comparison above clears the grants. The two
+commits were not run alternately at that size, so a regression is not excluded.
+
 ## Overload: not solved
 
 With five nodes and four mirrors on one 8-core VM, 25,000 offered transactions a second commit about 2,500, although
