@@ -9,15 +9,17 @@ import io.revmirror.server.validation.PendingState;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Drives the building indexes, oldest first. It is paced by having one step in progress at a time:
- * the next one joins the admission queue, like any client's commit, after the last has been
- * applied.
+ * Drives the building indexes, oldest first. One step at a time waits in the admission queue, like
+ * any client's commit. Several may await their commit, or a high commit latency would set the pace.
  */
 final class IndexBackfill implements Operation, BatchWaiter {
+  private static final int MAX_UNAPPLIED_STEPS = 8;
+
   private final PendingState pending;
   private final Batcher batcher;
   private final int maxCommitBytes;
-  private boolean isStepInProgress;
+  private boolean isStepQueued;
+  private int unappliedStepCount;
 
   IndexBackfill(PendingState pending, Batcher batcher, int maxCommitBytes) {
     this.pending = pending;
@@ -27,15 +29,17 @@ final class IndexBackfill implements Operation, BatchWaiter {
 
   /** Returns whether a step is due, in which case the caller must queue this operation. */
   boolean tryBeginStep() {
-    if (isStepInProgress || findBuildingIndex() == null) {
+    if (isStepQueued || unappliedStepCount == MAX_UNAPPLIED_STEPS || findBuildingIndex() == null) {
       return false;
     }
-    isStepInProgress = true;
+    isStepQueued = true;
     return true;
   }
 
   @Override
   public void execute() {
+    isStepQueued = false;
+    unappliedStepCount++;
     IndexDefinition index = findBuildingIndex();
     if (index != null) {
       BackfillStep step = new BackfillStep(pending, index, maxCommitBytes);
@@ -46,17 +50,17 @@ final class IndexBackfill implements Operation, BatchWaiter {
 
   @Override
   public void refuse(Failure refusal) {
-    isStepInProgress = false;
+    isStepQueued = false;
   }
 
   @Override
   public void onApplied() {
-    isStepInProgress = false;
+    unappliedStepCount--;
   }
 
   @Override
   public void onAbandoned(boolean wasProposed, Failure refusal) {
-    isStepInProgress = false;
+    unappliedStepCount--;
   }
 
   private @Nullable IndexDefinition findBuildingIndex() {
