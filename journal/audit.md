@@ -103,14 +103,23 @@ nodes, all five with markers, and all five without. All 373,960 saved transactio
 | P9 | 1,604,925 | 29,050 | 0 |
 | Notifications | 361,735 | 22,311 | 0 |
 
-**Open: index builds are very slow on a saturated machine, and the test can hide it.** All twelve runs printed `PASSED`, but
+**Index builds were very slow on a saturated machine, and the test hid it.** All twelve runs printed `PASSED`, but
 seed 378 waited 89.5 s between its last fault and the end of the injection. Four other seeds waited 21 to 57 s. The only
 work left at that point is the last index rebuild, of about 50,000 rows in that run. 89.5 s matches the progress timeout, so
 that rebuild probably timed out. `FaultInjector.injectFaults` discards a failure that comes after the last fault, which is
 a defect of the test. Transactions kept committing at about 3,500 a second, and 62 bulk jobs of that run ended with an
 unknown outcome. The suspected cause is that `OperationScheduler` admits one large operation at a time and then waits, so
-that backfill and bulk steps slow down with the commit latency. Neither is fixed. Next: await the rebuild's result, and run
-seed 378 again.
+that backfill and bulk steps slow down with the commit latency. The test now awaits the last rebuild; a second model
+checked that change. Seeds 369-382 (780 faults) then ran after each of two product changes:
+
+| Commit | Change | Runs that timed out | Time outside the faults in the others | P1-P9 violations |
+|---|---|---|---|---|
+| c6ac939 | Large operations get at least 1 MiB/s | 2 of 14: seeds 369 and 382 | 5-42 s | 0 |
+| 5b9bf1e | Up to eight backfill steps await their commit | 0 of 14 | 1-57 s | 0 |
+
+The last run committed 4,742,709 transactions, and 7,000 new simulation seeds passed on the same commit. The waits barely
+moved, so the second change is not proven to have removed the cause; the step rate on a saturated leader was never measured.
+The power losses were not repeated after these two changes, which affect only scheduling.
 
 ## Findings in the product
 

@@ -57,3 +57,15 @@ That is about 1% of the core loop at 6,000 commits a second and 5% at 25,000. Th
 
 The alternating runs against etcd 3.5.16 were killed by a 45 s limit in the script before they printed anything, so there is no
 figure for etcd on this workload.
+
+## Effect on native transactions
+
+184491d, which adds the API and its row history, ran alternately with its parent on a 32-vCPU VM:
+`bench fleet --mirrors 8 --records 300000 --read-rate 15000 --rate 6000,10000 --seconds 6 --warm-up-seconds 15`.
+
+| p99 of three runs (ms) | At 6,000 a second | At 10,000 a second |
+|---|---|---|
+| Before | 27.3 / infinite / 11.0 | infinite / infinite / 11.2 |
+| After | infinite / 11.4 / 9.4 | 258 / 13.4 / 13.9 |
+
+No regression shows, but a small one would be invisible: the vCPUs waited 27 to 280 s for their host in each run.
