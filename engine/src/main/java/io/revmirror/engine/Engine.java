@@ -2,7 +2,9 @@ package io.revmirror.engine;
 
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.store.OffHeapEngine;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * A multi-version, off-heap copy of the rows and indexes, used by store nodes and mirrors alike.
@@ -27,7 +29,17 @@ public interface Engine extends AutoCloseable {
    * @throws IllegalArgumentException if the batch does not follow the applied revision and history
    *     hash; nothing changes
    */
-  void apply(ChangeBatch batch);
+  default void apply(ChangeBatch batch) {
+    applyBatches(List.of(batch), _ -> {});
+  }
+
+  /**
+   * Like {@link #apply} for each of {@code batches}, but overlaps their cache misses. If one does
+   * not follow its predecessor, none is applied.
+   *
+   * @param onApplied receives the writer view after each batch, and must not change the engine
+   */
+  void applyBatches(List<ChangeBatch> batches, Consumer<EngineView> onApplied);
 
   /** Makes the applied state visible to new views, and reclaims memory in proportion. */
   void publish();

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.TransactionId;
+import java.util.ArrayList;
 import java.util.ConcurrentModificationException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -61,6 +63,30 @@ class EngineApplyTest {
     }
     engine.publish();
     assertThat(engine.openView().getRow(OTHER_KEY)).isNull();
+  }
+
+  @Test
+  void listOfBatchesReportsEachStateOrChangesNothing() {
+    ChangeBatch first = createPut(2, applied.getHistoryHash());
+    ChangeBatch second = createPut(3, first.getHistoryHash());
+    List<Long> revisions = new ArrayList<>();
+    Consumer<EngineView> onApplied =
+        view -> {
+          assertThat(view.getDigest()).isEqualTo(view.recomputeDigest());
+          revisions.add(view.getModRevision(OTHER_KEY));
+        };
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> engine.applyBatches(List.of(first, first), onApplied));
+    engine.applyBatches(List.of(first, second), onApplied);
+    assertThat(revisions).containsExactly(3L, 4L);
+  }
+
+  private static ChangeBatch createPut(long baseRevision, long baseHistoryHash) {
+    return new ChangeBatchBuilder(baseRevision, baseHistoryHash)
+        .beginCommit(TransactionId.NONE)
+        .putRow(OTHER_KEY, VALUE, 3, baseRevision - 1)
+        .endCommit()
+        .build();
   }
 
   @Test

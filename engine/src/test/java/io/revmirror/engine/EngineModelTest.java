@@ -3,6 +3,7 @@ package io.revmirror.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.StoredRow;
 import java.util.ArrayList;
@@ -31,8 +32,10 @@ class EngineModelTest {
         }
         double deleteProbability = step < 250 || step >= 550 ? 0.1 : 1;
         history.commitRandomChanges(10, deleteProbability);
+        ChangeBatch smallBatch = history.takeBatch();
+        ChangeBatch emptyBatch = history.takeBatch();
         history.commitRandomChanges(deleteProbability < 1 ? 150 : 600, deleteProbability);
-        engine.apply(history.takeBatch());
+        engine.applyBatches(List.of(smallBatch, emptyBatch, history.takeBatch()), _ -> {});
         assertRandomReads(history, engine.getWriterView(), random);
         if (random.nextInt(4) > 0) {
           engine.publish();

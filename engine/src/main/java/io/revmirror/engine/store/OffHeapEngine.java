@@ -8,7 +8,9 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.memory.ResourceGuard;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.reclaim.Pin;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Publication and lifecycle of an {@link Engine}.
@@ -54,13 +56,16 @@ public final class OffHeapEngine implements Engine {
   }
 
   @Override
-  public synchronized void apply(ChangeBatch batch) {
+  public synchronized void applyBatches(List<ChangeBatch> batches, Consumer<EngineView> onApplied) {
     requireWritable();
-    writer.requireSuccessor(batch);
-    hasPartialBatch = true;
-    writer.applyBatch(batch);
-    writerView.setState(writer.captureState());
-    hasPartialBatch = false;
+    writer.beginBatches(batches);
+    for (ChangeBatch batch : batches) {
+      hasPartialBatch = true;
+      writer.applyBatch(batch);
+      writerView.setState(writer.captureState());
+      hasPartialBatch = false;
+      onApplied.accept(writerView);
+    }
   }
 
   @Override

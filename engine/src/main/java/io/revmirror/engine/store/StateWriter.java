@@ -9,6 +9,7 @@ import io.revmirror.engine.reclaim.GarbageKind;
 import io.revmirror.engine.row.RowSlice;
 import io.revmirror.engine.row.RowVersion;
 import io.revmirror.engine.tree.TreeNode;
+import java.util.List;
 
 /**
  * The writer's mutable state: applies batches, and captures the result as an {@link EngineState}.
@@ -31,20 +32,28 @@ final class StateWriter {
     this.historyHash = historyHash;
   }
 
-  void requireSuccessor(ChangeBatch batch) {
-    if (batch.getBaseRevision() != revision || batch.getBaseHistoryHash() != historyHash) {
-      throw new IllegalArgumentException(
-          "%s with base history hash %016x does not follow revision %d with history hash %016x"
-              .formatted(batch, batch.getBaseHistoryHash(), revision, historyHash));
+  /** Checks that {@code batches} continue the history. {@link #applyBatch} must follow for each. */
+  void beginBatches(List<ChangeBatch> batches) {
+    long baseRevision = revision;
+    long baseHistoryHash = historyHash;
+    for (ChangeBatch batch : batches) {
+      if (batch.getBaseRevision() != baseRevision
+          || batch.getBaseHistoryHash() != baseHistoryHash) {
+        throw new IllegalArgumentException(
+            "%s with base history hash %016x does not follow revision %d with history hash %016x"
+                .formatted(batch, batch.getBaseHistoryHash(), baseRevision, baseHistoryHash));
+      }
+      baseRevision = batch.getRevision();
+      baseHistoryHash = batch.getHistoryHash();
     }
+    prefetcher.beginBatches(batches);
   }
 
   void applyBatch(ChangeBatch batch) {
     ChangeCursor cursor = batch.openCursor();
-    ChangeCursor lookahead = batch.openCursor();
     while (cursor.nextCommit()) {
       while (cursor.nextChange()) {
-        applyChange(cursor, lookahead);
+        applyChange(cursor);
       }
     }
     if (cursor.getRevision() != batch.getRevision()) {
@@ -89,14 +98,14 @@ final class StateWriter {
     }
   }
 
-  private void applyChange(ChangeCursor change, ChangeCursor lookahead) {
+  private void applyChange(ChangeCursor change) {
     switch (change.getType()) {
       case PUT_INDEX ->
           indexes.replaceCatalog(indexes.getCatalog().withIndex(change.getIndexDefinition()));
       case DROP_INDEX ->
           indexes.replaceCatalog(indexes.getCatalog().withoutIndex(change.getIndexId()));
       case PUT_ROW, DELETE_ROW, ADD_INDEX_MEMBER, REMOVE_INDEX_MEMBER ->
-          applyKeyedChange(change, prefetcher.nextKeyHash(lookahead));
+          applyKeyedChange(change, prefetcher.nextKeyHash());
     }
   }
 

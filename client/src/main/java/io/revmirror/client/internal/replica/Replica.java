@@ -10,6 +10,7 @@ import io.revmirror.protocol.read.ProbeReply;
 import io.revmirror.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -94,13 +95,13 @@ public final class Replica {
     engine = loaded;
   }
 
-  public void applyBatch(ChangeBatch batch) {
+  /** Applies consecutive batches and publishes them together. */
+  public void applyBatches(List<ChangeBatch> batches) {
     Engine current = requireNonNull(engine);
-    current.apply(batch);
+    current.applyBatches(batches, digestHistory::recordState);
     current.publish();
-    digestHistory.recordState(current.getWriterView());
     if (confirmation != null) {
-      observer.onPublished(batch);
+      batches.forEach(observer::onPublished);
     }
     confirmProbes(current);
   }

@@ -137,7 +137,7 @@ public final class MirrorSync implements Replica.Observer, StreamFollower.Observ
   public void onBatch(ChangeBatch batch) {
     try {
       long startNanos = context.getNanoTime();
-      replica.applyBatch(batch);
+      replica.applyBatches(List.of(batch));
       progressReporter.onBatchApplied(batch, startNanos);
       streamedOutcomes.onBatchApplied(batch);
     } catch (RuntimeException | OutOfMemoryError e) {
