@@ -134,14 +134,14 @@ public final class MirrorSync implements Replica.Observer, StreamFollower.Observ
   }
 
   @Override
-  public void onBatch(ChangeBatch batch) {
+  public void onBatches(List<ChangeBatch> batches) {
     try {
       long startNanos = context.getNanoTime();
-      replica.applyBatches(List.of(batch));
-      progressReporter.onBatchApplied(batch, startNanos);
-      streamedOutcomes.onBatchApplied(batch);
+      replica.applyBatches(batches);
+      batches.forEach(streamedOutcomes::onBatchApplied);
+      progressReporter.onBatchesApplied(batches, startNanos);
     } catch (RuntimeException | OutOfMemoryError e) {
-      LOGGER.error("Reloading the mirror: cannot apply the {}", batch, e);
+      LOGGER.error("Reloading the mirror: cannot apply {}", batches, e);
       discardCopy();
     }
   }

@@ -5,6 +5,7 @@ import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.commit.MirrorProgress;
 import io.revmirror.protocol.rpc.RpcConnection;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Reports applied bulk batches to the leader, at a bounded rate. Loop-confined. */
@@ -27,13 +28,18 @@ final class ProgressReporter {
     this.lastReportNanos = context.getNanoTime();
   }
 
-  void onBatchApplied(ChangeBatch batch, long startNanos) {
+  void onBatchesApplied(List<ChangeBatch> batches, long startNanos) {
     long nowNanos = context.getNanoTime();
     busyNanos += nowNanos - startNanos;
-    if (batch.getBytes().length < MirrorProgress.MIN_BATCH_BYTES) {
-      return;
+    for (ChangeBatch batch : batches) {
+      if (batch.getBytes().length >= MirrorProgress.MIN_BATCH_BYTES) {
+        largeBatchRevision = batch.getRevision();
+        scheduleReportIfDue(nowNanos);
+      }
     }
-    largeBatchRevision = batch.getRevision();
+  }
+
+  private void scheduleReportIfDue(long nowNanos) {
     long intervalNanos = nowNanos - lastReportNanos;
     if (intervalNanos >= MIN_INTERVAL_NANOS) {
       boolean isSaturated = busyNanos > intervalNanos / 100 * SATURATED_PERCENT;

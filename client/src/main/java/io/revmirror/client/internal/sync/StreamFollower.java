@@ -54,7 +54,8 @@ final class StreamFollower implements RpcListener {
   interface Observer {
     void onSubscribed();
 
-    void onBatch(ChangeBatch batch);
+    /** Receives consecutive batches that arrived together. */
+    void onBatches(List<ChangeBatch> batches);
 
     /** No reachable node can continue the history of the replica. */
     void onHistoryUnavailable(RpcException cause);
@@ -68,6 +69,7 @@ final class StreamFollower implements RpcListener {
   private final ClusterConnections cluster;
   private final Replica replica;
   private final Observer observer;
+  private final BatchBurst burst;
   private final long seed;
   private final List<NodeLink> dialedLinks = new ArrayList<>();
 
@@ -90,6 +92,7 @@ final class StreamFollower implements RpcListener {
     this.cluster = cluster;
     this.replica = replica;
     this.observer = observer;
+    this.burst = new BatchBurst(context.getLoop(), observer::onBatches);
     this.seed = context.getEnvironment().getRandom().nextLong();
     context.addComponent(this::onTick, this::disconnect);
   }
@@ -144,6 +147,7 @@ final class StreamFollower implements RpcListener {
   }
 
   void disconnect() {
+    burst.discardBatches();
     if (source != null) {
       source.connection().close();
       source = null;
@@ -159,7 +163,7 @@ final class StreamFollower implements RpcListener {
     if (message instanceof BatchFrame frame) {
       source.monitor().onFrame();
       resetTriedNodes();
-      observer.onBatch(frame.batch());
+      burst.addBatch(frame.batch());
     } else if (message instanceof Failure failure) {
       onStreamFailed(
           connection,

@@ -1,0 +1,49 @@
+package io.revmirror.client.internal.sync;
+
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.protocol.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Collects the batches of one socket read, so that the engine can overlap their cache misses and
+ * publish once. Loop-confined.
+ */
+final class BatchBurst {
+  private static final int MAX_BYTES = 64 << 10;
+
+  private final EventLoop loop;
+  private final Consumer<List<ChangeBatch>> consumer;
+  private List<ChangeBatch> batches = new ArrayList<>();
+  private int sizeBytes;
+
+  BatchBurst(EventLoop loop, Consumer<List<ChangeBatch>> consumer) {
+    this.loop = loop;
+    this.consumer = consumer;
+  }
+
+  void addBatch(ChangeBatch batch) {
+    batches.add(batch);
+    sizeBytes += batch.getBytes().length;
+    if (sizeBytes >= MAX_BYTES) {
+      flushBatches();
+    } else if (batches.size() == 1) {
+      loop.execute(this::flushBatches);
+    }
+  }
+
+  /** Drops what has not been passed on. The next subscription starts before it. */
+  void discardBatches() {
+    batches = new ArrayList<>();
+    sizeBytes = 0;
+  }
+
+  private void flushBatches() {
+    List<ChangeBatch> collected = batches;
+    if (!collected.isEmpty()) {
+      discardBatches();
+      consumer.accept(collected);
+    }
+  }
+}
