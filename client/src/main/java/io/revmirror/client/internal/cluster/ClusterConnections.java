@@ -236,7 +236,7 @@ public final class ClusterConnections {
     List<Endpoint> endpoints =
         topology.members().stream()
             .filter(member -> !isConfigured(member))
-            .map(Member::endpoint)
+            .map(this::selectEndpoint)
             .toList();
     for (NodeLink link : List.copyOf(discoveredLinks.values())) {
       if (!endpoints.contains(link.getEndpoint())) {
@@ -246,6 +246,15 @@ public final class ClusterConnections {
     }
     endpoints.forEach(
         endpoint -> discoveredLinks.computeIfAbsent(endpoint, this::createLink).dialIfDue());
+  }
+
+  /** Nodes may spell one member's endpoint differently, so a working link is kept. */
+  private Endpoint selectEndpoint(Member member) {
+    return streamConnectedLinks()
+        .filter(link -> link.getNodeId() == member.id())
+        .map(NodeLink::getEndpoint)
+        .findFirst()
+        .orElse(member.endpoint());
   }
 
   private boolean isConfigured(Member member) {
