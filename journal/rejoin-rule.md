@@ -60,7 +60,7 @@ variants), nor in 43,065,362 states with three (`check 3`, 6 minutes). Both time
 
 - The model has no membership changes, and the one bug that reached the code was there. Simulation and scenarios are the only
   evidence for their interaction with the rule, and for five nodes with two lost disks.
-- The check for a marker on a former host is best effort; see below.
+- The model has one former host. Several, and suspended processes on them, are only simulated.
 
 ## Two cases that the rule alone missed
 
@@ -79,3 +79,48 @@ peers gossip the last committed position that each node has synced, first thing 
 its marker and hears of a position it never had deletes the marker and stops. The knowledge is only in memory, so it is lost if
 all nodes that have it restart at once, and it can be 250 ms behind. A machine that gets a new id with `member replace` is not
 exposed at all, so the runbook prescribes that.
+
+## Incarnations in the log
+
+The gossip is gone, and the complete fix has replaced it. `FormerHostTest` first reproduced the loss in two ways, and both random
+simulations failed within their default seeds once they could move a node between hosts.
+
+The barrier is now a membership entry that names the incarnation. Memberships already survive checkpoints and truncations and
+take effect when appended, so no other structure and no Raft message changed. A majority without the node has the barrier,
+so every later winner has it too, and ignores the former host. That was not enough by itself:
+
+1. **A cold start admits without a barrier.** Verified node 2 votes in a cold start that admits the new host of node 3, and
+   hears nothing more. Nodes 1 and 3 commit. Node 2's log still names the former host, and the two elect a leader.
+2. **A delayed response could reinstate an incarnation.** A response from the time when the former host was recovering makes the
+   leader name it again, in an entry that may never commit, while the host is already verified. The leader now believes a change
+   of incarnation only if the response echoes a heartbeat round that began after the previous change. A follower likewise drops an
+   admission that a later round omits.
+
+| Option for the first case | Verdict |
+|---|---|
+| Nobody is verified until a majority without each voter has synced the first entry | With three nodes that is everyone, so a wiped node would have to download the whole store before the first commit. It also needs an unverified leader. |
+| Each voter stores the other voters' incarnations with its vote | A second disk format, and a second place that decides who counts. |
+| A cold-start vote ends the voter's verification | Chosen: three lines. Whoever is verified afterward has the entry. |
+
+The price: if a member fails between the vote and the first entry, the cluster waits for it, even if a majority was verified
+before. So a recovering candidate now lets a verified majority try for one whole pre-vote round first. It cannot wait for good:
+a majority with an older membership may be unable to elect anyone.
+
+That made the old scenario for binding cold-start votes to incarnations impossible (node 2 can no longer commit after its vote).
+Its replacement delivers a granted vote from a restarted node and requires that the term has no leader.
+
+The model has the move and three more weakened variants. It finds no violation in 18,684,354 states with two terms (200 s with the
+variants); three terms were not run again.
+
+| Part removed | Depth of the shortest counterexample |
+|---|---|
+| A superseded incarnation's votes do not count | 17 |
+| A cold-start vote ends the verification | 15 |
+| The first entry after a cold start names the voters' incarnations | 17 |
+
+A log of 0.1.0 names no incarnation. Trusting any marker until the first admission would have kept the hole open for hosts
+that moved before the upgrade, so such a node starts recovering, and the upgrade ends with a cold start. A leader of 0.1.0 cannot
+admit a new node, so the protocol between nodes has a new version; that for clients has not.
+
+What remains is not detectable by anyone. If a majority of ids moves in one cold start, and all their former hosts return
+together, those hosts see exactly what they would see after a crash of all processes. That is a majority of old disks.

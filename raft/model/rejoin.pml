@@ -11,9 +11,11 @@
  *   responses, and responses whose sender has forgotten them.
  * - An incarnation is a bit in other nodes' sets, cleared when the node restarts.
  * - The pre-vote only restricts elections, so all that remains of it is the set of incarnations.
+ * - Node 2 may move to a new host once, and back. Its former host has kept its disk and marker. Of
+ *   the incarnations in the log, all that remains is the set of entries that supersede that host's.
  *
- * Not modelled: membership changes, snapshots, reads, the marker, and requests that outlive their
- * sender's role. The Java simulation covers those.
+ * Not modelled: membership changes, snapshots, reads, process crashes, several former hosts, and
+ * requests that outlive their sender's role. The Java simulation covers those.
  */
 
 #ifndef MAX_TERM
@@ -39,6 +41,15 @@
 #ifndef BIND_COLD_VOTES
 #define BIND_COLD_VOTES 1
 #endif
+#ifndef IGNORE_SUPERSEDED_VOTES
+#define IGNORE_SUPERSEDED_VOTES 1
+#endif
+#ifndef COLD_VOTE_ENDS_VERIFICATION
+#define COLD_VOTE_ENDS_VERIFICATION 1
+#endif
+#ifndef RECORD_COLD_VOTERS
+#define RECORD_COLD_VOTERS 1
+#endif
 #ifndef ASSUME_MINORITY_LOSS
 #define ASSUME_MINORITY_LOSS 1
 #endif
@@ -47,6 +58,12 @@
 #define CANDIDATE 1
 #define COLD_CANDIDATE 2
 #define LEADER 3
+
+/* Where node 2 runs. It is STALE_HOST from its return until its next incarnation. */
+#define FIRST_HOST 0
+#define NEW_HOST 1
+#define STALE_HOST 2
+#define FINAL_HOST 3
 
 #define ALL_NODES 7
 #define BIT(n) (1 << (n))
@@ -69,6 +86,14 @@ bool second_acknowledged[3];
 byte pre_voters[3];    /* incarnations that granted the pre-vote of a cold start */
 byte barrier_nodes[3]; /* incarnations seen before the second entry was appended */
 byte admitted_nodes[3];
+
+/* The former host of node 2. */
+byte host;
+byte former_term;
+byte former_entries;
+bool former_voted;
+byte superseding_entries;
+byte new_host_voted_for; /* cold-start candidates that have a vote from the new host */
 
 /* History, for the assertions and the fault assumption. */
 byte committed_entries;
@@ -93,7 +118,26 @@ inline become_follower(n) {
   second_acknowledged[n] = 0;
   pre_voters[n] = 0;
   barrier_nodes[n] = 0;
-  admitted_nodes[n] = 0
+  admitted_nodes[n] = 0;
+  new_host_voted_for = new_host_voted_for & ~BIT(n)
+}
+
+#define IS_STALE(n) (n == 2 && host == STALE_HOST)
+#define IS_SUPERSEDED(n, observer) (IS_STALE(n) && (entries[observer] & superseding_entries) != 0)
+
+inline mark_recovering(n) {
+  verified_nodes = verified_nodes & ~BIT(n);
+  if
+  :: IS_STALE(n) -> host = FINAL_HOST; superseding_entries = 0; new_host_voted_for = 0
+  :: else
+  fi
+}
+
+inline cast_cold_vote(n, candidate) {
+  new_host_voted_for = new_host_voted_for | (n == 2 && host == NEW_HOST -> BIT(candidate) : 0);
+#if COLD_VOTE_ENDS_VERIFICATION
+  mark_recovering(n)
+#endif
 }
 
 inline mark_verified(n) {
@@ -118,6 +162,10 @@ inline become_leader(n) {
   votes[n] = 0;
   pre_voters[n] = 0;
   entries[n] = entries[n] | FIRST_ENTRY(n);
+#if RECORD_COLD_VOTERS
+  superseding_entries = superseding_entries | (HAS(new_host_voted_for, n) -> FIRST_ENTRY(n) : 0);
+#endif
+  new_host_voted_for = new_host_voted_for & ~BIT(n);
   mark_verified(n)
 }
 
@@ -147,7 +195,7 @@ inline reboot_node(n) {
   forget_incarnation(n, 1);
   forget_incarnation(n, 2);
 #if DISTRUST_DISK
-  verified_nodes = verified_nodes & ~BIT(n);
+  mark_recovering(n)
 #endif
 }
 
@@ -164,10 +212,12 @@ inline lose_data(n) {
 inline step_node(n) {
   if
   :: d_step { term[n] < MAX_TERM && HAS(verified_nodes, n) -> start_election(n, CANDIDATE) }
-  :: d_step { term[n] < MAX_TERM -> start_election(n, COLD_CANDIDATE) }
+  :: d_step { term[n] < MAX_TERM -> start_election(n, COLD_CANDIDATE); cast_cold_vote(n, n) }
   :: d_step { HAS_WON(n) -> become_leader(n) }
   :: d_step { role[n] == LEADER && (entries[n] & SECOND_ENTRY(n)) == 0 ->
        entries[n] = entries[n] | SECOND_ENTRY(n);
+       superseding_entries = superseding_entries |
+         (host == NEW_HOST && !HAS(verified_nodes, 2) -> SECOND_ENTRY(n) : 0);
        barrier_nodes[n] = ALL_NODES - verified_nodes }
   :: d_step { first_acknowledged[n] ->
        prefix = entries[n] & ~SECOND_ENTRY(n);
@@ -200,11 +250,19 @@ inline step_pair(n, peer) {
   :: d_step { term[peer] == term[n] && !HAS(voted_nodes, peer) && entries[n] >= entries[peer] &&
        ((role[n] == CANDIDATE && HAS(verified_nodes, peer)) || HAS(pre_voters[n], peer)) ->
        voted_nodes = voted_nodes | BIT(peer);
-       votes[n] = votes[n] | BIT(peer);
+       if
+       :: role[n] == COLD_CANDIDATE -> cast_cold_vote(peer, n); votes[n] = votes[n] | BIT(peer)
+       :: role[n] == CANDIDATE && IGNORE_SUPERSEDED_VOTES && IS_SUPERSEDED(peer, n)
+       :: else -> votes[n] = votes[n] | BIT(peer)
+       fi;
        admitted_nodes[n] = admitted_nodes[n] | (pre_voters[n] & BIT(peer) & ~verified_nodes) }
   :: d_step { role[n] == LEADER && term[peer] == term[n] ->
        become_follower(peer);
        entries[peer] = entries[n];
+       if
+       :: IS_SUPERSEDED(peer, peer) -> reboot_node(peer)
+       :: else
+       fi;
        if
        :: !REQUIRE_BARRIER || HAS(admitted_nodes[n], peer) -> mark_verified(peer)
        :: else
@@ -218,8 +276,30 @@ inline step_pair(n, peer) {
   fi
 }
 
+inline step_host() {
+  if
+  :: d_step { host == FIRST_HOST && HAS(verified_nodes, 2) ->
+       former_term = term[2];
+       former_entries = entries[2];
+       former_voted = HAS(voted_nodes, 2);
+       reboot_node(2);
+       host = NEW_HOST }
+  :: d_step { host == NEW_HOST && MAY_LOSE_DATA(2) ->
+       lose_data(2);
+       term[2] = former_term;
+       entries[2] = former_entries;
+       voted_nodes = voted_nodes | (former_voted -> BIT(2) : 0);
+       verified_nodes = verified_nodes | BIT(2);
+       former_term = 0;
+       former_entries = 0;
+       former_voted = 0;
+       host = STALE_HOST }
+  fi
+}
+
 active proctype cluster() {
   do
+  :: step_host()
   :: step_node(0)
   :: step_node(1)
   :: step_node(2)

@@ -2,6 +2,7 @@ package io.revmirror.raft;
 
 import io.revmirror.raft.message.VoteResponse;
 import io.revmirror.raft.model.DiskState;
+import io.revmirror.raft.model.Membership;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,12 @@ final class Ballot {
         .toList();
   }
 
+  Map<Integer, Long> getIncarnationsById() {
+    Map<Integer, Long> incarnationsById = new HashMap<>();
+    responsesById.forEach((id, response) -> incarnationsById.put(id, response.incarnation()));
+    return incarnationsById;
+  }
+
   boolean hasResponse(int id) {
     return responsesById.containsKey(id);
   }
@@ -35,6 +42,16 @@ final class Ballot {
 
   boolean hasGrantFromIncarnation(int id, long incarnation) {
     return hasMatchingGrant(id, response -> response.incarnation() == incarnation);
+  }
+
+  /** Returns whether a majority of verified voters granted, none of them superseded. */
+  boolean hasVerifiedMajority(Membership membership) {
+    return membership.hasMajority(id -> hasVerifiedGrant(id, membership));
+  }
+
+  private boolean hasVerifiedGrant(int id, Membership membership) {
+    return hasGrantWithDisk(id, DiskState.VERIFIED)
+        && hasMatchingGrant(id, response -> membership.hasIncarnation(id, response.incarnation()));
   }
 
   private boolean hasMatchingGrant(int id, Predicate<VoteResponse> predicate) {

@@ -5,7 +5,6 @@ import io.revmirror.raft.message.RaftMessage;
 import io.revmirror.raft.message.VoteKind;
 import io.revmirror.raft.message.VoteRequest;
 import io.revmirror.raft.message.VoteResponse;
-import io.revmirror.raft.model.DiskState;
 import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
 import org.jspecify.annotations.Nullable;
@@ -21,18 +20,22 @@ import org.jspecify.annotations.Nullable;
 final class Candidate implements Role {
   private final RaftContext context;
   private final VoteRequest request;
-  private final Ballot preVotes;
+  private final Ballot previousBallot;
   private final Ballot ballot = new Ballot();
   private final long deadlineNanos;
   private long sentNanos;
 
-  /** Starts a round of {@code kind}; {@code preVotes} is the ballot of the preceding pre-vote. */
-  Candidate(RaftContext context, VoteKind kind, Ballot preVotes) {
+  /** Starts a round of {@code kind}; {@code previousBallot} is that of the preceding round. */
+  Candidate(RaftContext context, VoteKind kind, Ballot previousBallot) {
     this.context = context;
-    this.preVotes = preVotes;
+    this.previousBallot = previousBallot;
     if (kind != VoteKind.PRE_VOTE) {
       context.advanceTerm(context.getTerm() + 1);
-      context.state().tryVote(context.getNodeId());
+      if (kind == VoteKind.COLD_START) {
+        context.state().tryColdStartVote(context.getNodeId());
+      } else {
+        context.state().tryVote(context.getNodeId());
+      }
     }
     long nonce = context.random().nextLong();
     request = new VoteRequest(context.getTerm(), kind, nonce, context.log().getLastPosition());
@@ -75,7 +78,7 @@ final class Candidate implements Role {
   private boolean isValid(int senderId, VoteResponse response) {
     return response.nonce() == request.nonce()
         && (request.kind() != VoteKind.COLD_START
-            || preVotes.hasGrantFromIncarnation(senderId, response.incarnation()));
+            || previousBallot.hasGrantFromIncarnation(senderId, response.incarnation()));
   }
 
   @Override
@@ -91,7 +94,7 @@ final class Candidate implements Role {
       if (request.kind() == VoteKind.PRE_VOTE) {
         context.coldStart().recordFailedPreVote(ballot, context.getMembership());
       }
-      return new Candidate(context, VoteKind.PRE_VOTE, new Ballot());
+      return new Candidate(context, VoteKind.PRE_VOTE, ballot);
     }
     if (context.timeouts().hasHeartbeatIntervalElapsed(sentNanos)) {
       sendRequests();
@@ -106,10 +109,10 @@ final class Candidate implements Role {
         if (hasVerifiedMajority()) {
           yield new Candidate(context, VoteKind.MAJORITY, ballot);
         }
-        yield isUnanimous() ? new Candidate(context, VoteKind.COLD_START, ballot) : null;
+        yield isColdStartDue() ? new Candidate(context, VoteKind.COLD_START, ballot) : null;
       }
       case MAJORITY -> hasVerifiedMajority() ? new Leader(context, new Ballot()) : null;
-      case COLD_START -> isUnanimous() ? new Leader(context, ballot) : null;
+      case COLD_START -> isUnanimous(ballot) ? new Leader(context, ballot) : null;
     };
   }
 
@@ -119,10 +122,20 @@ final class Candidate implements Role {
     return context.state().isVerified()
         && (membership.isVoter(context.getNodeId())
             || membership.leavingId() == context.getNodeId())
-        && membership.hasMajority(id -> ballot.hasGrantWithDisk(id, DiskState.VERIFIED));
+        && ballot.hasVerifiedMajority(membership);
   }
 
-  private boolean isUnanimous() {
-    return context.coldStart().isSatisfiedBy(ballot, context.getMembership());
+  /**
+   * A cold start makes every voter recovering, so a verified majority gets one whole round to elect
+   * a leader by itself. It may be unable to, if its membership differs from this node's.
+   */
+  private boolean isColdStartDue() {
+    return isUnanimous(ballot)
+        && (!ballot.hasVerifiedMajority(context.getMembership())
+            || (isUnanimous(previousBallot) && context.getNowNanos() >= deadlineNanos));
+  }
+
+  private boolean isUnanimous(Ballot votes) {
+    return context.coldStart().isSatisfiedBy(votes, context.getMembership());
   }
 }

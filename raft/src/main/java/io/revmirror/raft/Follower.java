@@ -31,7 +31,7 @@ final class Follower implements Role {
   private long receivedIndex;
   private long acknowledgedIndex;
   private long round;
-  private long admissionIndex = Long.MAX_VALUE;
+  private AppendRequest.@Nullable Admission admission;
   private AppendResponse.@Nullable Rejection rejection;
   private boolean responseDue;
 
@@ -86,16 +86,16 @@ final class Follower implements Role {
       restartTimeout();
     }
     responseDue |= request.round() > round;
-    round = Math.max(round, request.round());
-    AppendRequest.Admission admission = request.admission();
-    if (admission != null && admission.incarnation() == context.state().getIncarnation()) {
-      admissionIndex = Math.min(admissionIndex, admission.index());
+    if (request.round() >= round) {
+      round = request.round();
+      admission = request.admission(); // A later round withdraws an admission by omitting it.
     }
     if (log.isBacklogged()) {
       return;
     }
     if (log.contains(request.previous())) {
       acceptEntries(request);
+      context.checkIncarnation();
     } else {
       rejectEntries(request);
     }
@@ -143,7 +143,7 @@ final class Follower implements Role {
   private void sendAcknowledgement() {
     PersistentState state = context.state();
     long durableIndex = Math.min(receivedIndex, log.getDurableIndex());
-    if (!state.isVerified() && durableIndex >= admissionIndex) {
+    if (!state.isVerified() && isAdmitted(durableIndex)) {
       state.tryVote(leaderId); // Stands in for any forgotten vote in this term.
       state.markVerified();
       responseDue = true;
@@ -163,6 +163,12 @@ final class Follower implements Role {
       rejection = null;
       responseDue = false;
     }
+  }
+
+  private boolean isAdmitted(long durableIndex) {
+    return admission != null
+        && admission.incarnation() == context.state().getIncarnation()
+        && durableIndex >= admission.index();
   }
 
   private void forwardReads() {

@@ -12,6 +12,10 @@ import io.revmirror.raft.message.AppendResponse;
  * has every entry that the follower's forgotten acknowledgements can help commit, and no candidate
  * that holds one of its forgotten votes can win. An incarnation that voted in this leader's cold
  * start needs no barrier, because that election proves the same.
+ *
+ * <p>The barrier is a membership that names the incarnation, and only the named one counts. Every
+ * later leader has that entry, so a former host of the node id helps neither to elect nor to
+ * commit.
  */
 final class FollowerProgress {
   private final RaftContext context;
@@ -25,8 +29,11 @@ final class FollowerProgress {
   private long round;
   private long contactNanos;
   private long quorumContactNanos;
-  private long admissionIndex;
+  private long admissionIndex = Long.MAX_VALUE;
   private boolean coldStartVoter;
+
+  /** The leader's round at the last change of {@link #incarnation} or {@link #verified}. */
+  private long changeRound;
 
   FollowerProgress(RaftContext context, int id, long probeIndex) {
     this.context = context;
@@ -36,11 +43,19 @@ final class FollowerProgress {
   }
 
   void onResponse(AppendResponse response, Leader leader) {
-    if (!responded || response.incarnation() != incarnation) {
+    if (!responded || response.incarnation() != incarnation || (verified && !response.verified())) {
+      if (responded && response.round() <= changeRound) {
+        return; // A delayed response must not reinstate a superseded incarnation.
+      }
       startIncarnation(response, leader);
     }
+    if (!verified
+        && response.verified()
+        && context.getMembership().hasIncarnation(id, incarnation)) {
+      verified = true;
+      changeRound = leader.getRound();
+    }
     connected = true;
-    verified |= response.verified();
     matchIndex = Math.max(matchIndex, response.durableIndex());
     round = Math.max(round, response.round());
     contactNanos = context.getNowNanos();
@@ -51,14 +66,20 @@ final class FollowerProgress {
   }
 
   private void startIncarnation(AppendResponse response, Leader leader) {
-    responded = true;
     incarnation = response.incarnation();
-    verified = response.verified();
+    verified = false;
+    changeRound = leader.getRound();
     matchIndex = 0;
     round = 0;
-    coldStartVoter = leader.hasColdStartVote(id, incarnation);
-    if (!verified) {
-      admissionIndex = coldStartVoter ? leader.getTermStartIndex() : leader.appendNoOp();
+    coldStartVoter = !responded && leader.hasColdStartVote(id, incarnation);
+    responded = true;
+    if (response.verified()) {
+      admissionIndex = Long.MAX_VALUE;
+    } else if (coldStartVoter) {
+      admissionIndex = leader.getTermStartIndex();
+    } else {
+      admissionIndex =
+          leader.appendMembership(context.getMembership().withIncarnation(id, incarnation));
     }
   }
 
@@ -68,9 +89,7 @@ final class FollowerProgress {
 
   void sendRequests(long leaderRound) {
     boolean admitted =
-        responded
-            && !verified
-            && (coldStartVoter || context.log().getCommitIndex() >= admissionIndex);
+        !verified && (coldStartVoter || context.log().getCommitIndex() >= admissionIndex);
     replicator.sendRequests(
         leaderRound, admitted ? new AppendRequest.Admission(incarnation, admissionIndex) : null);
   }

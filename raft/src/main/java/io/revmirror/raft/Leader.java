@@ -33,9 +33,13 @@ final class Leader implements Role {
     followers = new FollowerSet(context);
     readBatcher = new ReadIndexBatcher(context);
     transfer = new LeadershipTransfer(context, followers);
+    termStartIndex =
+        context.state().isVerified()
+            ? appendEntry(EntryType.NO_OP, new byte[0])
+            : appendMembership(
+                log.getMembership().withIncarnations(coldStartVotes.getIncarnationsById()));
     context.state().markVerified();
     context.onLeaderFound();
-    termStartIndex = appendNoOp();
     followers.updateMembers();
     startRound();
   }
@@ -62,6 +66,10 @@ final class Leader implements Role {
     return termStartIndex;
   }
 
+  long getRound() {
+    return round;
+  }
+
   boolean hasCommittedInTerm() {
     return log.getCommitIndex() >= termStartIndex;
   }
@@ -80,10 +88,6 @@ final class Leader implements Role {
     long index = appendEntry(EntryType.MEMBERSHIP, membership.encode());
     followers.updateMembers();
     return index;
-  }
-
-  long appendNoOp() {
-    return appendEntry(EntryType.NO_OP, new byte[0]);
   }
 
   @Override

@@ -25,7 +25,7 @@ final class PersistentState {
   private record PendingWrite(long lastIndex, long startNanos) {}
 
   private final RaftLog log;
-  private final long incarnation;
+  private long incarnation;
   private final List<PendingWrite> pendingWrites = new ArrayList<>();
   private HardState hardState;
   private HardState submittedHardState;
@@ -83,10 +83,29 @@ final class PersistentState {
     return hardState.votedFor() == candidateId;
   }
 
+  /**
+   * Like {@link #tryVote}, but a vote ends the verification. The winner admits incarnations that
+   * are not in this node's log, so the log no longer tells which ones are superseded.
+   */
+  boolean tryColdStartVote(int candidateId) {
+    boolean granted = tryVote(candidateId);
+    if (granted) {
+      markRecovering(incarnation);
+    }
+    return granted;
+  }
+
   void markVerified() {
     verified = true;
     markerOutdated = true;
     hardState = hardState.withDamaged(false);
+  }
+
+  /** Makes the node recovering as {@code newIncarnation}. The next write deletes the marker. */
+  void markRecovering(long newIncarnation) {
+    markerOutdated |= verified;
+    verified = false;
+    incarnation = newIncarnation;
   }
 
   /** Returns the sequence of the write after which the current state is durable. */

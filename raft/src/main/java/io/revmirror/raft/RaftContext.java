@@ -54,6 +54,17 @@ record RaftContext(
     timeouts.increaseBackoff();
   }
 
+  /**
+   * Makes a verified node recovering unless its log names its incarnation. A marker covers only
+   * what its own host synced, and the node id may have run on another host since.
+   */
+  void checkIncarnation() {
+    if (state.isVerified()
+        && !getMembership().hasIncarnation(getNodeId(), state.getIncarnation())) {
+      state.markRecovering(random.nextLong());
+    }
+  }
+
   /** Ends everything that applies only while the cluster has no leader. */
   void onLeaderFound() {
     timeouts.resetBackoff();

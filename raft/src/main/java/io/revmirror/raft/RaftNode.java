@@ -38,6 +38,7 @@ public final class RaftNode {
       RaftConfig config, RecoveredState recovered, RandomGenerator random, long nowNanos) {
     context = RaftContext.create(config, recovered, random, nowNanos);
     log = context.log();
+    context.checkIncarnation();
     Follower follower = new Follower(context);
     follower.expireTimeout();
     role = follower;
@@ -102,7 +103,7 @@ public final class RaftNode {
         write,
         committedEntries,
         log.drainReads(),
-        context.reads().drainResult(),
+        isVerified() ? context.reads().drainResult() : null,
         context.outbox().drainRequiredSnapshotIndex());
   }
 
@@ -164,6 +165,7 @@ public final class RaftNode {
       return false;
     }
     log.restoreSnapshot(snapshot);
+    context.checkIncarnation();
     role = new Follower(context);
     return true;
   }

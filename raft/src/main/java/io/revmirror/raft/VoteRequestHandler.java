@@ -17,7 +17,7 @@ final class VoteRequestHandler {
             && switch (request.kind()) {
               case PRE_VOTE -> !role.hasActiveLeader();
               case MAJORITY -> state.isVerified() && state.tryVote(candidateId);
-              case COLD_START -> state.tryVote(candidateId);
+              case COLD_START -> state.tryColdStartVote(candidateId);
             };
     VoteResponse response = createResponse(context, request.nonce(), granted);
     if (granted && request.kind() != VoteKind.PRE_VOTE) {

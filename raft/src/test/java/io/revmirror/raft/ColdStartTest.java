@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.revmirror.raft.message.VoteRequest;
+import io.revmirror.raft.message.VoteResponse;
 import io.revmirror.raft.simulation.Cluster;
 import io.revmirror.raft.simulation.DiskImage;
 import io.revmirror.raft.simulation.SimulatedNetwork;
@@ -103,7 +104,6 @@ class ColdStartTest {
   @Test
   void voteFromANodeThatRestartedAfterThePreVoteDoesNotCount() {
     // Node 1 starts a cold-start election; node 2 votes, and the request to node 3 is delayed.
-    DiskImage oldDisk = cluster.getNode(3).copyDisk();
     long coldStartTerm = cluster.getRaft(1).getTerm() + 1;
     network.dropPackets(
         packet -> packet.senderId() != 1 && packet.message() instanceof VoteRequest);
@@ -114,19 +114,25 @@ class ColdStartTest {
     cluster.runUntil(() -> cluster.getRaft(2).getTerm() == coldStartTerm);
     cluster.runFor(10);
 
-    // While node 1 is paused, the others elect a leader and commit. Then node 3 forgets it all.
-    cluster.getNode(1).pause(3000);
-    network.clearFilters();
-    network.isolateNode(1);
-    cluster.runFor(2500);
-    cluster.commitCommand();
-    cluster.getNode(2).crash();
-    cluster.getNode(3).replaceDisk(oldDisk);
-    cluster.runFor(10);
+    // Node 3 restarts and grants the request, so node 1 has a vote from every member.
+    cluster.getNode(3).powerOff();
     cluster.getNode(3).start();
+    network.holdPackets(
+        packet -> packet.senderId() == 3 && packet.message() instanceof VoteResponse);
+    cluster.runFor(10);
+    SimulatedNetwork.Packet vote = network.takeHeldPackets().getFirst();
+    assertThat(((VoteResponse) vote.message()).granted()).isTrue();
+    assertThat(vote.message().term()).isEqualTo(coldStartTerm);
+    network.deliverPacket(vote);
     network.clearFilters();
-    assertNoLeader();
-    assertThat(cluster.getRaft(3).getTerm()).isEqualTo(coldStartTerm);
+    assertThat(cluster.waitForLeader().getRaft().getTerm()).isGreaterThan(coldStartTerm);
+  }
+
+  @Test
+  void verifiedMajorityElectsALeaderBeforeARecoveringNodeDoes() {
+    cluster.getNode(1).powerOff();
+    cluster.getNode(1).start();
+    assertThat(cluster.waitForLeader().getId()).isEqualTo(2);
   }
 
   /** Cuts the power of all nodes and starts those with the given ids. */

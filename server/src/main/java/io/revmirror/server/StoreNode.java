@@ -17,10 +17,8 @@ import io.revmirror.server.admin.AdminService;
 import io.revmirror.server.consensus.CoreLoop;
 import io.revmirror.server.consensus.NodeContext;
 import io.revmirror.server.consensus.RaftDriver;
-import io.revmirror.server.consensus.StaleMarkerException;
 import io.revmirror.server.consensus.StorageEvents;
 import io.revmirror.server.disk.NodeIdentity;
-import io.revmirror.server.log.MarkerFile;
 import io.revmirror.server.service.ClientRegistry;
 import io.revmirror.server.service.ConnectionAcceptor;
 import io.revmirror.server.service.StoreService;
@@ -264,12 +262,8 @@ public final class StoreNode implements AutoCloseable {
               ? failure
               : new IOException(
                   "node " + config.nodeId() + " was closed before it had loaded its data"));
-      CompletableFuture<?> cleanup =
-          failure instanceof StaleMarkerException
-              ? closeStorage().thenCompose(_ -> deleteMarker())
-              : closeStorage();
       DiskTasks.handleResult(
-          cleanup,
+          closeStorage(),
           coreLoop.getUnguardedLoop(),
           _ -> completeTermination(failure),
           closeFailure -> completeTermination(failure != null ? failure : closeFailure));
@@ -287,18 +281,6 @@ public final class StoreNode implements AutoCloseable {
           return closing;
         },
         coreLoop.getUnguardedLoop());
-  }
-
-  private CompletableFuture<Boolean> deleteMarker() {
-    NodeIdentity identity =
-        new NodeIdentity(requireNonNull(driver).getContext().clusterId(), config.nodeId());
-    return DiskTasks.submitTask(
-        adminWorker,
-        () -> {
-          new MarkerFile(environment.getDisk(), config.storage().markerDirectory(), identity)
-              .deleteMarker();
-          return true;
-        });
   }
 
   private void completeTermination(@Nullable Throwable failure) {

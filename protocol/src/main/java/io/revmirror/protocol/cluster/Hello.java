@@ -14,7 +14,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record Hello(int version, Kind kind, @Nullable UUID clusterId, int nodeId, String clientName)
     implements Message {
+  /** The version of connections from clients and mirrors. */
   public static final int PROTOCOL_VERSION = 1;
+
+  /** The version of connections between store nodes. */
+  public static final int PEER_PROTOCOL_VERSION = 2;
 
   /** The purpose of a connection. */
   public enum Kind {
@@ -31,7 +35,7 @@ public record Hello(int version, Kind kind, @Nullable UUID clusterId, int nodeId
   }
 
   public static Hello forPeer(UUID clusterId, int nodeId) {
-    return new Hello(PROTOCOL_VERSION, Kind.PEER, clusterId, nodeId, "node-" + nodeId);
+    return new Hello(PEER_PROTOCOL_VERSION, Kind.PEER, clusterId, nodeId, "node-" + nodeId);
   }
 
   public static Hello readFrom(ByteReader reader) {

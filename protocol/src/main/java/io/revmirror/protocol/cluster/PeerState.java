@@ -11,16 +11,13 @@ import java.util.List;
  *
  * @param configuredIds the members in the sender's configuration
  */
-public record PeerState(List<Integer> configuredIds, List<SyncedPosition> syncedPositions)
-    implements Message {
+public record PeerState(List<Integer> configuredIds) implements Message {
   public static PeerState readFrom(ByteReader reader) {
-    return new PeerState(
-        reader.readList(ByteReader::readVarInt), reader.readList(SyncedPosition::readFrom));
+    return new PeerState(reader.readList(ByteReader::readVarInt));
   }
 
   @Override
   public void writeTo(ByteWriter writer) {
     writer.writeList(configuredIds, (element, output) -> output.writeVarInt(element));
-    writer.writeList(syncedPositions, SyncedPosition::writeTo);
   }
 }

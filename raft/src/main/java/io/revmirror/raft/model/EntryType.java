@@ -4,7 +4,7 @@ package io.revmirror.raft.model;
 public enum EntryType {
   /** An opaque payload for the state machine. */
   COMMAND,
-  /** No payload. It starts a term, or is the barrier that admits a recovering node. */
+  /** No payload. It starts a term. */
   NO_OP,
   /** An encoded {@link Membership}, in effect as soon as it is appended. */
   MEMBERSHIP

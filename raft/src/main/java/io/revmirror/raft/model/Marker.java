@@ -4,7 +4,7 @@ package io.revmirror.raft.model;
  * A lower bound on what a verified node has synced. It is kept in a memory-backed file outside the
  * data directory, so it survives a process crash but neither a reboot nor, being elsewhere, is it
  * rolled back with the disk. Storage replaces it atomically and keeps exactly one per cluster id
- * and node id: an outdated marker would verify an old disk.
+ * and node id on each host.
  *
  * @param incarnation the random identifier of a period in which the node forgot nothing it synced
  */

@@ -5,10 +5,13 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -20,16 +23,24 @@ import org.jspecify.annotations.Nullable;
  *     commit, so a cold start still needs its vote.
  * @param removedIds the ids of former members whose removal has committed. They are never reused,
  *     so that a cold start can tell a removed node from one that an old disk has not heard of.
+ * @param incarnationsById the only incarnation of each node whose votes and acknowledgements may
+ *     count. A node has none until a leader starts to admit it.
  */
-public record Membership(List<Member> members, int leavingId, List<Integer> removedIds) {
+public record Membership(
+    List<Member> members,
+    int leavingId,
+    List<Integer> removedIds,
+    Map<Integer, Long> incarnationsById) {
   /** The membership known to a node with an empty disk. */
   public static final Membership EMPTY = of(List.of());
 
-  private static final byte FORMAT_VERSION = 1;
+  private static final byte FORMAT_VERSION = 2;
+  private static final byte FORMAT_VERSION_WITHOUT_INCARNATIONS = 1;
 
   public Membership {
     members = members.stream().sorted(Comparator.comparingInt(Member::id)).toList();
     removedIds = List.copyOf(removedIds);
+    incarnationsById = Collections.unmodifiableMap(new TreeMap<>(incarnationsById));
     Set<Integer> usedIds = new HashSet<>(removedIds);
     for (Member member : members) {
       if (!usedIds.add(member.id())) {
@@ -40,7 +51,7 @@ public record Membership(List<Member> members, int leavingId, List<Integer> remo
   }
 
   public static Membership of(List<Member> members) {
-    return new Membership(members, Member.NONE, List.of());
+    return new Membership(members, Member.NONE, List.of(), Map.of());
   }
 
   public @Nullable Member findMember(int id) {
@@ -55,6 +66,11 @@ public record Membership(List<Member> members, int leavingId, List<Integer> remo
   public boolean isVoter(int id) {
     Member member = findMember(id);
     return member != null && member.voter();
+  }
+
+  public boolean hasIncarnation(int id, long incarnation) {
+    Long recorded = incarnationsById.get(id);
+    return recorded != null && recorded == incarnation;
   }
 
   public boolean hasVoters() {
@@ -83,18 +99,29 @@ public record Membership(List<Member> members, int leavingId, List<Integer> remo
   public Membership withMember(Member member) {
     List<Member> newMembers = new ArrayList<>(getMembersExcept(member.id()));
     newMembers.add(member);
-    return new Membership(newMembers, leavingId, removedIds);
+    return new Membership(newMembers, leavingId, removedIds, incarnationsById);
   }
 
   public Membership withoutMember(int id) {
-    return new Membership(getMembersExcept(id), id, removedIds);
+    return new Membership(getMembersExcept(id), id, removedIds, incarnationsById);
   }
 
   /** Returns the membership that records the removal of {@link #leavingId} as committed. */
   public Membership withRemovalCommitted() {
     List<Integer> newRemovedIds = new ArrayList<>(removedIds);
     newRemovedIds.add(leavingId);
-    return new Membership(members, Member.NONE, newRemovedIds);
+    return new Membership(members, Member.NONE, newRemovedIds, incarnationsById);
+  }
+
+  /** Returns a membership in which {@code incarnation} supersedes any other of node {@code id}. */
+  public Membership withIncarnation(int id, long incarnation) {
+    Map<Integer, Long> newIncarnationsById = new TreeMap<>(incarnationsById);
+    newIncarnationsById.put(id, incarnation);
+    return withIncarnations(newIncarnationsById);
+  }
+
+  public Membership withIncarnations(Map<Integer, Long> newIncarnationsById) {
+    return new Membership(members, leavingId, removedIds, newIncarnationsById);
   }
 
   private List<Member> getMembersExcept(int id) {
@@ -105,7 +132,9 @@ public record Membership(List<Member> members, int leavingId, List<Integer> remo
   public byte[] encode() {
     int maxMemberBytes =
         members.stream().mapToInt(member -> 9 + 3 * member.address().length()).sum();
-    ByteBuffer buffer = ByteBuffer.allocate(13 + maxMemberBytes + 4 * removedIds.size());
+    ByteBuffer buffer =
+        ByteBuffer.allocate(
+            17 + maxMemberBytes + 4 * removedIds.size() + 12 * incarnationsById.size());
     buffer.put(FORMAT_VERSION).putInt(members.size());
     for (Member member : members) {
       byte[] address = member.address().getBytes(StandardCharsets.UTF_8);
@@ -114,6 +143,8 @@ public record Membership(List<Member> members, int leavingId, List<Integer> remo
     }
     buffer.putInt(leavingId).putInt(removedIds.size());
     removedIds.forEach(buffer::putInt);
+    buffer.putInt(incarnationsById.size());
+    incarnationsById.forEach((id, incarnation) -> buffer.putInt(id).putLong(incarnation));
     return Arrays.copyOf(buffer.array(), buffer.position());
   }
 
@@ -126,7 +157,7 @@ public record Membership(List<Member> members, int leavingId, List<Integer> remo
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     try {
       byte version = buffer.get();
-      if (version != FORMAT_VERSION) {
+      if (version != FORMAT_VERSION && version != FORMAT_VERSION_WITHOUT_INCARNATIONS) {
         throw new IllegalArgumentException("unsupported membership format version " + version);
       }
       List<Member> members = new ArrayList<>();
@@ -141,11 +172,23 @@ public record Membership(List<Member> members, int leavingId, List<Integer> remo
       for (int remaining = readLength(buffer); remaining > 0; remaining--) {
         removedIds.add(buffer.getInt());
       }
-      return new Membership(members, leavingId, removedIds);
+      return new Membership(
+          members,
+          leavingId,
+          removedIds,
+          version == FORMAT_VERSION ? readIncarnations(buffer) : Map.of());
     } catch (BufferUnderflowException e) {
       throw new IllegalArgumentException(
           "membership of " + bytes.length + " bytes is truncated", e);
     }
+  }
+
+  private static Map<Integer, Long> readIncarnations(ByteBuffer buffer) {
+    Map<Integer, Long> incarnationsById = new TreeMap<>();
+    for (int remaining = readLength(buffer); remaining > 0; remaining--) {
+      incarnationsById.put(buffer.getInt(), buffer.getLong());
+    }
+    return incarnationsById;
   }
 
   private static int readLength(ByteBuffer buffer) {

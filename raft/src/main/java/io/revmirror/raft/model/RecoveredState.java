@@ -4,7 +4,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What storage found at start-up. The core decides from it whether the node is verified: it is if
- * there is a marker and {@link Marker#isReachedBy} holds. Storage must:
+ * there is a marker, {@link Marker#isReachedBy} holds and the membership names its incarnation.
+ * Storage must:
  *
  * <ul>
  *   <li>Sync everything it reports. After a process crash, unsynced writes are still readable from

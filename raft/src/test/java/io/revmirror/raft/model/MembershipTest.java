@@ -4,17 +4,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class MembershipTest {
   private final Membership membership =
       new Membership(
-          List.of(new Member(1, "störe:7400", true), new Member(4, "", false)), 3, List.of(2));
+          List.of(new Member(1, "störe:7400", true), new Member(4, "", false)),
+          3,
+          List.of(2),
+          Map.of(1, -7L, 3, 8L));
 
   @Test
   void decodesWhatItEncodes() {
     assertThat(Membership.decode(membership.encode())).isEqualTo(membership);
+  }
+
+  @Test
+  void decodesVersion1WithoutIncarnations() {
+    byte[] bytes = HexFormat.of().parseHex("0100000001000000070000000161010000000000000000");
+    assertThat(Membership.decode(bytes))
+        .isEqualTo(Membership.of(List.of(new Member(7, "a", true))));
   }
 
   @Test

@@ -47,6 +47,7 @@ final class RandomRun {
             node -> replaceDisk(node, new DiskImage()),
             this::rollBackDisk,
             this::corruptDisk,
+            this::switchHost,
             node -> cluster.getNetwork().dropPackets(drawPartition(node)),
             node -> cluster.getNetwork().holdPackets(drawPartition(node)),
             node -> runOnLeaders(raft -> raft.transferLeadership(Member.NONE)),
@@ -180,6 +181,20 @@ final class RandomRun {
         node.powerOff();
       }
       node.replaceDisk(image);
+    }
+  }
+
+  private void switchHost(SimulatedNode node) {
+    if (!cluster.faultBudget.allowsDataLoss(node)) {
+      return;
+    }
+    if (random.nextBoolean()) {
+      node.crash();
+    }
+    if (node.hasFormerHost() && random.nextBoolean()) {
+      node.returnToFormerHost();
+    } else {
+      node.moveToNewHost(random.nextBoolean() ? new DiskImage() : node.copyDisk());
     }
   }
 

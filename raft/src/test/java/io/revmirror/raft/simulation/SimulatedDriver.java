@@ -5,6 +5,7 @@ import io.revmirror.raft.RaftOutput;
 import io.revmirror.raft.message.OutboundMessage;
 import io.revmirror.raft.model.LogEntry;
 import io.revmirror.raft.model.LogRead;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +18,7 @@ public final class SimulatedDriver {
   private final Cluster cluster;
   private final SimulatedNode node;
   private final SimulatedStorage storage;
+  private final List<Runnable> suspendedActions = new ArrayList<>();
   private long appliedIndex;
   private long stateHash;
   private RaftOutput.ReadIndex lastReadIndex;
@@ -89,14 +91,19 @@ public final class SimulatedDriver {
         delayMillis,
         () -> {
           if (!equals(node.getDriver())) {
-            return;
-          }
-          if (node.isResponsive()) {
+            suspendedActions.add(action);
+          } else if (node.isResponsive()) {
             action.run();
           } else {
             scheduleInProcess(node.pausedUntilMillis - cluster.getNowMillis(), action);
           }
         });
+  }
+
+  /** Continues a process whose host was out of service. */
+  void resumeActions() {
+    suspendedActions.forEach(action -> scheduleInProcess(0, action));
+    suspendedActions.clear();
   }
 
   void startTicking() {
@@ -134,9 +141,7 @@ public final class SimulatedDriver {
     if (output.requiredSnapshotIndex() > 0 && !downloading) {
       startDownload(output.requiredSnapshotIndex());
     }
-    if (raft.isVerified() && !storage.disk.hardState.damaged()) {
-      node.onVerified();
-    }
+    node.updateDataLoss();
     cluster.invariants.forEach(invariant -> invariant.checkOutput(node, output));
     for (OutboundMessage outbound : output.messages()) {
       cluster

@@ -1,16 +1,23 @@
 package io.revmirror.raft.simulation;
 
 import io.revmirror.raft.RaftNode;
+import java.util.ArrayList;
+import java.util.List;
 
-/** A machine: its storage, which outlives crashes, and the process that is running, if any. */
+/** A node id: the storage of its host, which outlives crashes, and the running process, if any. */
 public final class SimulatedNode {
-  final SimulatedStorage storage = new SimulatedStorage();
+  /** A host that is out of service. Its process, if any, is suspended. */
+  private record FormerHost(SimulatedStorage storage, SimulatedDriver driver) {}
+
+  SimulatedStorage storage = new SimulatedStorage();
   long syncMillis = 1;
   long pausedUntilMillis;
   private final Cluster cluster;
   private final int id;
   private SimulatedDriver driver;
   private boolean dataLost;
+  private final List<FormerHost> formerHosts = new ArrayList<>();
+  private boolean markerStale;
 
   SimulatedNode(Cluster cluster, int id) {
     this.cluster = cluster;
@@ -43,8 +50,13 @@ public final class SimulatedNode {
     return dataLost;
   }
 
-  void onVerified() {
-    dataLost = false;
+  /** A former host has its data again only after it has been recovering without a marker. */
+  void updateDataLoss() {
+    if (!getRaft().isVerified()) {
+      markerStale &= storage.marker != null;
+    } else if (!markerStale && !storage.disk.hardState.damaged()) {
+      dataLost = false;
+    }
   }
 
   public void start() {
@@ -83,6 +95,33 @@ public final class SimulatedNode {
     crash();
     storage.disk = image.copy();
     dataLost = true;
+  }
+
+  /** Moves the node id to a new host with a copy of {@code image}, no marker and no process. */
+  public void moveToNewHost(DiskImage image) {
+    switchHost(new SimulatedStorage(), null);
+    storage.disk = image.copy();
+  }
+
+  boolean hasFormerHost() {
+    return !formerHosts.isEmpty();
+  }
+
+  /** Moves the node id back to a random former host, with its disk, marker and process. */
+  public void returnToFormerHost() {
+    FormerHost host = formerHosts.remove(cluster.random.nextInt(formerHosts.size()));
+    switchHost(host.storage(), host.driver());
+    if (isRunning()) {
+      driver.resumeActions();
+    }
+  }
+
+  private void switchHost(SimulatedStorage newStorage, SimulatedDriver newDriver) {
+    formerHosts.add(new FormerHost(storage, driver));
+    storage = newStorage;
+    driver = newDriver;
+    dataLost = true;
+    markerStale = true;
   }
 
   void receive(SimulatedNetwork.Packet packet) {

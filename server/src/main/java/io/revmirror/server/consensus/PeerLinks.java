@@ -22,21 +22,15 @@ final class PeerLinks implements PeerConnection.Listener {
   private final NodeContext context;
   private final RaftNode raft;
   private final DigestMonitor digestMonitor;
-  private final SyncedPositions syncedPositions;
   private final Runnable drainScheduler;
   private final SortedMap<Integer, List<Integer>> configuredIdsByNode = new TreeMap<>();
   private final SortedMap<Integer, PeerLink> links = new TreeMap<>();
 
   PeerLinks(
-      NodeContext context,
-      RaftNode raft,
-      DigestMonitor digestMonitor,
-      SyncedPositions syncedPositions,
-      Runnable drainScheduler) {
+      NodeContext context, RaftNode raft, DigestMonitor digestMonitor, Runnable drainScheduler) {
     this.context = context;
     this.raft = raft;
     this.digestMonitor = digestMonitor;
-    this.syncedPositions = syncedPositions;
     this.drainScheduler = drainScheduler;
     configuredIdsByNode.put(context.getNodeId(), context.config().raft().configuredIds());
     updateMembers(List.of(), List.of());
@@ -102,12 +96,7 @@ final class PeerLinks implements PeerConnection.Listener {
         context.coreLoop().runGuarded(() -> raft.onMessage(peerId, decoded));
         drainScheduler.run();
       }
-      case PeerState state -> {
-        configuredIdsByNode.put(peerId, state.configuredIds());
-        context
-            .coreLoop()
-            .runGuarded(() -> syncedPositions.mergePositions(state.syncedPositions()));
-      }
+      case PeerState state -> configuredIdsByNode.put(peerId, state.configuredIds());
       case PeerHeartbeat heartbeat -> digestMonitor.onHeartbeat(peerId, heartbeat);
       default ->
           throw new MalformedDataException(
@@ -126,8 +115,7 @@ final class PeerLinks implements PeerConnection.Listener {
 
   @Override
   public void sendHeartbeat(PeerConnection connection) {
-    connection.sendMessage(
-        new PeerState(context.config().raft().configuredIds(), syncedPositions.getPositions()));
+    connection.sendMessage(new PeerState(context.config().raft().configuredIds()));
     connection.sendMessage(digestMonitor.createHeartbeat());
   }
 

@@ -41,7 +41,6 @@ public final class RaftDriver {
   private final Leadership leadership;
   private final ReadBarrier readBarrier;
   private final SnapshotInstaller installer;
-  private final SyncedPositions syncedPositions;
   private final PeerLinks peers;
   private final Runnable topologyListener;
 
@@ -65,11 +64,7 @@ public final class RaftDriver {
     readBarrier = new ReadBarrier(context, raft, this::scheduleDrain);
     installer =
         new SnapshotInstaller(context, raft, replica, leadership, storage, this::scheduleDrain);
-    syncedPositions =
-        new SyncedPositions(context.getNodeId(), opened.raftState(), raft.isVerified());
-    peers =
-        new PeerLinks(
-            context, raft, replica.getDigestMonitor(), syncedPositions, this::scheduleDrain);
+    peers = new PeerLinks(context, raft, replica.getDigestMonitor(), this::scheduleDrain);
   }
 
   public void start(StorageEvents storageEvents) {
@@ -160,7 +155,6 @@ public final class RaftDriver {
   private void tick() {
     context.coreLoop().schedule(TICK_NANOS, this::tick);
     raft.tick(context.getNanoTime());
-    syncedPositions.recordProgress(raft, replica.getAppliedIndex());
     peers.tick();
     replica.tick();
     leadership.tick();
@@ -205,7 +199,10 @@ public final class RaftDriver {
   private void publishState() {
     if (raft.isVerified() != isVerified) {
       isVerified = raft.isVerified();
-      LOGGER.info("Node {} is verified: its disk is current", context.getNodeId());
+      LOGGER.info(
+          "Node {} is {}",
+          context.getNodeId(),
+          isVerified ? "verified: its disk is current" : "recovering until a leader admits it");
     }
     int leaderId = raft.isLeader() && !leadership.hasPipeline() ? 0 : raft.getLeaderId();
     if (topology.term() == raft.getTerm()

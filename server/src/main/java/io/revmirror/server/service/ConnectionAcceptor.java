@@ -43,11 +43,13 @@ public final class ConnectionAcceptor {
   }
 
   private @Nullable Failure findRefusal(StoreService store, Hello hello, Identity identity) {
-    if (hello.version() != Hello.PROTOCOL_VERSION) {
+    int expectedVersion =
+        hello.kind() == Hello.Kind.PEER ? Hello.PEER_PROTOCOL_VERSION : Hello.PROTOCOL_VERSION;
+    if (hello.version() != expectedVersion) {
       return new Failure(
           ErrorCode.UNSUPPORTED_VERSION,
           "protocol version %d is not supported; node %d uses version %d"
-              .formatted(hello.version(), nodeId, Hello.PROTOCOL_VERSION));
+              .formatted(hello.version(), nodeId, expectedVersion));
     }
     if ((hello.clusterId() != null || hello.kind() == Hello.Kind.PEER)
         && !store.getClusterId().equals(hello.clusterId())) {

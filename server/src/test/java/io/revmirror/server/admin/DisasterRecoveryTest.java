@@ -12,11 +12,9 @@ import io.revmirror.client.admin.AdminClient;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
-import io.revmirror.protocol.admin.NodeRole;
 import io.revmirror.server.NodeConfig;
 import io.revmirror.server.RestoredClusterId;
 import io.revmirror.server.StoreNode;
-import io.revmirror.server.consensus.StaleMarkerException;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import io.revmirror.server.storage.StorageConfig;
 import java.io.IOException;
@@ -117,6 +115,7 @@ class DisasterRecoveryTest {
 
   @Test
   void markerOnAFormerHostDoesNotVerifyItsOldDisk() throws IOException {
+    mirror.put(ROWS, "key", "old");
     cluster.stopNode(3);
     NodeConfig formerHost = configsById.get(3);
     configsById.put(
@@ -127,21 +126,16 @@ class DisasterRecoveryTest {
     cluster.startNode(3);
     admin.transferLeadership(1, TIMEOUT).join();
     cluster.waitUntilReady();
-    // The handshakes of a restart tell node 2 what node 3 has synced, without waiting for a
-    // heartbeat.
     cluster.stopNode(2);
-    cluster.startNode(2);
-    cluster.waitUntilReady();
+    mirror.put(ROWS, "key", "saved");
 
     IntStream.of(3, 1).forEach(cluster::stopNode);
     configsById.put(3, formerHost);
-    assertThat(cluster.startNode(3).getTermination())
-        .failsWithin(TIMEOUT)
-        .withThrowableThat()
-        .withCauseInstanceOf(StaleMarkerException.class);
+    cluster.startNode(2).getService().join();
+    cluster.startNode(3).getService().join();
+    assertThatThrownBy(admin.waitForLeader(Duration.ofSeconds(2))::join)
+        .hasMessageContaining("no leader");
 
-    cluster.stopNode(3);
-    assertThat(cluster.startNode(3).getStatus().join().role()).isEqualTo(NodeRole.RECOVERING);
     cluster.startNode(1);
     cluster.waitUntilReady();
     waitForSavedValue();

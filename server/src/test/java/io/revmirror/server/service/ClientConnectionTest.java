@@ -65,7 +65,7 @@ class ClientConnectionTest {
         ErrorCode.UNSUPPORTED_VERSION);
     assertRefused(Hello.forClient(UUID.randomUUID(), ""), ErrorCode.CLUSTER_MISMATCH);
     assertRefused(
-        new Hello(Hello.PROTOCOL_VERSION, Hello.Kind.PEER, null, 2, ""),
+        new Hello(Hello.PEER_PROTOCOL_VERSION, Hello.Kind.PEER, null, 2, ""),
         ErrorCode.CLUSTER_MISMATCH);
     assertRefused(Hello.forPeer(clusterId, 1), ErrorCode.INVALID_REQUEST);
   }
