@@ -28,6 +28,7 @@ public final class RaftNode {
   private final RaftLog log;
   private Role role;
   private boolean deliveryIncomplete;
+  private boolean isDeliveryPaused;
 
   /**
    * Starts a node as a follower.
@@ -94,7 +95,8 @@ public final class RaftNode {
   /** Acts on all events since the last call and returns the resulting work. */
   public RaftOutput drainOutput() {
     role = role.flush();
-    List<LogEntry> committedEntries = log.deliverCommitted(context.getNodeId());
+    List<LogEntry> committedEntries =
+        isDeliveryPaused ? List.of() : log.deliverCommitted(context.getNodeId());
     deliveryIncomplete =
         !committedEntries.isEmpty() && log.getDeliveredIndex() < log.getCommitIndex();
     LogWrite write = context.state().drainWrite(context.getNowNanos());
@@ -105,6 +107,11 @@ public final class RaftNode {
         log.drainReads(),
         isVerified() ? context.reads().drainResult() : null,
         context.outbox().drainRequiredSnapshotIndex());
+  }
+
+  /** Withholds committed entries from {@link #drainOutput} while the state machine lags. */
+  public void setDeliveryPaused(boolean paused) {
+    isDeliveryPaused = paused;
   }
 
   /** Returns whether the last drain left committed entries behind, so another should follow. */

@@ -129,7 +129,9 @@ public final class KvService extends KVGrpc.KVImplBase {
       case LINEARIZABLE_READ ->
           store.openLinearizableView().thenApplyAsync(view -> executeRead(request, view), readers);
       case LOCAL_READ ->
-          CompletableFuture.supplyAsync(() -> executeRead(request, store.openLocalView()), readers);
+          store
+              .waitForRevision(store.getFeed().getRevision())
+              .thenApplyAsync(_ -> executeRead(request, store.openLocalView()), readers);
     };
   }
 

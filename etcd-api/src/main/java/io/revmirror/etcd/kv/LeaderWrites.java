@@ -2,12 +2,14 @@ package io.revmirror.etcd.kv;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.revmirror.etcd.api.LeaderRequest;
+import io.revmirror.etcd.api.RequestOp;
 import io.revmirror.etcd.api.ResponseHeader;
 import io.revmirror.etcd.api.TxnRequest;
 import io.revmirror.etcd.api.TxnResponse;
 import io.revmirror.etcd.call.EtcdMessages;
 import io.revmirror.server.service.StoreService;
 import io.revmirror.server.validation.CommitDraft;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
@@ -44,12 +46,31 @@ final class LeaderWrites {
           .raiseCompactRevision(request.getCompaction().getRevision())
           .thenApply(revision -> encodeReply(TxnResponse.newBuilder(), revision));
     }
+
     return store
-        .submitProcedure(
-            request.getClientId(),
-            requestBytes.length,
-            draft -> transactionExecutor.apply(request.getTxn(), draft))
+        .waitForRevision(findMaxRangeRevision(request.getTxn()))
+        .thenCompose(
+            _ ->
+                store.submitProcedure(
+                    request.getClientId(),
+                    requestBytes.length,
+                    draft -> transactionExecutor.apply(request.getTxn(), draft)))
         .thenApply(result -> encodeReply(result.value(), result.revision()));
+  }
+
+  /** Returns the highest revision that a range of {@code request} reads at, or 0. */
+  private static long findMaxRangeRevision(TxnRequest request) {
+    long maxRevision = 0;
+    for (List<RequestOp> branch : List.of(request.getSuccessList(), request.getFailureList())) {
+      for (RequestOp operation : branch) {
+        long revision =
+            operation.hasRequestTxn()
+                ? findMaxRangeRevision(operation.getRequestTxn())
+                : operation.getRequestRange().getRevision();
+        maxRevision = Math.max(maxRevision, revision);
+      }
+    }
+    return maxRevision;
   }
 
   private static byte[] encodeReply(TxnResponse.Builder response, long revision) {

@@ -24,6 +24,7 @@ import io.revmirror.server.stream.ChangeFeed;
 import io.revmirror.server.stream.Subscription;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the row changes in one key range to events. Confined to the loop of its stream. */
@@ -32,6 +33,7 @@ final class Watcher implements BatchSubscriber {
   private static final int RESPONSE_TARGET_BYTES = 1 << 20;
 
   private final StoreService store;
+  private final EventLoop loop;
   private final WatchStream stream;
   private final WatchCreateRequest request;
   private final KeyRange range;
@@ -41,10 +43,13 @@ final class Watcher implements BatchSubscriber {
   private final List<Event> pendingEvents = new ArrayList<>();
   private long pendingBytes;
   private long deliveredRevision;
+  private boolean isWaitingForView;
+  private boolean isClosed;
 
   /** Subscribes. {@code request} must have its final watch id and start revision. */
   Watcher(StoreService store, EventLoop loop, WatchStream stream, WatchCreateRequest request) {
     this.store = store;
+    this.loop = loop;
     this.stream = stream;
     this.request = request;
     range = EtcdMessages.toKeyRange(request.getKey(), request.getRangeEnd());
@@ -63,6 +68,7 @@ final class Watcher implements BatchSubscriber {
   }
 
   void close() {
+    isClosed = true;
     subscription.close();
   }
 
@@ -75,12 +81,20 @@ final class Watcher implements BatchSubscriber {
 
   @Override
   public boolean isWritable() {
-    return stream.isReady();
+    return !isWaitingForView && stream.isReady();
   }
 
   @Override
   public void onBatch(ChangeBatch batch) {
-    stream.runGuarded(() -> deliverBatch(batch));
+    // Previous values come from a local view, which may be behind the feed.
+    CompletableFuture<?> viewReady =
+        store.waitForRevision(request.getPrevKv() ? batch.getRevision() : 0);
+    if (viewReady.isDone()) {
+      stream.runGuarded(() -> deliverBatch(batch));
+    } else {
+      isWaitingForView = true;
+      var _ = viewReady.thenRunAsync(() -> retryBatch(batch), loop);
+    }
   }
 
   @Override
@@ -89,6 +103,14 @@ final class Watcher implements BatchSubscriber {
       stream.cancelWatcher(request.getWatchId(), store.getFeed().getOldestRevision() + 1);
     } else {
       stream.closeWithError(EtcdErrors.fromFailure(failure));
+    }
+  }
+
+  private void retryBatch(ChangeBatch batch) {
+    isWaitingForView = false;
+    if (!isClosed) {
+      onBatch(batch);
+      resume();
     }
   }
 

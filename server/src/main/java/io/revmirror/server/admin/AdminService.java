@@ -55,7 +55,9 @@ public final class AdminService {
   }
 
   public CompletableFuture<NodeStatus> getStatus() {
-    return CompletableFuture.supplyAsync(this::createStatus, coreLoop);
+    CompletableFuture<NodeStatus> status = new CompletableFuture<>();
+    coreLoop.execute(() -> reportStatus(status::complete));
+    return status;
   }
 
   public void setLatencySupplier(Supplier<CommitLatency> supplier) {
@@ -75,13 +77,17 @@ public final class AdminService {
         });
   }
 
-  private NodeStatus createStatus() {
-    return statusReporter.createStatus(latencySupplier.get());
+  private void reportStatus(Consumer<? super NodeStatus> receiver) {
+    driver
+        .getReplica()
+        .waitForRevision(
+            driver.getStorage().getFeed().getRevision(),
+            () -> receiver.accept(statusReporter.createStatus(latencySupplier.get())));
   }
 
   private void executeRequest(AdminRequest request, Consumer<Message> receiver) {
     switch (request) {
-      case StatusRequest _ -> receiver.accept(createStatus());
+      case StatusRequest _ -> reportStatus(receiver);
       case VerifyRequest _ -> verifier.verifyReplica(receiver);
       case CheckpointRequest checkpoint -> {
         BatchMark mark = checkpoint.compactHistory() ? BatchMark.COMPACTION : BatchMark.CHECKPOINT;

@@ -36,8 +36,13 @@ final class StatusReporter {
   }
 
   NodeStatus createStatus(CommitLatency commitLatency) {
+    try (EngineView view = driver.getEngine().openView()) {
+      return createStatus(commitLatency, view);
+    }
+  }
+
+  private NodeStatus createStatus(CommitLatency commitLatency, EngineView view) {
     RaftStatus raft = driver.getRaft().getStatus();
-    EngineView view = driver.getEngine().getWriterView();
     ReplicaStatus replica = createReplicaStatus(view);
     boolean isReady = driver.getReadBarrier().isCurrent();
     String warning =

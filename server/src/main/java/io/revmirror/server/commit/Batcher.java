@@ -113,8 +113,8 @@ final class Batcher {
   }
 
   void proposeOpenBatch(long clockMillis) {
-    long dataBytes = state.getEngine().getWriterView().getDataBytes();
-    if (bytesSinceCheckpoint >= Math.max(config.minCheckpointIntervalBytes(), dataBytes / 8)) {
+    if (bytesSinceCheckpoint >= config.minCheckpointIntervalBytes()
+        && bytesSinceCheckpoint >= state.getDataBytes() / 8) {
       open.raiseMark(BatchMark.CHECKPOINT);
     }
     ChangeBatch batch = open.build(clockMillis);
@@ -131,7 +131,7 @@ final class Batcher {
       throw new IllegalStateException(applied + " is not the oldest batch in flight");
     }
     appliedRevision = applied.getRevision();
-    pending.discardApplied(appliedRevision);
+    pending.discardPublished();
     batch.getWaiters().forEach(BatchWaiter::onApplied);
   }
 

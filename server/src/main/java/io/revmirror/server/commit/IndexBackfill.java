@@ -5,6 +5,7 @@ import io.revmirror.engine.model.IndexState;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.Failure;
 import io.revmirror.server.validation.BackfillStep;
+import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.PendingState;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +43,10 @@ final class IndexBackfill implements Operation, BatchWaiter {
     unappliedStepCount++;
     IndexDefinition index = findBuildingIndex();
     if (index != null) {
-      BackfillStep step = new BackfillStep(pending, index, maxCommitBytes);
-      batcher.addCommit(TransactionId.NONE, step.buildChangeSet());
+      ChangeSet changes =
+          pending.readState(
+              () -> new BackfillStep(pending, index, maxCommitBytes).buildChangeSet());
+      batcher.addCommit(TransactionId.NONE, changes);
     }
     batcher.awaitOpenBatch(this);
   }

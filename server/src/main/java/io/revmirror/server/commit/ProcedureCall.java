@@ -13,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
  * One run of a {@link Procedure}. Its result or exception is held until its batch has committed.
  */
 final class ProcedureCall<T> implements Operation, BatchWaiter {
+  private record Evaluation<V>(V value, ChangeSet changes) {}
+
   private final CompletableFuture<ProcedureResult<T>> future = new CompletableFuture<>();
   private final Procedure<T> procedure;
   private final PendingState pending;
@@ -35,21 +37,18 @@ final class ProcedureCall<T> implements Operation, BatchWaiter {
   @Override
   public void execute() {
     batcher.awaitOpenBatch(this);
-    CommitDraft draft = new CommitDraft(pending, maxCommitBytes);
-    T value;
-    ChangeSet changes;
+    Evaluation<T> evaluation;
     try {
-      value = procedure.execute(draft);
-      changes = draft.buildChangeSet(ExtractedKeys.NONE);
+      evaluation = pending.readState(this::evaluateProcedure);
     } catch (RuntimeException e) {
       completion = () -> future.completeExceptionally(e);
       return;
     }
-    hasChanges = !changes.isEmpty();
+    hasChanges = !evaluation.changes().isEmpty();
     if (hasChanges) {
-      batcher.addCommit(TransactionId.NONE, changes);
+      batcher.addCommit(TransactionId.NONE, evaluation.changes());
     }
-    ProcedureResult<T> result = new ProcedureResult<>(value, pending.getRevision());
+    ProcedureResult<T> result = new ProcedureResult<>(evaluation.value(), pending.getRevision());
     completion = () -> future.complete(result);
   }
 
@@ -67,5 +66,11 @@ final class ProcedureCall<T> implements Operation, BatchWaiter {
   public void onAbandoned(boolean wasProposed, Failure refusal) {
     Failure failure = wasProposed && hasChanges ? DeferredReply.OUTCOME_UNKNOWN : refusal;
     future.completeExceptionally(new CommitException(failure.code(), failure.message()));
+  }
+
+  private Evaluation<T> evaluateProcedure() {
+    CommitDraft draft = new CommitDraft(pending, maxCommitBytes);
+    T value = procedure.execute(draft);
+    return new Evaluation<>(value, draft.buildChangeSet(ExtractedKeys.NONE));
   }
 }

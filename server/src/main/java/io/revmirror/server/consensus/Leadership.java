@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The pipeline validates against its own uncommitted batches, which is sound only while they are
  * certain to be the next entries of the log. It therefore opens after every earlier entry has been
- * applied, and closes before a proposal or an entry of any other term is handled.
+ * published, and closes before a proposal or an entry of any other term is handled.
  */
 public final class Leadership {
   private final NodeContext context;
@@ -74,15 +74,7 @@ public final class Leadership {
 
   void updatePipeline() {
     if (pipeline == null && raft.isLeaderReady()) {
-      pipelineTerm = raft.getTerm();
-      pipeline =
-          new CommitPipeline(
-              replica.getState(),
-              context.config().commit(),
-              context.environment(),
-              context.coreLoop(),
-              history,
-              this::proposeBatch);
+      openPipelineIfPublished();
     }
     if (pipeline != null) {
       pipeline.setPaused(!raft.isAcceptingProposals());
@@ -107,6 +99,22 @@ public final class Leadership {
     if (closedPipeline != null) {
       closedPipeline.close(ErrorCode.NOT_LEADER);
     }
+  }
+
+  private void openPipelineIfPublished() {
+    if (replica.getPublishedIndex() < replica.getAppliedIndex()) {
+      replica.requestPublication();
+      return;
+    }
+    pipelineTerm = raft.getTerm();
+    pipeline =
+        new CommitPipeline(
+            replica.getState(),
+            context.config().commit(),
+            context.environment(),
+            context.coreLoop(),
+            history,
+            this::proposeBatch);
   }
 
   private void proposeBatch(ChangeBatch batch) {

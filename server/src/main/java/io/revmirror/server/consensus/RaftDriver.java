@@ -59,7 +59,7 @@ public final class RaftDriver {
             opened.raftState(),
             context.environment().getRandom(),
             context.getNanoTime());
-    replica = new Replica(context, raft, storage, opened.checkpoint());
+    replica = new Replica(context, raft, storage, opened.checkpoint(), this::scheduleDrain);
     leadership = new Leadership(context, raft, replica, storage.getFeed(), this::scheduleDrain);
     readBarrier = new ReadBarrier(context, raft, this::scheduleDrain);
     installer =
@@ -98,6 +98,7 @@ public final class RaftDriver {
   /** Answers the commits that are in progress. */
   public void close() {
     leadership.closePipeline();
+    replica.close();
     peers.close();
   }
 
@@ -164,6 +165,7 @@ public final class RaftDriver {
 
   private void drainOutput() {
     isDrainScheduled = false;
+    raft.setDeliveryPaused(replica.isBacklogged());
     RaftOutput output = raft.drainOutput();
     if (output.write() != null) {
       storage.write(output.write());
@@ -174,7 +176,10 @@ public final class RaftDriver {
     leadership.closePipelineIfDeposed();
     replica.applyEntries(output.committedEntries(), leadership::onApplied);
     leadership.updatePipeline();
-    readBarrier.completeReads(output.readIndex(), replica.getAppliedIndex());
+    readBarrier.completeReads(output.readIndex(), replica.getPublishedIndex());
+    if (readBarrier.hasConfirmedReads()) {
+      replica.requestPublication();
+    }
     publishState();
 
     if (output.requiredSnapshotIndex() > 0) {

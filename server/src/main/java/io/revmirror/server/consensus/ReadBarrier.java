@@ -66,6 +66,11 @@ public final class ReadBarrier {
     }
   }
 
+  /** Returns whether a read waits only for this node's replica. */
+  boolean hasConfirmedReads() {
+    return !confirmedReads.isEmpty();
+  }
+
   void tick() {
     long nowNanos = context.getNanoTime();
     while (!confirmedReads.isEmpty()

@@ -6,9 +6,11 @@ import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.disk.DiskTasks;
+import io.revmirror.protocol.runtime.WorkerPool;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.raft.model.EntryType;
 import io.revmirror.raft.model.LogEntry;
+import io.revmirror.raft.model.SnapshotMetadata;
 import io.revmirror.server.snapshot.LoadedCheckpoint;
 import io.revmirror.server.state.BatchMark;
 import io.revmirror.server.state.ReplicatedState;
@@ -21,7 +23,13 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Applies committed entries to the replicated state, streams them and starts checkpoints. */
+/**
+ * Applies committed entries to the replicated state, streams them and starts checkpoints.
+ *
+ * <p>An entry is <em>applied</em> on the core loop, and at once streamed and answered. Its rows are
+ * <em>published</em> later, by the {@link EngineWriter}. A view includes only published entries, so
+ * every read that must include a commit waits for its index or revision to be published.
+ */
 public final class Replica {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
   private static final long WAIT_TIMEOUT_NANOS = SECONDS.toNanos(2);
@@ -32,18 +40,31 @@ public final class Replica {
   private final RaftNode raft;
   private final NodeStorage storage;
   private final DigestMonitor digestMonitor;
+  private final WorkerPool engineWorker;
+  private final Runnable drainScheduler;
   private final RowHistory rowHistory = new RowHistory();
   private final Queue<RevisionWaiter> revisionWaiters =
       new PriorityQueue<>(Comparator.comparingLong(RevisionWaiter::revision));
   private volatile ReplicatedState state;
+  private EngineWriter engineWriter;
   private long appliedIndex;
+  private long publishedIndex;
   private long membershipIndex;
 
-  Replica(NodeContext context, RaftNode raft, NodeStorage storage, LoadedCheckpoint checkpoint) {
+  Replica(
+      NodeContext context,
+      RaftNode raft,
+      NodeStorage storage,
+      LoadedCheckpoint checkpoint,
+      Runnable drainScheduler) {
     this.context = context;
     this.raft = raft;
     this.storage = storage;
+    this.drainScheduler = drainScheduler;
     digestMonitor = new DigestMonitor(context.getNodeId());
+    engineWorker =
+        context.environment().createWorkerPool("node-" + context.getNodeId() + "-engine", 1);
+    engineWriter = createEngineWriter(checkpoint.engine());
     state = restoreState(checkpoint);
   }
 
@@ -68,44 +89,102 @@ public final class Replica {
     return state;
   }
 
-  /** Runs {@code callback} once {@code revision} is applied, or after a timeout. */
+  /** Runs {@code callback} once {@code revision} is published, or after a timeout. */
   public void waitForRevision(long revision, Runnable callback) {
     revisionWaiters.add(
         new RevisionWaiter(revision, context.getNanoTime() + WAIT_TIMEOUT_NANOS, callback));
     releaseWaiters();
   }
 
-  void applyEntries(List<LogEntry> entries, Consumer<ChangeBatch> onApplied) {
+  long getPublishedIndex() {
+    return publishedIndex;
+  }
 
+  /** Returns whether the engine must catch up before more entries are applied. */
+  boolean isBacklogged() {
+    return engineWriter.isBacklogged();
+  }
+
+  /** Starts publishing. A drain follows, after which a caller that still waits calls again. */
+  void requestPublication() {
+    engineWriter.flush();
+  }
+
+  void applyEntries(List<LogEntry> entries, Consumer<ChangeBatch> onApplied) {
     for (LogEntry entry : entries) {
       appliedIndex = entry.index();
-      if (entry.type() == EntryType.COMMAND) {
-        applyBatch(ChangeBatch.decode(entry.payload()), onApplied);
-      } else if (entry.type() == EntryType.MEMBERSHIP) {
+      if (entry.type() == EntryType.MEMBERSHIP) {
         membershipIndex = appliedIndex;
       }
-      digestMonitor.recordDigest(appliedIndex, state.getEngine().getWriterView().getDigest());
+      if (entry.type() == EntryType.COMMAND) {
+        applyBatch(ChangeBatch.decode(entry.payload()), onApplied);
+      } else {
+        engineWriter.addEntry(null);
+      }
     }
     releaseWaiters();
   }
 
   void installCheckpoint(LoadedCheckpoint checkpoint) {
-    Engine replacedEngine = state.getEngine();
+
     EngineView view = checkpoint.engine().getWriterView();
     storage.getFeed().reset(view.getRevision(), view.getHistoryHash());
     state = restoreState(checkpoint);
-    replacedEngine.close();
+    engineWriter.close();
+    engineWriter = createEngineWriter(checkpoint.engine());
+    releaseWaiters();
   }
 
   /** Starts a checkpoint of the applied state. Storage asks for another if it fails. */
   void writeCheckpoint(boolean compactHistory) {
-    long index = appliedIndex;
+    SnapshotMetadata metadata = raft.getSnapshotMetadata(appliedIndex);
+    byte[] attachment = state.encodeAttachment();
+    engineWriter.addBarrier(() -> submitCheckpoint(metadata, attachment, compactHistory));
+  }
+
+  void tick() {
+    if (!engineWriter.isWriting()) {
+      rowHistory.advanceFloor(state.getEngine(), context.getNanoTime());
+    }
+    if (publishedIndex == appliedIndex) {
+      state.getEngine().reclaimMemory();
+    }
+    engineWriter.flush();
+    releaseWaiters();
+    digestMonitor.compareDigests(raft.getMembership());
+  }
+
+  void close() {
+    engineWorker.close();
+  }
+
+  private void applyBatch(ChangeBatch batch, Consumer<ChangeBatch> onApplied) {
+    BatchMark mark = state.apply(batch);
+    storage.getFeed().publish(batch);
+    engineWriter.addEntry(batch);
+    onApplied.accept(batch);
+    if (mark != BatchMark.NONE) {
+      writeCheckpoint(mark == BatchMark.COMPACTION);
+    }
+  }
+
+  private void onPublished(long[] digests) {
+    for (long digest : digests) {
+      digestMonitor.recordDigest(++publishedIndex, digest);
+    }
+    rowHistory.advanceFloor(state.getEngine(), context.getNanoTime());
+    releaseWaiters();
+    drainScheduler.run();
+  }
+
+  private void submitCheckpoint(
+      SnapshotMetadata metadata, byte[] attachment, boolean compactHistory) {
+    if (compactHistory) {
+      rowHistory.discardHistory(state.getEngine());
+    }
+    long index = metadata.position().index();
     DiskTasks.handleResult(
-        storage.writeCheckpoint(
-            state.getEngine().openView(),
-            raft.getSnapshotMetadata(index),
-            state.encodeAttachment(),
-            compactHistory),
+        storage.writeCheckpoint(state.getEngine().openView(), metadata, attachment, compactHistory),
         context.coreLoop(),
         _ ->
             LOGGER.debug(
@@ -118,32 +197,17 @@ public final class Replica {
                 failure.toString()));
   }
 
-  void tick() {
-    rowHistory.advanceFloor(state.getEngine(), context.getNanoTime());
-    state.getEngine().reclaimMemory();
-    digestMonitor.compareDigests(raft.getMembership());
-  }
-
-  /**
-   * Publishes the batch before anyone hears of it, so that a view opened in response includes it.
-   */
-  private void applyBatch(ChangeBatch batch, Consumer<ChangeBatch> onApplied) {
-    BatchMark mark = state.apply(batch);
-    state.getEngine().publish();
-    storage.getFeed().publish(batch);
-    onApplied.accept(batch);
-    if (mark == BatchMark.COMPACTION) {
-      rowHistory.discardHistory(state.getEngine());
-    }
-    if (mark != BatchMark.NONE) {
-      writeCheckpoint(mark == BatchMark.COMPACTION);
-    }
-  }
-
   private void releaseWaiters() {
     while (!revisionWaiters.isEmpty() && canRelease(revisionWaiters.element())) {
       revisionWaiters.remove().callback().run();
     }
+    if (!revisionWaiters.isEmpty()) {
+      engineWriter.flush();
+    }
+  }
+
+  private EngineWriter createEngineWriter(Engine engine) {
+    return new EngineWriter(engine, engineWorker, context.coreLoop(), this::onPublished);
   }
 
   private boolean canRelease(RevisionWaiter waiter) {
@@ -154,6 +218,7 @@ public final class Replica {
   private ReplicatedState restoreState(LoadedCheckpoint checkpoint) {
     Engine engine = checkpoint.engine();
     appliedIndex = checkpoint.metadata().position().index();
+    publishedIndex = appliedIndex;
     membershipIndex = appliedIndex;
     digestMonitor.restartAt(appliedIndex, engine.getWriterView().getDigest());
     rowHistory.discardHistory(engine);

@@ -188,12 +188,16 @@ final class ClientConnection {
         .getReadBarrier()
         .waitUntilCurrent(
             () -> {
-              EngineView view = driver.getEngine().getWriterView();
-              ProbeReply reply =
-                  new ProbeReply(view.getRevision(), view.getHistoryHash(), view.getDigest());
+              ProbeReply reply = createProbeReply();
               connection.getEventLoop().execute(() -> sendProbeReply(reply, receiver));
             },
             receiver::accept);
+  }
+
+  private ProbeReply createProbeReply() {
+    try (EngineView view = driver.getEngine().openView()) {
+      return new ProbeReply(view.getRevision(), view.getHistoryHash(), view.getDigest());
+    }
   }
 
   /** A fresh read may be waiting, so the batches that satisfy the probe go out with the reply. */

@@ -99,7 +99,7 @@ public final class StoreService {
   }
 
   /**
-   * Opens a view of what this node has applied, which may be arbitrarily stale. The caller closes
+   * Opens a view that may be arbitrarily stale, and even behind {@link #getFeed}. The caller closes
    * it.
    *
    * @throws CommitException while the node is recovering
@@ -149,10 +149,10 @@ public final class StoreService {
     return callPipeline(pipeline -> pipeline.proposeCompactRevision(compactRevision));
   }
 
-  /** Completes once this node has applied the committed {@code revision}, or else after 2 s. */
+  /** Completes once local views include the committed {@code revision}, or else after 2 s. */
   public CompletableFuture<@Nullable Void> waitForRevision(long revision) {
     CompletableFuture<@Nullable Void> result = new CompletableFuture<>();
-    if (getFeed().getRevision() >= revision) {
+    if (driver.getEngine().getRevision() >= revision) {
       result.complete(null);
     } else {
       driver

@@ -37,22 +37,25 @@ public final class ConflictWindow {
   }
 
   /**
-   * Records the changes of {@code batch}.
+   * Records the changes of {@code batch}, and returns the catalog with its index changes.
    *
-   * @param catalog the indexes at the batch's revision or later. Members of an index that is not
-   *     ready there are skipped, because no read of that index passes validation.
+   * @param baseCatalog the indexes at the batch's base revision or later. Members of an index that
+   *     is not ready are skipped, because no read of that index passes validation.
    */
-  void recordBatch(ChangeBatch batch, IndexCatalog catalog) {
+  IndexCatalog recordBatch(ChangeBatch batch, IndexCatalog baseCatalog) {
+    IndexCatalog catalog = baseCatalog;
     ChangeCursor cursor = batch.openCursor();
     while (cursor.nextCommit()) {
       while (cursor.nextChange()) {
         switch (cursor.getType()) {
           case PUT_ROW, DELETE_ROW -> recordChange(cursor, cursor.getKeyLength());
           case ADD_INDEX_MEMBER, REMOVE_INDEX_MEMBER -> recordMemberChange(cursor, catalog);
-          case PUT_INDEX, DROP_INDEX -> {}
+          case PUT_INDEX -> catalog = catalog.withIndex(cursor.getIndexDefinition());
+          case DROP_INDEX -> catalog = catalog.withoutIndex(cursor.getIndexId());
         }
       }
     }
+    return catalog;
   }
 
   public @Nullable RecentChange findKeyChange(byte[] key, long readRevision) {

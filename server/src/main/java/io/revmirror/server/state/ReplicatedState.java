@@ -1,6 +1,7 @@
 package io.revmirror.server.state;
 
 import io.revmirror.engine.Engine;
+import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.codec.ByteReader;
@@ -11,7 +12,10 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** The state machine that every node applies committed batches to. Confined to the core loop. */
+/**
+ * The state machine that every node applies committed batches to. Confined to the core loop. The
+ * engine receives the same batches separately and later, so it must be read through pinned views.
+ */
 public final class ReplicatedState {
   private final Engine engine;
   private final SessionTable sessions;
@@ -22,6 +26,7 @@ public final class ReplicatedState {
   /** The changes up to {@code initialRevision}, while {@code window} still continues them. */
   private @Nullable ConflictWindow rebuiltWindow;
 
+  private IndexCatalog catalog;
   private long bytesSinceCheckpoint;
   private volatile long compactRevision;
 
@@ -38,14 +43,14 @@ public final class ReplicatedState {
     this.sessions = new SessionTable(reader.readRaw(reader.getRemaining()));
     this.conflictWindowBytes = conflictWindowBytes;
     this.initialRevision = engine.getWriterView().getRevision();
+    this.catalog = engine.getWriterView().getCatalog();
     this.window = new ConflictWindow(conflictWindowBytes, initialRevision);
   }
 
-  /** Applies {@code batch} without publishing it, and returns the work that it asks for. */
+  /** Applies {@code batch} to all but the engine, and returns the work that it asks for. */
   public BatchMark apply(ChangeBatch batch) {
     BatchMetadata metadata = BatchMetadata.decode(batch.getMetadata());
-    engine.apply(batch);
-    window.recordBatch(batch, engine.getWriterView().getCatalog());
+    catalog = window.recordBatch(batch, catalog);
     if (window.getFloorRevision() > initialRevision) {
       rebuiltWindow = null;
     }
@@ -78,6 +83,13 @@ public final class ReplicatedState {
     return engine;
   }
 
+  /** Returns the total length of the published keys and values. */
+  public long getDataBytes() {
+    try (EngineView view = engine.openView()) {
+      return view.getDataBytes();
+    }
+  }
+
   public SessionTable copySessions() {
     return new SessionTable(sessions.encode());
   }
@@ -104,7 +116,6 @@ public final class ReplicatedState {
    * finished, those read revisions are reported as too old.
    */
   public void rebuildConflictWindow(History history, Executor coreLoop) {
-    IndexCatalog catalog = engine.getWriterView().getCatalog();
     new ConflictWindowRebuild(conflictWindowBytes, catalog, initialRevision)
         .start(history, rebuilt -> coreLoop.execute(() -> attachRebuiltWindow(rebuilt)));
   }

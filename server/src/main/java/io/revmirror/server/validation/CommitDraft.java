@@ -35,7 +35,7 @@ public final class CommitDraft implements RowReader {
   public CommitDraft(PendingState pending, int maxCommitBytes) {
     this.pending = pending;
     this.budget = new CommitBudget(maxCommitBytes);
-    this.rows = new RowOverlay(pending::getRows);
+    this.rows = new RowOverlay(pending::getRows, pending.getRevision());
     this.commitRevision = pending.getRevision() + 1;
   }
 

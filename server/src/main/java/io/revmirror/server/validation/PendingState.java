@@ -1,6 +1,10 @@
 package io.revmirror.server.validation;
 
+import static java.util.Objects.requireNonNull;
+
 import io.revmirror.engine.Engine;
+import io.revmirror.engine.EngineView;
+import io.revmirror.engine.ViewExpiredException;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.KeyRange;
@@ -8,11 +12,13 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.server.index.IndexDeriver;
 import io.revmirror.server.index.MemberChange;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The state after every commit that this leader has accepted: the engine's committed state, plus
- * overlays for the commits that the log has yet to commit. It is valid for one term only, because a
- * later leader may discard those commits.
+ * The state after every commit that this leader has accepted: the engine's published state, plus
+ * overlays for the later commits. It is valid for one term only, because a later leader may discard
+ * those commits.
  */
 public final class PendingState {
   private final Engine engine;
@@ -21,10 +27,12 @@ public final class PendingState {
 
   private IndexCatalog catalog;
   private List<IndexDeriver> derivers;
+  private @Nullable EngineView view;
 
+  /** Starts from {@code engine}, which must have published every committed batch. */
   public PendingState(Engine engine) {
     this.engine = engine;
-    this.rows = new RowOverlay(engine::getWriterView);
+    this.rows = new RowOverlay(this::getView, engine.getRevision());
     this.catalog = engine.getWriterView().getCatalog();
     this.derivers = createDerivers(catalog);
   }
@@ -53,16 +61,34 @@ public final class PendingState {
     }
   }
 
+  /** Drops the commits that the engine has published. */
+  public void discardPublished() {
+    discardThrough(engine.getRevision());
+  }
+
   /**
-   * Drops the commits up to {@code appliedRevision}. Call it right after the engine applies them.
+   * Returns the result of {@code reader}, the only scope in which rows and member counts are
+   * readable. It runs again if the engine expires its view, so it must have no side effect.
    */
-  public void discardApplied(long appliedRevision) {
-    rows.discardThrough(appliedRevision);
-    members.discardThrough(appliedRevision);
+  public <T> T readState(Supplier<T> reader) {
+    while (true) {
+      EngineView openedView = engine.openView();
+      try (openedView) {
+        view = openedView;
+        discardThrough(openedView.getRevision());
+        return reader.get();
+      } catch (ViewExpiredException e) {
+        if (engine.getRevision() == openedView.getRevision()) {
+          throw e;
+        }
+      } finally {
+        view = null;
+      }
+    }
   }
 
   void prefetchRows(List<byte[]> keys) {
-    engine.getWriterView().prefetchRows(keys);
+    getView().prefetchRows(keys);
   }
 
   RowOverlay getRows() {
@@ -78,8 +104,7 @@ public final class PendingState {
   }
 
   long countMembers(int indexId, KeyRange positions) {
-    return engine.getWriterView().countIndex(indexId, positions)
-        + members.sumDeltas(indexId, positions);
+    return getView().countIndex(indexId, positions) + members.sumDeltas(indexId, positions);
   }
 
   /** Returns the index with {@code indexId}, or throws if it does not exist or is not ready. */
@@ -95,6 +120,15 @@ public final class PendingState {
               ErrorCode.INDEX_NOT_READY, "index " + index.spec().name() + " is still building");
       case FAILED -> throw new CommitException(ErrorCode.INDEX_FAILED, index.failure());
     };
+  }
+
+  private EngineView getView() {
+    return requireNonNull(view, "the pending state was read outside readState");
+  }
+
+  private void discardThrough(long revision) {
+    rows.discardThrough(revision);
+    members.discardThrough(revision);
   }
 
   private static List<IndexDeriver> createDerivers(IndexCatalog catalog) {

@@ -35,9 +35,9 @@ final class RowOverlay implements RowReader {
   private final Supplier<RowReader> base;
   private long revision;
 
-  RowOverlay(Supplier<RowReader> base) {
+  RowOverlay(Supplier<RowReader> base, long revision) {
     this.base = base;
-    this.revision = base.get().getRevision();
+    this.revision = revision;
   }
 
   @Override

@@ -36,6 +36,11 @@ public final class WriteValidator {
    * @throws CommitException if it is rejected
    */
   public ChangeSet validateWrites(List<Guard> guards, List<Write> writes, ExtractedKeys extracted) {
+    return pending.readState(() -> evaluateRequest(guards, writes, extracted));
+  }
+
+  private ChangeSet evaluateRequest(
+      List<Guard> guards, List<Write> writes, ExtractedKeys extracted) {
     CommitDraft draft = new CommitDraft(pending, maxCommitBytes);
     List<Guard> countGuards = checkRowGuards(guards, draft);
     ChangeSet changes = executeWrites(writes, extracted, draft);

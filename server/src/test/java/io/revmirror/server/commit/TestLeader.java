@@ -149,6 +149,7 @@ final class TestLeader implements History, AutoCloseable {
   private ChangeBatch applyNext() {
     ChangeBatch batch = ChangeBatch.decode(proposed.remove().getBytes());
     marks.add(state.apply(batch));
+    engine.apply(batch);
     engine.publish();
     history.add(batch);
     return batch;
