@@ -11,7 +11,7 @@ final class BulkPacer {
   /** Requests below this size are never paced. */
   static final int MIN_PACED_BYTES = 16 << 10;
 
-  static final double MIN_BYTES_PER_SECOND = 1 << 20;
+  private static final double MIN_BYTES_PER_SECOND = 2 << 20;
   private static final double INITIAL_BYTES_PER_SECOND = 16 << 20;
   private static final double MIN_INCREASE_BYTES_PER_SECOND = 96 << 10;
   private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(40);

@@ -17,7 +17,6 @@ import io.revmirror.server.index.ExtractedKeys;
 import io.revmirror.server.state.BatchMark;
 import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.stream.History;
-import io.revmirror.server.validation.BackfillStep;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.PendingState;
 import java.util.List;
@@ -37,7 +36,7 @@ import java.util.function.Consumer;
  * exactly the state that its next batch follows, if that batch commits at all.
  */
 public final class CommitPipeline {
-  private static final long BACKFILL_CLIENT_ID = Long.MIN_VALUE;
+
   private static final long ADMIN_CLIENT_ID = Long.MIN_VALUE + 1;
 
   private final CommitConfig config;
@@ -49,7 +48,7 @@ public final class CommitPipeline {
   private final HotEntries hotEntries;
   private final CommitHandler commitHandler;
   private final OutcomeResolver resolver;
-  private final IndexBackfill backfill;
+
   private final MirrorLagMonitor mirrorLag = new MirrorLagMonitor();
   private final BulkPacer pacer;
   private final OperationScheduler scheduler;
@@ -73,14 +72,15 @@ public final class CommitPipeline {
     this.batcher = new Batcher(state, pending, config, proposer);
     this.sessions = new PendingSessions(state.copySessions(), pending, batcher, environment);
     this.pacer = new BulkPacer(mirrorLag, environment.nanoTime());
-    this.scheduler = new OperationScheduler(batcher, sessions, pacer, environment, coreLoop);
+    IndexBackfill backfill = new IndexBackfill(pending, batcher, config.maxCommitBytes());
+    this.scheduler =
+        new OperationScheduler(batcher, sessions, pending, backfill, pacer, environment, coreLoop);
     this.retries =
         new RetryScheduler(pending, batcher, environment, coreLoop, scheduler::enqueueWithPriority);
     this.hotEntries = new HotEntries(pending);
     this.commitHandler =
         new CommitHandler(state, pending, sessions, batcher, retries, hotEntries, config);
     this.resolver = new OutcomeResolver(pending, sessions, batcher, history, coreLoop);
-    this.backfill = new IndexBackfill(pending, batcher, config.maxCommitBytes());
   }
 
   /**
@@ -123,17 +123,17 @@ public final class CommitPipeline {
     if (!scheduler.isClosed()) {
       mirrorLag.recordBatch(batch, environment.nanoTime());
       batcher.completeBatch(batch);
-      scheduleWork();
+      scheduler.scheduleTask();
     }
   }
 
-  /** Expires sessions and resumes index builds. Call it periodically. */
+  /** Expires sessions and adjusts the bulk rate. Call it periodically. */
   public void tick() {
     if (!scheduler.isClosed()) {
       pacer.adjustRate(environment.nanoTime());
       hotEntries.decayCounts(sessions.advanceClock());
       sessions.expireSessions();
-      scheduleWork();
+      scheduler.scheduleTask();
     }
   }
 
@@ -174,13 +174,6 @@ public final class CommitPipeline {
       default ->
           throw new IllegalArgumentException(request.getClass() + " is not a commit message");
     }
-  }
-
-  private void scheduleWork() {
-    if (backfill.tryBeginStep()) {
-      scheduler.enqueue(BACKFILL_CLIENT_ID, BackfillStep.STEP_BYTES, backfill);
-    }
-    scheduler.scheduleTask();
   }
 
   private CompletableFuture<Long> changeOpenBatch(Runnable change) {

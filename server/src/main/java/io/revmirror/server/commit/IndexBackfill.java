@@ -1,26 +1,32 @@
 package io.revmirror.server.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexState;
 import io.revmirror.engine.model.TransactionId;
-import io.revmirror.protocol.Failure;
 import io.revmirror.server.validation.BackfillStep;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.PendingState;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Drives the building indexes, oldest first. One step at a time waits in the admission queue, like
- * any client's commit. Several may await their commit, or a high commit latency would set the pace.
+ * Drives the building indexes, oldest first.
+ *
+ * <p>Liveness: a build gets as many paced bytes as all clients' large commits together, and is
+ * charged less for a row than any write is. Its cursor therefore advances faster than bulk jobs add
+ * rows.
  */
-final class IndexBackfill implements Operation, BatchWaiter {
-  private static final int MAX_UNAPPLIED_STEPS = 8;
+final class IndexBackfill {
+  /**
+   * A step sends mirrors only index members, so its cost does not depend on the size of the rows.
+   */
+  private static final int STEP_COST_BYTES = 64 * BackfillStep.MAX_ROW_COUNT;
 
   private final PendingState pending;
   private final Batcher batcher;
   private final int maxCommitBytes;
-  private boolean isStepQueued;
-  private int unappliedStepCount;
+  private long creditBytes;
 
   IndexBackfill(PendingState pending, Batcher batcher, int maxCommitBytes) {
     this.pending = pending;
@@ -28,42 +34,30 @@ final class IndexBackfill implements Operation, BatchWaiter {
     this.maxCommitBytes = maxCommitBytes;
   }
 
-  /** Returns whether a step is due, in which case the caller must queue this operation. */
-  boolean tryBeginStep() {
-    if (isStepQueued || unappliedStepCount == MAX_UNAPPLIED_STEPS || findBuildingIndex() == null) {
-      return false;
-    }
-    isStepQueued = true;
-    return true;
+  boolean hasWork() {
+    return findBuildingIndex() != null;
   }
 
-  @Override
-  public void execute() {
-    isStepQueued = false;
-    unappliedStepCount++;
-    IndexDefinition index = findBuildingIndex();
-    if (index != null) {
-      ChangeSet changes =
-          pending.readState(
-              () -> new BackfillStep(pending, index, maxCommitBytes).buildChangeSet());
-      batcher.addCommit(TransactionId.NONE, changes);
-    }
-    batcher.awaitOpenBatch(this);
+  /** Returns whether a step must precede the next large commit of a client. */
+  boolean isStepDue() {
+    return creditBytes > 0 && hasWork();
   }
 
-  @Override
-  public void refuse(Failure refusal) {
-    isStepQueued = false;
+  /** Entitles a running build to {@code costBytes}, which a client's large commit has just used. */
+  void addCredit(long costBytes) {
+    creditBytes = hasWork() ? creditBytes + costBytes : 0;
   }
 
-  @Override
-  public void onApplied() {
-    unappliedStepCount--;
-  }
-
-  @Override
-  public void onAbandoned(boolean wasProposed, Failure refusal) {
-    unappliedStepCount--;
+  /**
+   * Adds the next step to the open batch and returns its cost in bytes. Requires {@link #hasWork}.
+   */
+  long executeStep() {
+    IndexDefinition index = requireNonNull(findBuildingIndex());
+    ChangeSet changes =
+        pending.readState(() -> new BackfillStep(pending, index, maxCommitBytes).buildChangeSet());
+    batcher.addCommit(TransactionId.NONE, changes);
+    creditBytes = Math.max(0, creditBytes - STEP_COST_BYTES);
+    return STEP_COST_BYTES;
   }
 
   private @Nullable IndexDefinition findBuildingIndex() {

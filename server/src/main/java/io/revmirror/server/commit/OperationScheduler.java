@@ -5,29 +5,19 @@ import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.runtime.Cancellable;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.server.validation.PendingState;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when each operation runs and when the open batch is proposed. One loop task runs the
- * waiting small operations up to a time budget, then one large operation if no small one is left
- * and the pacer allows it.
+ * Decides when each operation runs and when the open batch is proposed. One loop task runs one
+ * large operation, if the {@link BulkPacer} and the {@link BulkWindow} allow it, and then the
+ * waiting small operations up to a time budget. Neither kind can therefore starve the other.
  */
 final class OperationScheduler {
   /** The validation time of one loop task, after which Raft messages get their turn. */
   private static final long MAX_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-
-  /** A transaction waits until every large commit before it is applied, so their size is capped. */
-  private static final int MAX_UNAPPLIED_LARGE_BYTES = 32 << 10;
-
-  /** How long after the last small operation that cap holds. */
-  private static final long SHARING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-  /** How long a backlog of small operations can hold back the next large one. */
-  private static final long MAX_YIELD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
-  private static final long MAX_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private static final Failure QUEUE_FULL =
       new Failure(ErrorCode.OVERLOADED, "the leader's commit queue is full");
@@ -36,15 +26,12 @@ final class OperationScheduler {
   private final AdmissionQueue largeOperations = new AdmissionQueue();
   private final Batcher batcher;
   private final PendingSessions sessions;
+  private final PendingState pending;
+  private final IndexBackfill backfill;
   private final BulkPacer pacer;
+  private final BulkWindow window = new BulkWindow();
   private final Environment environment;
   private final EventLoop coreLoop;
-  private long unappliedLargeBytes;
-  private long sharingEndNanos;
-  private long lastLargeNanos;
-
-  /** When the cap stops holding back the next large operation, which guarantees a minimum rate. */
-  private long capExpiryNanos;
 
   private boolean isTaskScheduled;
   private @Nullable Cancellable timer;
@@ -57,16 +44,18 @@ final class OperationScheduler {
   OperationScheduler(
       Batcher batcher,
       PendingSessions sessions,
+      PendingState pending,
+      IndexBackfill backfill,
       BulkPacer pacer,
       Environment environment,
       EventLoop coreLoop) {
     this.batcher = batcher;
     this.sessions = sessions;
+    this.pending = pending;
+    this.backfill = backfill;
     this.pacer = pacer;
     this.environment = environment;
     this.coreLoop = coreLoop;
-    this.sharingEndNanos = environment.nanoTime();
-    this.lastLargeNanos = sharingEndNanos;
   }
 
   void enqueue(long clientId, long requestBytes, Operation operation) {
@@ -137,15 +126,12 @@ final class OperationScheduler {
 
   private void runTask() {
     long clockMillis = sessions.advanceClock();
+    if (isActive() && findLargeDelayNanos() == 0) {
+      executeLargeOperation();
+    }
     long deadlineNanos = environment.nanoTime() + MAX_TASK_NANOS;
     while (isActive() && canExecuteSmall() && environment.nanoTime() - deadlineNanos < 0) {
       executeNext(smallOperations);
-      sharingEndNanos = deadlineNanos + SHARING_NANOS;
-    }
-    long nowNanos = environment.nanoTime();
-    boolean mustYield = !smallOperations.isEmpty() && nowNanos - lastLargeNanos < MAX_YIELD_NANOS;
-    if (isActive() && !mustYield && findLargeDelayNanos() == 0) {
-      executeLargeOperation(nowNanos);
     }
     if (isActive() && batcher.canPropose()) {
       batcher.proposeOpenBatch(clockMillis);
@@ -154,25 +140,17 @@ final class OperationScheduler {
     scheduleTask();
   }
 
-  private void executeLargeOperation(long startNanos) {
-    long costBytes = executeNext(largeOperations);
-    lastLargeNanos = startNanos;
-    capExpiryNanos = startNanos + (long) (1e9 * costBytes / BulkPacer.MIN_BYTES_PER_SECOND);
+  private void executeLargeOperation() {
+    long startNanos = environment.nanoTime();
+    long costBytes;
+    if (largeOperations.isEmpty() || backfill.isStepDue()) {
+      costBytes = backfill.executeStep();
+    } else {
+      costBytes = executeNext(largeOperations);
+      backfill.addCredit(costBytes);
+    }
     pacer.recordCommit(costBytes, startNanos);
-    unappliedLargeBytes += costBytes;
-    batcher.awaitOpenBatch(BatchWaiter.of(() -> onLargeApplied(costBytes, startNanos), _ -> {}));
-  }
-
-  /**
-   * Counts the operation against the cap for as long again, so that transactions get idle loops.
-   */
-  private void onLargeApplied(long costBytes, long startNanos) {
-    coreLoop.schedule(
-        Math.min(environment.nanoTime() - startNanos, MAX_GAP_NANOS),
-        () -> {
-          unappliedLargeBytes -= costBytes;
-          scheduleTask();
-        });
+    window.addOperation(pending.getRevision(), costBytes);
   }
 
   private static long executeNext(AdmissionQueue queue) {
@@ -189,22 +167,15 @@ final class OperationScheduler {
     return !smallOperations.isEmpty() && batcher.hasCapacity();
   }
 
-  private boolean hasReachedLargeCap() {
-    return unappliedLargeBytes >= MAX_UNAPPLIED_LARGE_BYTES
-        && environment.nanoTime() - sharingEndNanos < 0;
-  }
-
   /**
    * Returns the time until a large operation can run, or the maximum if time is not the obstacle.
    */
   private long findLargeDelayNanos() {
-    if (largeOperations.isEmpty() || !batcher.hasCapacity()) {
+    if ((largeOperations.isEmpty() && !backfill.hasWork())
+        || !batcher.hasCapacity()
+        || !window.hasCapacity(pending.getPublishedRevision())) {
       return Long.MAX_VALUE;
     }
-    long nowNanos = environment.nanoTime();
-    long capDelayNanos = capExpiryNanos - nowNanos;
-    return capDelayNanos > 0 && hasReachedLargeCap()
-        ? capDelayNanos
-        : pacer.requestDelayNanos(nowNanos);
+    return pacer.requestDelayNanos(environment.nanoTime());
   }
 }

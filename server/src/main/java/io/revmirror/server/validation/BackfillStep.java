@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BackfillStep {
   /** The row and member bytes after which a step ends. */
-  public static final int STEP_BYTES = 64 << 10;
+  private static final int STEP_BYTES = 64 << 10;
 
-  private static final int MAX_ROW_COUNT = 384;
+  public static final int MAX_ROW_COUNT = 384;
 
   private final PendingState pending;
   private final IndexDefinition index;

@@ -41,6 +41,10 @@ public final class PendingState {
     return rows.getRevision();
   }
 
+  public long getPublishedRevision() {
+    return engine.getRevision();
+  }
+
   public IndexCatalog getCatalog() {
     return catalog;
   }

@@ -12,10 +12,13 @@ import io.revmirror.engine.model.IndexState;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.commit.Guard;
+import io.revmirror.protocol.commit.MirrorProgress;
 import io.revmirror.protocol.commit.Write;
 import io.revmirror.server.index.IndexVerifier;
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class IndexBackfillTest {
@@ -43,6 +46,26 @@ class IndexBackfillTest {
         leader.commitAll();
         assertIndexMatchesRows(leader.getView(), findIndex(leader), seed);
       }
+    }
+  }
+
+  @Test
+  void backfillOutpacesBulkInsertsAheadOfItsCursorWhileMirrorsAreSaturated() {
+    try (TestLeader leader = new TestLeader(TestLeader.CONFIG)) {
+      TestSession session = loadRows(leader);
+      List<TestSession> writers = Stream.generate(() -> new TestSession(leader)).limit(6).toList();
+      var _ = session.beginTransaction().addWrite(new Write.CreateIndex(BY_OWNER)).submit();
+      leader.commitNext();
+      for (int millis = 0; millis < 3000 && !findIndex(leader).isReady(); millis++) {
+        if (millis % 20 == 0) {
+          writers.forEach(IndexBackfillTest::submitInsertsAtEnd);
+          var _ = leader.submit(1, new MirrorProgress(1, /* isSaturated= */ true));
+        }
+        leader.advanceTime(Duration.ofMillis(1));
+        leader.commitNext();
+      }
+
+      assertThat(findIndex(leader).state()).isEqualTo(IndexState.READY);
     }
   }
 
@@ -95,6 +118,14 @@ class IndexBackfillTest {
       update.deleteRow("d/" + random.nextInt(2 * ROW_COUNT));
     }
     var _ = update.submit();
+  }
+
+  private static void submitInsertsAtEnd(TestSession session) {
+    TestTransaction inserts = session.beginTransaction();
+    for (int index = 0; index < 300; index++) {
+      inserts.putRow("d/z" + inserts.getId() + "/" + index, "{'owner':'bulk'}");
+    }
+    var _ = inserts.submit();
   }
 
   private static IndexDefinition findIndex(TestLeader leader) {
