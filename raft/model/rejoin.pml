@@ -9,6 +9,8 @@
  *   log is the more up to date.
  * - A response is recorded at once and acted on at any later time. That covers delayed and lost
  *   responses, and responses whose sender has forgotten them.
+ * - An entry may commit as soon as a majority has it. That covers a follower that learns of the
+ *   commit from sync notices, before the leader does.
  * - An incarnation is a bit in other nodes' sets, cleared when the node restarts.
  * - The pre-vote only restricts elections, so all that remains of it is the set of incarnations.
  * - Node 2 may move to a new host once, and back. Its former host has kept its disk and marker. Of

@@ -7,6 +7,7 @@ import io.revmirror.raft.message.RaftMessage;
 import io.revmirror.raft.message.ReadIndexRequest;
 import io.revmirror.raft.message.ReadIndexResponse;
 import io.revmirror.raft.message.Resignation;
+import io.revmirror.raft.message.SyncNotice;
 import io.revmirror.raft.message.TimeoutNow;
 import io.revmirror.raft.message.VoteKind;
 import io.revmirror.raft.model.LogEntry;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Follower implements Role {
   private final RaftContext context;
   private final RaftLog log;
+  private final SyncNotices notices;
   private int leaderId = Member.NONE;
   private long contactNanos;
   private long leaderDeadlineNanos;
@@ -38,6 +40,7 @@ final class Follower implements Role {
   Follower(RaftContext context) {
     this.context = context;
     this.log = context.log();
+    notices = new SyncNotices(context);
     restartTimeout();
   }
 
@@ -69,6 +72,7 @@ final class Follower implements Role {
     switch (message) {
       case AppendRequest request -> onAppendRequest(senderId, request);
       case ReadIndexResponse response -> context.reads().onResponse(response);
+      case SyncNotice notice -> notices.addNotice(senderId, notice);
       case Resignation _ -> expireTimeout();
       case TimeoutNow _ when context.state().isVerified() -> {
         return new Candidate(context, VoteKind.MAJORITY, new Ballot());
@@ -135,6 +139,8 @@ final class Follower implements Role {
     }
     if (leaderId != Member.NONE) {
       sendAcknowledgement();
+      notices.announceSync(leaderId, acknowledgedIndex);
+      notices.advanceCommitIndex(receivedIndex);
       forwardReads();
     }
     return this;
@@ -157,6 +163,7 @@ final class Follower implements Role {
               round,
               receivedIndex,
               durableIndex,
+              log.getStoredIndex(),
               rejection);
       context.outbox().send(leaderId, response);
       acknowledgedIndex = durableIndex;

@@ -26,6 +26,7 @@ final class FollowerProgress {
   private long incarnation;
   private boolean verified;
   private long matchIndex;
+  private long storedIndex;
   private long round;
   private long contactNanos;
   private long quorumContactNanos;
@@ -57,7 +58,10 @@ final class FollowerProgress {
     }
     connected = true;
     matchIndex = Math.max(matchIndex, response.durableIndex());
-    round = Math.max(round, response.round());
+    if (response.round() >= round) {
+      round = response.round();
+      storedIndex = response.storedIndex();
+    }
     contactNanos = context.getNowNanos();
     if (verified || coldStartVoter) {
       quorumContactNanos = contactNanos;
@@ -96,6 +100,11 @@ final class FollowerProgress {
 
   long getQuorumMatchIndex() {
     return verified ? matchIndex : 0;
+  }
+
+  /** Returns an upper bound on what the follower had announced before {@code leaderRound} began. */
+  long getMaxAnnouncedIndex(long leaderRound) {
+    return getQuorumRound() >= leaderRound ? storedIndex : Long.MAX_VALUE;
   }
 
   long getQuorumRound() {

@@ -21,6 +21,7 @@ final class Leader implements Role {
   private final FollowerSet followers;
   private final ReadIndexBatcher readBatcher;
   private final LeadershipTransfer transfer;
+  private final SyncNotices notices;
   private final long termStartIndex;
   private long round;
   private long roundStartNanos;
@@ -31,6 +32,7 @@ final class Leader implements Role {
     this.log = context.log();
     this.coldStartVotes = coldStartVotes;
     followers = new FollowerSet(context);
+    notices = new SyncNotices(context);
     readBatcher = new ReadIndexBatcher(context);
     transfer = new LeadershipTransfer(context, followers);
     termStartIndex =
@@ -117,6 +119,7 @@ final class Leader implements Role {
       startRound();
     }
     followers.sendRequests(round);
+    notices.announceSync(context.getNodeId(), log.getDurableIndex());
     transfer.flush();
     return this;
   }

@@ -24,6 +24,7 @@ final class Replicator {
   /** The index before the next entry to send; while probing, the index being probed. */
   private long previousIndex;
 
+  private long sentNanos;
   private long sentRound;
   private long sentCommitIndex;
 
@@ -65,9 +66,16 @@ final class Replicator {
       window.add(entries);
       sendRequest(entries, round, admission);
     }
-    if (probeDue || round > sentRound || (!probing && getKnowableCommitIndex() > sentCommitIndex)) {
+    if (probeDue || round > sentRound || isCommitNotificationDue()) {
       sendRequest(List.of(), round, admission);
     }
+  }
+
+  /** Sync notices usually make a notification redundant, so at most one is sent in each tick. */
+  private boolean isCommitNotificationDue() {
+    return !probing
+        && getKnowableCommitIndex() > sentCommitIndex
+        && context.getNowNanos() > sentNanos;
   }
 
   /** Returns the commit index, limited to the entries that the follower has been sent. */
@@ -88,6 +96,7 @@ final class Replicator {
             admission);
     context.outbox().send(followerId, request);
     previousIndex += entries.size();
+    sentNanos = context.getNowNanos();
     sentRound = round;
     sentCommitIndex = getKnowableCommitIndex();
     probeDue = false;

@@ -114,10 +114,11 @@ class RejoinTest {
         packet -> packet.recipientId() == 3 && packet.message() instanceof VoteResponse);
     cluster.getRaft(1).transferLeadership(3);
     cluster.runFor(20);
-    VoteResponse vote = (VoteResponse) network.takeHeldPackets().getFirst().message();
+    SimulatedNetwork.Packet response = network.takeHeldPackets().getFirst();
+    VoteResponse vote = (VoteResponse) response.message();
     node.getRaft()
         .onMessage(
-            1,
+            response.senderId(),
             new VoteResponse(
                 vote.term(),
                 vote.nonce() + 1,
@@ -127,7 +128,7 @@ class RejoinTest {
                 vote.configuredIds()));
     cluster.runFor(20);
     assertThat(node.getRaft().isLeader()).isFalse();
-    node.getRaft().onMessage(1, vote);
+    node.getRaft().onMessage(response.senderId(), vote);
     cluster.runFor(20);
     assertThat(node.getRaft().isLeader()).isTrue();
   }

@@ -25,6 +25,7 @@ class ReplicationTest {
     commitCommands(100);
     int sentBytes =
         cluster.getNetwork().takeHeldPackets().stream()
+            .filter(packet -> packet.message() instanceof AppendRequest)
             .flatMap(packet -> ((AppendRequest) packet.message()).entries().stream())
             .mapToInt(LogEntry::getSizeBytes)
             .sum();

@@ -26,6 +26,7 @@ public final class RaftLog {
   private long deliveredIndex;
   private long submittedIndex;
   private long durableIndex;
+  private long inheritedIndex;
   private @Nullable LogPosition resetPosition;
   private @Nullable LogPosition retainedPosition;
 
@@ -38,6 +39,7 @@ public final class RaftLog {
     memberships = new MembershipHistory(snapshot);
     summary.getMembershipEntries().forEach(memberships::add);
     submittedIndex = terms.getLastIndex();
+    inheritedIndex = submittedIndex;
     restoreSnapshot(snapshot);
   }
 
@@ -61,6 +63,11 @@ public final class RaftLog {
 
   public long getDurableIndex() {
     return durableIndex;
+  }
+
+  /** Like {@link #getDurableIndex}, but includes what was synced before a restart or a snapshot. */
+  public long getStoredIndex() {
+    return Math.max(durableIndex, inheritedIndex);
   }
 
   public LogPosition getPosition(long index) {
@@ -124,6 +131,7 @@ public final class RaftLog {
     cache.truncateAfter(index);
     memberships.truncateAfter(index);
     durableIndex = Math.min(durableIndex, index);
+    inheritedIndex = Math.min(inheritedIndex, index);
     if (index < submittedIndex) {
       submittedIndex = index;
       retainedPosition = getPosition(index);
@@ -143,6 +151,7 @@ public final class RaftLog {
       memberships = new MembershipHistory(snapshot);
       submittedIndex = position.index();
       durableIndex = 0;
+      inheritedIndex = position.index();
       resetPosition = position;
       retainedPosition = null;
     }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param round the greatest {@link AppendRequest#round} received
  * @param receivedIndex the index up to which the sender's log is known to match the leader's
  * @param durableIndex the part of {@code receivedIndex} that is synced
+ * @param storedIndex an upper bound on the {@link SyncNotice}s that the sender has sent
  * @param rejection present if a request did not match the sender's log
  */
 public record AppendResponse(
@@ -19,6 +20,7 @@ public record AppendResponse(
     long round,
     long receivedIndex,
     long durableIndex,
+    long storedIndex,
     @Nullable Rejection rejection)
     implements RaftMessage {
 

@@ -8,6 +8,7 @@ public sealed interface RaftMessage
         VoteResponse,
         ReadIndexRequest,
         ReadIndexResponse,
+        SyncNotice,
         TimeoutNow,
         Resignation {
   /** Returns the sender's current term. */

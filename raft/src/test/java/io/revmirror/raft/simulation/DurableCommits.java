@@ -4,7 +4,7 @@ import io.revmirror.raft.RaftOutput;
 import io.revmirror.raft.RaftStatus;
 import io.revmirror.raft.model.LogPosition;
 
-/** When a leader commits, a majority has synced the entry, counting nodes that lost data since. */
+/** When a node commits, a majority has synced the entry, counting nodes that lost data since. */
 final class DurableCommits implements Invariant {
   private final Cluster cluster;
   private long commitIndex;
@@ -15,9 +15,6 @@ final class DurableCommits implements Invariant {
 
   @Override
   public void checkOutput(SimulatedNode node, RaftOutput output) {
-    if (!node.getRaft().isLeader()) {
-      return;
-    }
     RaftStatus status = node.getRaft().getStatus();
     if (status.commitIndex() > commitIndex) {
       commitIndex = status.commitIndex();

@@ -8,7 +8,7 @@ import io.revmirror.raft.message.OutboundMessage;
 import java.util.HashMap;
 import java.util.Map;
 
-/** A leader commits only what a majority has acknowledged to it while verified. */
+/** A node commits only what a majority has acknowledged while verified. */
 final class VerifiedQuorums implements Invariant {
   private record Sender(int nodeId, long term) {}
 
@@ -24,10 +24,12 @@ final class VerifiedQuorums implements Invariant {
             new Sender(node.getId(), response.term()), response.durableIndex(), Math::max);
       }
     }
-    RaftStatus status = raft.isLeader() ? raft.getStatus() : null;
-    if (status != null && status.commitIndex() > commitIndex) {
+    if (raft.isLeader()) {
+      acknowledgedIndexes.put(new Sender(node.getId(), raft.getTerm()), raft.getDurableIndex());
+    }
+    RaftStatus status = raft.getStatus();
+    if (status.commitIndex() > commitIndex) {
       commitIndex = status.commitIndex();
-      acknowledgedIndexes.put(new Sender(node.getId(), status.term()), raft.getDurableIndex());
       long quorumIndex =
           status
               .membership()

@@ -8,6 +8,7 @@ import io.revmirror.raft.message.RaftMessage;
 import io.revmirror.raft.message.ReadIndexRequest;
 import io.revmirror.raft.message.ReadIndexResponse;
 import io.revmirror.raft.message.Resignation;
+import io.revmirror.raft.message.SyncNotice;
 import io.revmirror.raft.message.TimeoutNow;
 import io.revmirror.raft.message.VoteKind;
 import io.revmirror.raft.message.VoteRequest;
@@ -32,7 +33,8 @@ final class RaftMessageCodec {
     READ_INDEX_REQUEST,
     READ_INDEX_RESPONSE,
     TIMEOUT_NOW,
-    RESIGNATION
+    RESIGNATION,
+    SYNC_NOTICE
   }
 
   private RaftMessageCodec() {}
@@ -64,6 +66,10 @@ final class RaftMessageCodec {
                   .writeLong(response.nonce())
                   .writeVarLong(response.readId())
                   .writeVarLong(response.index());
+          case SyncNotice notice ->
+              beginMessage(Type.SYNC_NOTICE, message)
+                  .writeLong(notice.incarnation())
+                  .writeVarLong(notice.durableIndex());
           case TimeoutNow _ -> beginMessage(Type.TIMEOUT_NOW, message);
           case Resignation _ -> beginMessage(Type.RESIGNATION, message);
         };
@@ -98,6 +104,7 @@ final class RaftMessageCodec {
           case READ_INDEX_RESPONSE ->
               new ReadIndexResponse(
                   term, reader.readLong(), reader.readVarLong(), reader.readVarLong());
+          case SYNC_NOTICE -> new SyncNotice(term, reader.readLong(), reader.readVarLong());
           case TIMEOUT_NOW -> new TimeoutNow(term);
           case RESIGNATION -> new Resignation(term);
         };
@@ -150,6 +157,7 @@ final class RaftMessageCodec {
         .writeBoolean(response.verified())
         .writeVarLong(response.round());
     writer.writeVarLong(response.receivedIndex()).writeVarLong(response.durableIndex());
+    writer.writeVarLong(response.storedIndex());
     AppendResponse.Rejection rejection = response.rejection();
     writer.writeBoolean(rejection != null);
     return rejection == null
@@ -162,6 +170,7 @@ final class RaftMessageCodec {
         term,
         reader.readLong(),
         reader.readBoolean(),
+        reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarLong(),

@@ -10,6 +10,7 @@ import io.revmirror.raft.message.RaftMessage;
 import io.revmirror.raft.message.ReadIndexRequest;
 import io.revmirror.raft.message.ReadIndexResponse;
 import io.revmirror.raft.message.Resignation;
+import io.revmirror.raft.message.SyncNotice;
 import io.revmirror.raft.message.TimeoutNow;
 import io.revmirror.raft.message.VoteKind;
 import io.revmirror.raft.message.VoteRequest;
@@ -36,12 +37,13 @@ class RaftMessageCodecTest {
               8,
               new AppendRequest.Admission(-9, 10)),
           new AppendRequest(5, POSITION, List.of(), 6, 7, 8, null),
-          new AppendResponse(5, -6, true, 7, 8, 9, new AppendResponse.Rejection(10, POSITION)),
-          new AppendResponse(5, 6, false, 7, 8, 9, null),
+          new AppendResponse(5, -6, true, 7, 8, 9, 11, new AppendResponse.Rejection(10, POSITION)),
+          new AppendResponse(5, 6, false, 7, 8, 9, 11, null),
           new VoteRequest(5, VoteKind.COLD_START, -6, POSITION),
           new VoteResponse(5, -6, true, -7, DiskState.DAMAGED, List.of(1, 300)),
           new ReadIndexRequest(5, -6, 7),
           new ReadIndexResponse(5, -6, 7, 8),
+          new SyncNotice(5, -6, 7),
           new TimeoutNow(5),
           new Resignation(5));
 
