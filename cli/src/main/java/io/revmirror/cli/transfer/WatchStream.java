@@ -136,7 +136,10 @@ final class WatchStream implements RpcListener {
       hasStarted = true;
       onStart.accept(revision);
     }
-    connection.call(new Subscribe(revision, 0, false), Subscribed.class, CALL_TIMEOUT_NANOS).join();
+    connection
+        .call(
+            new Subscribe(revision, 0, Subscribe.Mode.WATCH), Subscribed.class, CALL_TIMEOUT_NANOS)
+        .join();
   }
 
   private ProbeReply sendProbe(RpcConnection connection) {

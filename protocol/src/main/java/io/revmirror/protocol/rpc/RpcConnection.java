@@ -106,6 +106,11 @@ public final class RpcConnection {
     return endpoint;
   }
 
+  /** Returns whether the connection is plain TCP, which is possible on loopback only. */
+  public boolean isLoopback() {
+    return connection.getIdentity().equals(Identity.LOOPBACK);
+  }
+
   public boolean isOpen() {
     return !closed;
   }

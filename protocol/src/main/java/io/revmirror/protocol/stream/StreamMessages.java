@@ -10,7 +10,8 @@ public final class StreamMessages {
           new MessageType<>(80, Subscribe.class, Subscribe::readFrom),
           new MessageType<>(81, Subscribed.class, reader -> new Subscribed()),
           new MessageType<>(82, BatchFrame.class, BatchFrame::readFrom),
-          new MessageType<>(83, StreamDemand.class, StreamDemand::readFrom));
+          new MessageType<>(83, StreamDemand.class, StreamDemand::readFrom),
+          new MessageType<>(84, CompressedBatchFrame.class, CompressedBatchFrame::readFrom));
 
   private StreamMessages() {}
 }

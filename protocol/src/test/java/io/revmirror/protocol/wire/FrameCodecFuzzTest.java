@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
+import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
@@ -15,6 +16,7 @@ import io.revmirror.protocol.Success;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.stream.BatchFrame;
+import io.revmirror.protocol.stream.CompressedBatchFrame;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,9 +47,14 @@ class FrameCodecFuzzTest {
   void decodesToAStableEncodingOrReportsMalformedData(MessageType<?> type) {
     Random random = new Random(type.id());
     List<byte[]> corpus = new ArrayList<>();
+    // Random bytes do not match their history hash.
+    ChangeBatch batch = new ChangeBatchBuilder(1, 0).build(new byte[3]);
     if (type.messageClass() == BatchFrame.class) {
-      // Random bytes do not match their history hash.
-      corpus.add(new ChangeBatchBuilder(1, 0).build(new byte[3]).getBytes());
+      corpus.add(batch.getBytes());
+    } else if (type.messageClass() == CompressedBatchFrame.class) {
+      ByteWriter writer = new ByteWriter();
+      CompressedBatchFrame.compressBatch(batch).writeTo(writer);
+      corpus.add(writer.toByteArray());
     }
     for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
       byte[] fields =

@@ -100,7 +100,10 @@ public final class ChangeFeed implements History {
     SubscriberGroup group = getGroup(connection.getEventLoop());
     Subscription subscription =
         new Subscription(
-            this, group, request.revision(), new ConnectionSubscriber(connection, request));
+            this,
+            group,
+            request.revision(),
+            new ConnectionSubscriber(connection, request, group.getCompressor()));
     Failure failure = checkRequest(request);
     connection.send(requestId, failure != null ? failure : new Subscribed());
     if (failure != null) {

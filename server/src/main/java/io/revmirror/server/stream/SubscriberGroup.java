@@ -28,6 +28,7 @@ final class SubscriberGroup {
   private final List<Subscription> subscriptions = new CopyOnWriteArrayList<>();
   private final AtomicBoolean isScheduled = new AtomicBoolean();
 
+  private final FrameCompressor compressor = new FrameCompressor();
   private boolean isCoalescing;
   private boolean hasCoalescedBatches;
   private long scannedRevision;
@@ -39,6 +40,10 @@ final class SubscriberGroup {
 
   EventLoop getLoop() {
     return loop;
+  }
+
+  FrameCompressor getCompressor() {
+    return compressor;
   }
 
   void addSubscription(Subscription subscription) {

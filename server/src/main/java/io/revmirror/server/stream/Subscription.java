@@ -21,6 +21,9 @@ public final class Subscription {
   /** Log reads between lease renewals, which bounds the leases of one subscriber. */
   private static final int READS_PER_LEASE = 32;
 
+  /** A subscriber that is catching up yields the loop to the others after this much. */
+  private static final int MAX_BYTES_PER_TASK = 256 << 10;
+
   private final ChangeFeed feed;
   private final SubscriberGroup group;
   private final BatchSubscriber subscriber;
@@ -29,7 +32,7 @@ public final class Subscription {
   private long awaitedRevision;
   private long awaitedSessionId;
   private long logReadCount;
-  private boolean isReadingLog;
+  private boolean isSuspended;
   private boolean closed;
 
   Subscription(
@@ -43,13 +46,20 @@ public final class Subscription {
   /** Delivers what is available. Call it when the subscriber has become writable again. */
   public void resume() {
     long feedRevision = feed.getRevision();
-    while (revision < feedRevision && !closed && !isReadingLog && subscriber.isWritable()) {
+    int deliveredBytes = 0;
+    while (revision < feedRevision && !closed && !isSuspended && subscriber.isWritable()) {
+      if (deliveredBytes >= MAX_BYTES_PER_TASK) {
+        isSuspended = true;
+        group.getLoop().execute(this::endSuspension);
+        return;
+      }
       ChangeBatch batch =
           batchesFromLog.isEmpty() ? feed.findRecentBatch(revision) : batchesFromLog.remove();
       if (batch == null) {
         readFromLog();
       } else {
         revision = batch.getRevision();
+        deliveredBytes += batch.getBytes().length;
         subscriber.onBatch(batch);
       }
     }
@@ -89,16 +99,16 @@ public final class Subscription {
     if (logReadCount++ % READS_PER_LEASE == 0) {
       feed.renewLease(revision);
     }
-    isReadingLog = true;
+    isSuspended = true;
     DiskTasks.handleResult(
         feed.readBatches(revision),
         group.getLoop(),
         batches -> {
           batchesFromLog.addAll(batches);
           if (batches.isEmpty()) {
-            group.getLoop().schedule(RETRY_DELAY_NANOS, this::finishLogRead);
+            group.getLoop().schedule(RETRY_DELAY_NANOS, this::endSuspension);
           } else {
-            finishLogRead();
+            endSuspension();
           }
         },
         error ->
@@ -106,8 +116,8 @@ public final class Subscription {
                 new Failure(ErrorCode.STORAGE_FAILURE, String.valueOf(error.getMessage()))));
   }
 
-  private void finishLogRead() {
-    isReadingLog = false;
+  private void endSuspension() {
+    isSuspended = false;
     resume();
   }
 

@@ -19,6 +19,7 @@ import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.rpc.RpcListener;
 import io.revmirror.protocol.stream.BatchFrame;
+import io.revmirror.protocol.stream.CompressedBatchFrame;
 import io.revmirror.protocol.stream.StreamDemand;
 import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.protocol.stream.Subscribed;
@@ -160,15 +161,21 @@ final class StreamFollower implements RpcListener {
     if (source == null || !source.connection().equals(connection)) {
       return;
     }
-    if (message instanceof BatchFrame frame) {
-      source.monitor().onFrame();
-      resetTriedNodes();
-      burst.addBatch(frame.batch());
-    } else if (message instanceof Failure failure) {
-      onStreamFailed(
-          connection,
-          new RpcException(failure.code(), RpcException.Delivery.ANSWERED, failure.message()));
+    switch (message) {
+      case BatchFrame frame -> receiveBatch(source, frame.batch());
+      case CompressedBatchFrame frame -> receiveBatch(source, frame.batch());
+      case Failure failure ->
+          onStreamFailed(
+              connection,
+              new RpcException(failure.code(), RpcException.Delivery.ANSWERED, failure.message()));
+      default -> {}
     }
+  }
+
+  private void receiveBatch(Source sender, ChangeBatch batch) {
+    sender.monitor().onFrame();
+    resetTriedNodes();
+    burst.addBatch(batch);
   }
 
   @Override
@@ -243,8 +250,11 @@ final class StreamFollower implements RpcListener {
     sourceNodeId = link.getNodeId();
     demandedSessionId = 0;
     demandedRevision = 0;
+    // On loopback, receiving a byte costs less than decompressing it.
+    Subscribe.Mode mode =
+        connection.isLoopback() ? Subscribe.Mode.REPLICA : Subscribe.Mode.COMPRESSED_REPLICA;
     Subscribe request =
-        new Subscribe(engine.getRevision(), engine.getWriterView().getHistoryHash());
+        new Subscribe(engine.getRevision(), engine.getWriterView().getHistoryHash(), mode);
     Futures.handleReply(
         connection.call(request, Subscribed.class, SUBSCRIBE_TIMEOUT_NANOS),
         _ -> observer.onSubscribed(),
