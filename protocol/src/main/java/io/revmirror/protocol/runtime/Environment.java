@@ -20,6 +20,11 @@ public interface Environment extends AutoCloseable {
   /** Starts an event loop on its own daemon thread. */
   EventLoop createEventLoop(String name);
 
+  /** Starts an event loop that may spend a whole processor, while it is busy, to respond sooner. */
+  default EventLoop createPollingEventLoop(String name) {
+    return createEventLoop(name);
+  }
+
   /** Creates a pool of daemon threads. With one thread, tasks run in submission order. */
   WorkerPool createWorkerPool(String name, int threadCount);
 

@@ -7,7 +7,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -28,7 +27,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
-import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -113,9 +111,7 @@ final class NettyConnection implements Connection {
   /** Configures the channel and registers it with the event loop. */
   void register(Runnable onRegistered) {
     channel.config().setTcpNoDelay(true).setKeepAlive(true);
-    channel
-        .config()
-        .setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), KEEPALIVE_IDLE_SECONDS);
+    channel.config().setOption(NettyTransport.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
     channel.pipeline().addLast(new InboundHandler());
     channel.closeFuture().addListener(closed -> close());
     loop.getExecutor()

@@ -3,32 +3,31 @@ package io.revmirror.protocol.runtime;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.channel.DefaultSelectStrategyFactory;
+import io.netty.channel.SelectStrategy;
 import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import org.slf4j.LoggerFactory;
 
-/** An event loop on one Netty NIO thread. */
+/** An event loop on one Netty thread. */
 final class NettyEventLoop implements EventLoop {
   /** With Netty's default, a task that keeps queueing itself starves sockets and timers for 1 s. */
   private static final long TASK_QUANTUM_MILLIS = 1;
 
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
-  private final SingleThreadIoEventLoop executor;
+  private final LoopExecutor executor;
 
-  NettyEventLoop(ThreadFactory threadFactory) {
+  NettyEventLoop(ThreadFactory threadFactory, boolean isPolling) {
     executor =
-        new SingleThreadIoEventLoop(
-            null,
+        new LoopExecutor(
             threadFactory,
-            NioIoHandler.newFactory(),
-            Integer.MAX_VALUE,
-            RejectedExecutionHandlers.reject(),
-            TASK_QUANTUM_MILLIS);
+            isPolling
+                ? new PollingStrategy(this::hasDueTasks, System::nanoTime)
+                : DefaultSelectStrategyFactory.INSTANCE.newSelectStrategy());
   }
 
   @Override
@@ -72,6 +71,26 @@ final class NettyEventLoop implements EventLoop {
       task.run();
     } catch (RuntimeException | Error e) {
       LoggerFactory.getLogger(NettyEventLoop.class).error("a scheduled task failed", e);
+    }
+  }
+
+  private boolean hasDueTasks() {
+    return executor.hasDueTasks();
+  }
+
+  private static final class LoopExecutor extends SingleThreadIoEventLoop {
+    LoopExecutor(ThreadFactory threadFactory, SelectStrategy strategy) {
+      super(
+          null,
+          threadFactory,
+          NettyTransport.createIoHandlerFactory(strategy),
+          Integer.MAX_VALUE,
+          RejectedExecutionHandlers.reject(),
+          TASK_QUANTUM_MILLIS);
+    }
+
+    boolean hasDueTasks() {
+      return hasTasks() || hasScheduledTasks();
     }
   }
 }

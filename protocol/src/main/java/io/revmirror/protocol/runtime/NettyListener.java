@@ -2,15 +2,15 @@ package io.revmirror.protocol.runtime;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.revmirror.protocol.Endpoint;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetSocketAddress;
-import java.nio.channels.ServerSocketChannel;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -27,7 +27,7 @@ final class NettyListener extends ChannelInboundHandlerAdapter implements Listen
 
   private final List<NettyEventLoop> loops;
   private final BiConsumer<SocketChannel, NettyEventLoop> acceptor;
-  private final Channel serverChannel;
+  private final ServerSocketChannel serverChannel;
   private final Endpoint endpoint;
   private final AtomicInteger connectionCount = new AtomicInteger();
   private int nextLoopIndex;
@@ -40,18 +40,17 @@ final class NettyListener extends ChannelInboundHandlerAdapter implements Listen
       throws IOException {
     this.loops = loops.stream().map(NettyEventLoop.class::cast).toList();
     this.acceptor = acceptor;
-    // Binding the JDK socket needs no event loop, so an event loop can call this without deadlock.
-    ServerSocketChannel socket = ServerSocketChannel.open();
-    try {
-      socket.bind(address, BACKLOG);
-    } catch (IOException e) {
-      socket.close();
-      throw e;
-    }
-    endpoint = new Endpoint(host, socket.socket().getLocalPort());
-    serverChannel = new NioServerSocketChannel(socket);
+    serverChannel = NettyTransport.createServerChannel();
+    serverChannel.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
     serverChannel.pipeline().addLast(this);
-    this.loops.getFirst().getExecutor().register(serverChannel);
+    // If the caller is the first loop, both steps complete inline and nothing waits.
+    this.loops.getFirst().getExecutor().register(serverChannel).syncUninterruptibly();
+    Throwable failure = serverChannel.bind(address).awaitUninterruptibly().cause();
+    if (failure != null) {
+      serverChannel.close();
+      throw new BindException(failure.getMessage());
+    }
+    endpoint = new Endpoint(host, serverChannel.localAddress().getPort());
   }
 
   @Override

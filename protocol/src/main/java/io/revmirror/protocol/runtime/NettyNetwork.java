@@ -1,7 +1,7 @@
 package io.revmirror.protocol.runtime;
 
 import io.netty.channel.Channel;
-import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.socket.SocketChannel;
 import io.revmirror.protocol.Endpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,7 +36,7 @@ final class NettyNetwork implements Network {
 
   private Connection openConnection(
       Endpoint endpoint, boolean verifyHost, EventLoop loop, ConnectionHandler handler) {
-    NioSocketChannel channel = new NioSocketChannel();
+    SocketChannel channel = NettyTransport.createChannel();
     channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
     if (tls != null) {
       channel.pipeline().addLast(tls.createClientHandler(channel, endpoint, verifyHost));

@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 /** The real threads, clocks, sockets and files of this process. */
 public final class SystemEnvironment implements Environment {
   private static final long CLOSE_TIMEOUT_SECONDS = 30;
+  private static final int MIN_POLLING_PROCESSOR_COUNT = 8;
 
   private final RandomGenerator random = new SecureRandom();
   private final Disk disk = new LocalDisk();
@@ -59,7 +60,16 @@ public final class SystemEnvironment implements Environment {
 
   @Override
   public EventLoop createEventLoop(String name) {
-    NettyEventLoop loop = new NettyEventLoop(createThreadFactory(name));
+    return addLoop(new NettyEventLoop(createThreadFactory(name), /* isPolling= */ false));
+  }
+
+  @Override
+  public EventLoop createPollingEventLoop(String name) {
+    boolean isPolling = Runtime.getRuntime().availableProcessors() >= MIN_POLLING_PROCESSOR_COUNT;
+    return addLoop(new NettyEventLoop(createThreadFactory(name), isPolling));
+  }
+
+  private EventLoop addLoop(NettyEventLoop loop) {
     loops.removeIf(other -> other.getExecutor().isTerminated());
     loops.add(loop);
     return loop;
