@@ -5,6 +5,7 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.server.state.BatchMark;
 import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.state.SessionChange;
@@ -15,12 +16,12 @@ import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
 /**
- * Collects accepted changes into batches and proposes them, without timers. A batch is proposed at
- * the end of the loop iteration unless too many are in flight, so batches grow with the load.
+ * Collects accepted changes into batches and proposes them. A batch is proposed at the end of the
+ * loop iteration if none is in flight, and otherwise as {@link BatchSpacing} allows, so batches
+ * grow with the load.
  */
 final class Batcher {
-  /** Every batch costs each node a sync and each mirror a frame, so their rate is limited. */
-  private static final int MAX_IN_FLIGHT_BATCHES = 2;
+  private static final int MAX_IN_FLIGHT_BATCHES = 6;
 
   /** A batch takes no further commit once it has this size. */
   private static final int TARGET_BATCH_BYTES = 256 << 10;
@@ -28,8 +29,10 @@ final class Batcher {
   private final ReplicatedState state;
   private final PendingState pending;
   private final CommitConfig config;
+  private final Environment environment;
   private final Consumer<ChangeBatch> proposer;
   private final ArrayDeque<PendingBatch> inFlight = new ArrayDeque<>();
+  private final BatchSpacing spacing = new BatchSpacing();
   private PendingBatch open;
   private long appliedRevision;
   private long bytesSinceCheckpoint;
@@ -39,11 +42,13 @@ final class Batcher {
       ReplicatedState state,
       PendingState pending,
       CommitConfig config,
+      Environment environment,
       Consumer<ChangeBatch> proposer) {
     EngineView applied = state.getEngine().getWriterView();
     this.state = state;
     this.pending = pending;
     this.config = config;
+    this.environment = environment;
     this.proposer = proposer;
     this.open = new PendingBatch(applied.getRevision(), applied.getHistoryHash());
     this.appliedRevision = applied.getRevision();
@@ -108,8 +113,12 @@ final class Batcher {
     return revision <= appliedRevision;
   }
 
-  boolean canPropose() {
-    return !open.isEmpty() && inFlight.size() < MAX_IN_FLIGHT_BATCHES;
+  /** Returns the time until the open batch is due, or the maximum if time is not the obstacle. */
+  long findProposalDelayNanos() {
+    if (open.isEmpty() || inFlight.size() == MAX_IN_FLIGHT_BATCHES) {
+      return Long.MAX_VALUE;
+    }
+    return inFlight.isEmpty() ? 0 : spacing.getDelayNanos(environment.nanoTime());
   }
 
   void proposeOpenBatch(long clockMillis) {
@@ -120,6 +129,11 @@ final class Batcher {
     ChangeBatch batch = open.build(clockMillis);
     bytesSinceCheckpoint =
         open.getMark() == BatchMark.NONE ? bytesSinceCheckpoint + batch.getBytes().length : 0;
+    long proposalNanos = environment.nanoTime();
+    spacing.recordProposal(proposalNanos);
+    open.addWaiter(
+        BatchWaiter.of(
+            () -> spacing.recordLatency(environment.nanoTime() - proposalNanos), _ -> {}));
     inFlight.add(open);
     open = new PendingBatch(batch.getRevision(), batch.getHistoryHash());
     proposer.accept(batch);

@@ -69,7 +69,7 @@ public final class CommitPipeline {
     this.config = config;
     this.environment = environment;
     this.pending = new PendingState(state.getEngine());
-    this.batcher = new Batcher(state, pending, config, proposer);
+    this.batcher = new Batcher(state, pending, config, environment, proposer);
     this.sessions = new PendingSessions(state.copySessions(), pending, batcher, environment);
     this.pacer = new BulkPacer(mirrorLag, environment.nanoTime());
     IndexBackfill backfill = new IndexBackfill(pending, batcher, config.maxCommitBytes());

@@ -19,6 +19,8 @@ final class OperationScheduler {
   /** The validation time of one loop task, after which Raft messages get their turn. */
   private static final long MAX_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+  private static final long TIMER_SLACK_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
+
   private static final Failure QUEUE_FULL =
       new Failure(ErrorCode.OVERLOADED, "the leader's commit queue is full");
 
@@ -98,19 +100,19 @@ final class OperationScheduler {
     if (isTaskScheduled || !isActive()) {
       return;
     }
-    long largeDelayNanos = findLargeDelayNanos();
-    if (canExecuteSmall() || batcher.canPropose() || largeDelayNanos == 0) {
+    long delayNanos = Math.min(findLargeDelayNanos(), batcher.findProposalDelayNanos());
+    if (canExecuteSmall() || delayNanos == 0) {
       isTaskScheduled = true;
       coreLoop.execute(this::runTask);
-    } else if (largeDelayNanos != Long.MAX_VALUE) {
-      scheduleTimer(largeDelayNanos);
+    } else if (delayNanos != Long.MAX_VALUE) {
+      scheduleTimer(delayNanos);
     }
   }
 
   private void scheduleTimer(long delayNanos) {
     long dueNanos = environment.nanoTime() + delayNanos;
     if (timer != null) {
-      if (timerNanos - dueNanos <= MAX_TASK_NANOS) {
+      if (timerNanos - dueNanos <= TIMER_SLACK_NANOS) {
         return;
       }
       timer.cancel();
@@ -133,7 +135,7 @@ final class OperationScheduler {
     while (isActive() && canExecuteSmall() && environment.nanoTime() - deadlineNanos < 0) {
       executeNext(smallOperations);
     }
-    if (isActive() && batcher.canPropose()) {
+    if (isActive() && batcher.findProposalDelayNanos() == 0) {
       batcher.proposeOpenBatch(clockMillis);
     }
     isTaskScheduled = false;
