@@ -11,7 +11,9 @@ import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.raft.message.OutboundMessage;
 import io.revmirror.raft.message.RaftMessage;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -64,11 +66,15 @@ final class PeerLinks implements PeerConnection.Listener {
   }
 
   void sendMessages(List<OutboundMessage> messages) {
+    // Followers that keep up get equal requests.
+    Map<RaftMessage, RaftPayload> payloadsByMessage = new HashMap<>();
     for (OutboundMessage outbound : messages) {
       PeerLink link = links.get(outbound.recipientId());
       PeerConnection connection = link == null ? null : link.selectConnection();
       if (connection != null) {
-        connection.sendMessage(new RaftPayload(RaftMessageCodec.encode(outbound.message())));
+        connection.sendMessage(
+            payloadsByMessage.computeIfAbsent(
+                outbound.message(), message -> new RaftPayload(RaftMessageCodec.encode(message))));
       }
     }
   }
