@@ -1,6 +1,5 @@
 package io.revmirror.server.commit;
 
-import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -24,7 +23,12 @@ final class AdmissionQueue {
 
   /** A queued operation. {@code arrivalIndex} breaks ties. */
   record Entry(
-      Operation operation, long clientId, long costBytes, long finishTag, long arrivalIndex) {}
+      Operation operation,
+      long clientId,
+      long costBytes,
+      long finishTag,
+      long arrivalIndex,
+      long arrivalNanos) {}
 
   private static final class ClientQueue {
     long queuedBytes;
@@ -34,14 +38,14 @@ final class AdmissionQueue {
   private final PriorityQueue<Entry> entries =
       new PriorityQueue<>(
           Comparator.comparingLong(Entry::finishTag).thenComparingLong(Entry::arrivalIndex));
-  private final ArrayDeque<Entry> priorityEntries = new ArrayDeque<>();
+
   private final Map<Long, ClientQueue> clients = new HashMap<>();
   private long virtualTime;
   private long totalBytes;
   private long arrivalCount;
 
   /** Queues {@code operation}, or returns false if the queue has no room for this client. */
-  boolean offer(long clientId, long requestBytes, Operation operation) {
+  boolean offer(long clientId, long requestBytes, Operation operation, long nowNanos) {
     ClientQueue client = clients.get(clientId);
     if (client == null) {
       if (totalBytes >= 2 * MAX_SHARED_BYTES) {
@@ -57,19 +61,13 @@ final class AdmissionQueue {
     client.queuedBytes += costBytes;
     client.lastFinishTag += costBytes;
     totalBytes += costBytes;
-    entries.add(new Entry(operation, clientId, costBytes, client.lastFinishTag, arrivalCount++));
+    entries.add(
+        new Entry(operation, clientId, costBytes, client.lastFinishTag, arrivalCount++, nowNanos));
     return true;
   }
 
-  /** Queues work that was admitted earlier, behind only other such work. */
-  void addWithPriority(Operation operation) {
-    priorityEntries.add(new Entry(operation, 0, OVERHEAD_BYTES, virtualTime, arrivalCount++));
-  }
-
   Entry removeNext() {
-    if (!priorityEntries.isEmpty()) {
-      return priorityEntries.remove();
-    }
+
     Entry entry = entries.remove();
     virtualTime = entry.finishTag();
     totalBytes -= entry.costBytes();
@@ -82,6 +80,6 @@ final class AdmissionQueue {
   }
 
   boolean isEmpty() {
-    return entries.isEmpty() && priorityEntries.isEmpty();
+    return entries.isEmpty();
   }
 }

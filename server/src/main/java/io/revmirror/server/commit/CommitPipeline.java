@@ -93,10 +93,17 @@ public final class CommitPipeline {
    */
   public void submit(
       long clientId, Message request, ExtractedKeys extracted, ReplyReceiver receiver) {
-    scheduler.enqueue(
-        clientId,
-        request instanceof CommitRequest commit ? RequestSizes.estimateBytes(commit) : 0,
-        Operation.of(() -> handleRequest(clientId, request, extracted, receiver), receiver));
+    long requestBytes =
+        request instanceof CommitRequest commit ? RequestSizes.estimateBytes(commit) : 0;
+    Operation operation =
+        Operation.of(() -> handleRequest(clientId, request, extracted, receiver), receiver);
+    if (request instanceof CommitRequest commit
+        && requestBytes < BulkPacer.MIN_PACED_BYTES
+        && retries.tryExpediteRetry(commit)) {
+      scheduler.enqueueWithPriority(operation);
+    } else {
+      scheduler.enqueue(clientId, requestBytes, operation);
+    }
   }
 
   /** Runs {@code procedure}. The future fails with a {@link CommitException} or what it threw. */

@@ -6,7 +6,9 @@ import io.revmirror.protocol.runtime.Cancellable;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.server.validation.PendingState;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,8 @@ final class OperationScheduler {
 
   private final AdmissionQueue smallOperations = new AdmissionQueue();
   private final AdmissionQueue largeOperations = new AdmissionQueue();
+  private final Queue<Operation> priorityOperations = new ArrayDeque<>();
+  private final OverloadDetector overload = new OverloadDetector();
   private final Batcher batcher;
   private final PendingSessions sessions;
   private final PendingState pending;
@@ -63,17 +67,22 @@ final class OperationScheduler {
   void enqueue(long clientId, long requestBytes, Operation operation) {
     AdmissionQueue queue =
         requestBytes < BulkPacer.MIN_PACED_BYTES ? smallOperations : largeOperations;
+    long nowNanos = environment.nanoTime();
+    if (smallOperations.isEmpty()) {
+      overload.beginBacklog(nowNanos);
+    }
     if (closeRefusal != null) {
       operation.refuse(closeRefusal);
-    } else if (queue.offer(clientId, requestBytes, operation)) {
+    } else if (queue.offer(clientId, requestBytes, operation, nowNanos)) {
       scheduleTask();
     } else {
       operation.refuse(QUEUE_FULL);
     }
   }
 
+  /** Queues work that was admitted earlier, behind only other such work. */
   void enqueueWithPriority(Operation operation) {
-    smallOperations.addWithPriority(operation);
+    priorityOperations.add(operation);
     scheduleTask();
   }
 
@@ -88,6 +97,9 @@ final class OperationScheduler {
 
   void close(Failure refusal) {
     closeRefusal = refusal;
+    while (!priorityOperations.isEmpty()) {
+      priorityOperations.remove().refuse(refusal);
+    }
     for (AdmissionQueue queue : List.of(smallOperations, largeOperations)) {
       while (!queue.isEmpty()) {
         queue.removeNext().operation().refuse(refusal);
@@ -131,9 +143,11 @@ final class OperationScheduler {
     if (isActive() && findLargeDelayNanos() == 0) {
       executeLargeOperation();
     }
-    long deadlineNanos = environment.nanoTime() + MAX_TASK_NANOS;
-    while (isActive() && canExecuteSmall() && environment.nanoTime() - deadlineNanos < 0) {
-      executeNext(smallOperations);
+    long startNanos = environment.nanoTime();
+    while (isActive()
+        && canExecuteSmall()
+        && environment.nanoTime() - startNanos < MAX_TASK_NANOS) {
+      executeSmallOperation(startNanos);
     }
     if (isActive() && batcher.findProposalDelayNanos() == 0) {
       batcher.proposeOpenBatch(clockMillis);
@@ -148,17 +162,26 @@ final class OperationScheduler {
     if (largeOperations.isEmpty() || backfill.isStepDue()) {
       costBytes = backfill.executeStep();
     } else {
-      costBytes = executeNext(largeOperations);
+      AdmissionQueue.Entry entry = largeOperations.removeNext();
+      entry.operation().execute();
+      costBytes = entry.costBytes();
       backfill.addCredit(costBytes);
     }
     pacer.recordCommit(costBytes, startNanos);
     window.addOperation(pending.getRevision(), costBytes);
   }
 
-  private static long executeNext(AdmissionQueue queue) {
-    AdmissionQueue.Entry entry = queue.removeNext();
-    entry.operation().execute();
-    return entry.costBytes();
+  private void executeSmallOperation(long nowNanos) {
+    if (!priorityOperations.isEmpty()) {
+      priorityOperations.remove().execute();
+      return;
+    }
+    AdmissionQueue.Entry entry = smallOperations.removeNext();
+    if (overload.shouldRefuse(entry.arrivalNanos(), nowNanos)) {
+      entry.operation().refuse(QUEUE_FULL);
+    } else {
+      entry.operation().execute();
+    }
   }
 
   private boolean isActive() {
@@ -166,7 +189,7 @@ final class OperationScheduler {
   }
 
   private boolean canExecuteSmall() {
-    return !smallOperations.isEmpty() && batcher.hasCapacity();
+    return !(priorityOperations.isEmpty() && smallOperations.isEmpty()) && batcher.hasCapacity();
   }
 
   /**

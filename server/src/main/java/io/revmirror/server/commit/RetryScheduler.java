@@ -18,6 +18,7 @@ import io.revmirror.server.validation.PendingState;
 import io.revmirror.server.validation.RowChange;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -44,14 +45,13 @@ final class RetryScheduler {
   private static final int MAX_WAITER_COUNT = 1 << 16;
   private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  private record Grant(Reservation holder, Cancellable expiry) {}
-
   private final TreeMap<ReadRange, RetryQueue> queues = new TreeMap<>(RetryClaims.BY_START);
 
   /** The waiters whose turn has not begun. */
   private final Map<Long, RetryWaiter> waitersByArrivalIndex = new LinkedHashMap<>();
 
-  private final Map<Long, Grant> grantsByToken = new TreeMap<>();
+  private final Map<Long, Reservation> grantsByToken = new HashMap<>();
+  private final Map<Long, Cancellable> expiriesByToken = new HashMap<>();
   private final GrantDurations durations = new GrantDurations();
   private final PendingState pending;
   private final Batcher batcher;
@@ -105,6 +105,22 @@ final class RetryScheduler {
   }
 
   /**
+   * Returns true once for a current grant, whose retry must not wait behind new requests. The grant
+   * then lasts until it is redeemed.
+   */
+  boolean tryExpediteRetry(CommitRequest request) {
+    return cancelExpiry(request.grantToken());
+  }
+
+  private boolean cancelExpiry(long token) {
+    Cancellable expiry = expiriesByToken.remove(token);
+    if (expiry != null) {
+      expiry.cancel();
+    }
+    return expiry != null;
+  }
+
+  /**
    * Ends the turn that {@code request} is the retry of. Returns false if it has no current grant.
    */
   boolean redeemGrant(CommitRequest request) {
@@ -147,7 +163,8 @@ final class RetryScheduler {
 
   /** Refuses every waiting transaction and deferred write. */
   void close(Failure refusal) {
-    grantsByToken.values().forEach(grant -> grant.expiry().cancel());
+    expiriesByToken.values().forEach(Cancellable::cancel);
+    expiriesByToken.clear();
     grantsByToken.clear();
     waitersByArrivalIndex.values().forEach(waiter -> waiter.receiver().accept(refusal));
     for (RetryQueue queue : queues.values()) {
@@ -197,22 +214,23 @@ final class RetryScheduler {
     lastToken = token;
     Cancellable expiry =
         coreLoop.schedule(durations.getGrantNanos(waiter.sessionId()), () -> endTurn(token));
-    grantsByToken.put(token, new Grant(reservation, expiry));
+    grantsByToken.put(token, reservation);
+    expiriesByToken.put(token, expiry);
     RecentChange change = waiter.change();
     waiter.receiver().accept(new Conflict(change.space(), change.position(), revision, token));
   }
 
   private boolean endTurn(long token) {
-    Grant grant = grantsByToken.remove(token);
-    if (grant == null) {
+    Reservation holder = grantsByToken.remove(token);
+    if (holder == null) {
       return false;
     }
-    grant.expiry().cancel();
-    for (RetryQueue queue : grant.holder().queues()) {
+    cancelExpiry(token);
+    for (RetryQueue queue : holder.queues()) {
       queue.drainDeferredWrites().forEach(priorityLane);
     }
     // No new request runs before the priority lane is empty, so none is deferred in between.
-    priorityLane.accept(Operation.of(() -> releaseClaims(grant.holder()), _ -> {}));
+    priorityLane.accept(Operation.of(() -> releaseClaims(holder), _ -> {}));
     return true;
   }
 

@@ -70,6 +70,21 @@ class RetryGrantTest {
   }
 
   @Test
+  void grantedRetryOvertakesQueuedRequestsAndOutlastsItsExpiry() {
+    var conflict = submitConflicts(1).getFirst();
+    leader.getPipeline().setPaused(true);
+    var blindWrite = addDevice(session.beginTransaction()).submit();
+    var retry = submitRetry(conflict);
+
+    leader.advanceTime(Duration.ofSeconds(1));
+    leader.getPipeline().setPaused(false);
+    leader.commitAll();
+
+    long revision = ((Committed) retry.resultNow()).revision();
+    assertThat(blindWrite.resultNow()).isEqualTo(new Committed(revision + 1));
+  }
+
+  @Test
   void grantDoesNotSkipValidation() {
     Conflict conflict = (Conflict) submitConflicts(1).getFirst().resultNow();
     addDevice(session.beginTransactionAt(staleRevision).readEntry(byOwner, "acme"))
