@@ -32,11 +32,6 @@
       <version>8.5.18</version>
     </dependency>
     <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-rng-sampling</artifactId>
-      <version>1.6</version>
-    </dependency>
-    <dependency>
       <groupId>com.googlecode.cqengine</groupId>
       <artifactId>cqengine</artifactId>
       <version>3.6.0</version>

@@ -8,7 +8,7 @@ public enum RecordType {
   ROUTE("routes", "region", "reg", 100, 0.01),
   PERMISSION("permissions", "subject", "usr", 5, 0.0001);
 
-  private static final int ENTRY_DIGITS = 8;
+  static final int ENTRY_DIGITS = 8;
 
   private final String keyPrefix;
   private final String indexedField;

@@ -16,7 +16,7 @@ import java.util.random.RandomGenerator;
  */
 public final class TableLayout {
   private static final int KEY_DIGITS = 12;
-  private static final HexFormat HEX = HexFormat.of();
+  private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(US_ASCII);
 
   /** A prime above any record count, so multiplication by it permutes the records. */
   private static final long RANK_MULTIPLIER = 2_654_435_761L;
@@ -35,6 +35,7 @@ public final class TableLayout {
   private final double sizeExponent;
   private final long keyStride;
   private final byte[] keyPrefix;
+  private final byte[] entryNamePrefix;
 
   TableLayout(RecordType type, long seed, int recordCount, int firstRowId, int firstEntryId) {
     this.type = type;
@@ -47,6 +48,7 @@ public final class TableLayout {
     sizeExponent = Math.min(1, -Math.log(type.largestEntryShare) / Math.log(populatedEntryCount));
     keyStride = (1L << (4 * KEY_DIGITS)) / (2L * recordCount + 1);
     keyPrefix = type.getKeyPrefix().getBytes(US_ASCII);
+    entryNamePrefix = type.entryNamePrefix.getBytes(US_ASCII);
   }
 
   public RecordType getType() {
@@ -121,12 +123,16 @@ public final class TableLayout {
     long identifier =
         (rowId - firstRowId) * keyStride
             + Math.unsignedMultiplyHigh(Mixer.deriveSeed(seed, rowId), keyStride);
-    byte[] key = Arrays.copyOf(keyPrefix, keyPrefix.length + KEY_DIGITS);
-    for (int index = key.length - 1; index >= keyPrefix.length; index--) {
-      key[index] = (byte) HEX.toLowHexDigit((int) identifier);
-      identifier >>>= 4;
+    return appendHexDigits(keyPrefix, identifier, KEY_DIGITS);
+  }
+
+  /** Uses a table, because {@code HexFormat} has an unpredictable branch for each digit. */
+  private static byte[] appendHexDigits(byte[] prefix, long number, int digitCount) {
+    byte[] text = Arrays.copyOf(prefix, prefix.length + digitCount);
+    for (int digit = 0; digit < digitCount; digit++) {
+      text[text.length - 1 - digit] = HEX_DIGITS[(int) (number >>> (4 * digit)) & 0xF];
     }
-    return key;
+    return text;
   }
 
   /** The inverse of {@link #createKey}. */
@@ -137,7 +143,9 @@ public final class TableLayout {
 
   /** Returns the value of the indexed field for members of {@code entryId}. */
   public String getEntryName(int entryId) {
-    return type.entryNamePrefix + HEX.toHexDigits(entryId * ENTRY_MULTIPLIER);
+    int identifier = entryId * ENTRY_MULTIPLIER;
+    return new String(
+        appendHexDigits(entryNamePrefix, identifier, RecordType.ENTRY_DIGITS), US_ASCII);
   }
 
   /** Returns the entry named in a {@code value} from {@link #createValue}. */

@@ -1,20 +1,20 @@
 package io.revmirror.bench.data;
 
+import static io.revmirror.bench.data.ZipfSampler.EXPONENT;
+
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
-import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
 
 /**
  * Samples zero-based ranks from a Zipf distribution with exponent 0.99. The probability mass of a
  * rank above {@code maxProbability} is spread uniformly over all ranks. Not thread-safe.
  */
 public final class ZipfRanks {
-  private static final double EXPONENT = 0.99;
+
   private static final int SUMMED_TERM_COUNT = 1_000;
 
   private final RandomGenerator random;
-  private final DiscreteSampler sampler;
+  private final ZipfSampler sampler;
   private final int rankCount;
   private final double maxWeight;
   private final double lastCappedRank;
@@ -23,14 +23,14 @@ public final class ZipfRanks {
   public ZipfRanks(RandomGenerator random, int rankCount, double maxProbability) {
     this.random = random;
     this.rankCount = rankCount;
-    sampler = RejectionInversionZipfSampler.of(random::nextLong, rankCount, EXPONENT);
+    sampler = new ZipfSampler(rankCount);
     // Each rank receives less than 1 / rankCount from the redistribution.
     maxWeight = Math.max(0, maxProbability - 1.0 / rankCount) * sumWeights(rankCount);
     lastCappedRank = Math.pow(maxWeight, -1 / EXPONENT);
   }
 
   public int sampleRank() {
-    int rank = sampler.sample();
+    int rank = sampler.sampleRank(random);
     if (rank <= lastCappedRank && random.nextDouble() * Math.pow(rank, -EXPONENT) >= maxWeight) {
       return random.nextInt(rankCount);
     }

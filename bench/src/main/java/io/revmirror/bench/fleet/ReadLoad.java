@@ -7,8 +7,8 @@ import io.revmirror.bench.worker.Worker;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
- * Paces one mirror's reads on one thread. Every millisecond it notes the revision that a default
- * read shows, which gives propagation, then issues the reads that are due and sleeps.
+ * Paces one mirror's reads on one thread. Every 2 ms it notes the revision that a default read
+ * shows, which gives propagation, then issues the reads that are due and sleeps.
  */
 public final class ReadLoad {
   static final String ANSWERED_COUNT = "answeredReadCount";
@@ -18,10 +18,11 @@ public final class ReadLoad {
   static final String VISIBLE_REVISIONS = "visibleRevisions";
   static final String VISIBLE_SINCE_NANOS = "visibleSinceNanos";
 
-  private static final long TICK_NANOS = Timing.NANOS_PER_MILLISECOND;
+  /** Each tick costs about 50 microseconds, for the wake-up and for reloading code and roots. */
+  private static final long TICK_NANOS = 2 * Timing.NANOS_PER_MILLISECOND;
 
   /** Reads that are overdue by more than this are skipped, which lowers the reported rate. */
-  private static final long MAX_BACKLOG_NANOS = 100 * TICK_NANOS;
+  private static final long MAX_BACKLOG_NANOS = 100 * Timing.NANOS_PER_MILLISECOND;
 
   private final Worker worker;
   private final PhaseRecorder recorder;
@@ -45,7 +46,7 @@ public final class ReadLoad {
 
   /** Reads until the phase ends, then waits for one fresh read. */
   public void issueReads() throws Exception {
-    // The mirrors' ticks are spread over the millisecond, as independent servers' would be.
+    // The mirrors' ticks are spread evenly, as independent servers' would be.
     long tickNanos = TICK_NANOS * worker.getSetup().roleIndex() / worker.getSetup().roleCount();
     while (tickNanos < phase.durationNanos()) {
       phase.sleepUntil(tickNanos);
