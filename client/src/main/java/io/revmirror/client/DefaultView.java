@@ -26,8 +26,7 @@ class DefaultView implements View {
 
   @Override
   public final Optional<byte[]> get(byte[] key) {
-    StoredRow row = source.getRow(key);
-    return row == null ? Optional.empty() : Optional.of(row.value());
+    return Optional.ofNullable(source.getValue(key));
   }
 
   @Override

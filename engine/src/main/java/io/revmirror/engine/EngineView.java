@@ -3,6 +3,7 @@ package io.revmirror.engine;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.KeyRange;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows and indexes of one revision. Any number of threads may read from a view, and any thread
@@ -27,6 +28,9 @@ public interface EngineView extends RowReader, AutoCloseable {
 
   /** Returns the total length of all keys and values. */
   long getDataBytes();
+
+  /** Returns the value of {@link #getRow} alone, or null if the row is absent. */
+  byte @Nullable [] getValue(byte[] key);
 
   /** Returns the {@code modRevision} of the row without copying it, or 0 if it is absent. */
   long getModRevision(byte[] key);

@@ -123,6 +123,7 @@ class EngineModelTest {
     StoredRow expected = model.rows.get(key);
     view.prefetchRows(List.of(key, new byte[] {7}));
     assertThat(view.getRow(key)).isEqualTo(expected);
+    assertThat(view.getValue(key)).isEqualTo(expected == null ? null : expected.value());
     assertThat(view.getModRevision(key)).isEqualTo(expected == null ? 0 : expected.modRevision());
     model.assertRowRange(view, history.nextKeyRange(), random.nextBoolean(), random.nextInt(80));
     model.assertIndexRange(

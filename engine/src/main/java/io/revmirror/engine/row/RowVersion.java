@@ -24,7 +24,6 @@ public final class RowVersion {
 
   private static final int KEY_OFFSET = VersionHeader.HEADER_BYTES;
   private static final int NUMBER_LENGTH_BITS = 3;
-  private static final int TYPICAL_VERSION_BYTES = 180;
 
   private RowVersion() {}
 
@@ -77,7 +76,7 @@ public final class RowVersion {
     NativeMemory.prefetchLine(start);
     NativeMemory.prefetchLine(start + CACHE_LINE_BYTES);
     NativeMemory.prefetchLine(start + 2 * CACHE_LINE_BYTES);
-    NativeMemory.prefetchLine(start + TYPICAL_VERSION_BYTES - Integer.BYTES);
+    NativeMemory.prefetchLine(start + 3 * CACHE_LINE_BYTES);
   }
 
   /** Starts loading the length and the first bytes of the key. */
@@ -108,11 +107,15 @@ public final class RowVersion {
     return NativeMemory.copyToNewArray(version + KEY_OFFSET, getKeyLength(version));
   }
 
+  public static byte[] copyValue(long version) {
+    return NativeMemory.copyToNewArray(
+        version + KEY_OFFSET + getKeyLength(version), getValueLength(version));
+  }
+
   /** Returns a heap copy that shares {@code key}, which must equal the version's key. */
   public static StoredRow copyRow(long version, byte[] key) {
-    long valueStart = version + KEY_OFFSET + key.length;
-    byte[] value = NativeMemory.copyToNewArray(valueStart, getValueLength(version));
-    long valueEnd = valueStart + value.length;
+    byte[] value = copyValue(version);
+    long valueEnd = version + KEY_OFFSET + key.length + value.length;
     long modRevision = getModRevision(version);
     long createRevision = modRevision - getNumber(valueEnd);
     return new StoredRow(key, value, createRevision, modRevision, getNextNumber(valueEnd));

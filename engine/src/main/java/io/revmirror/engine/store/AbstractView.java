@@ -116,6 +116,18 @@ abstract sealed class AbstractView implements EngineView permits PinnedView, Wri
   }
 
   @Override
+  public final byte @Nullable [] getValue(byte[] key) {
+    EngineState state = getState();
+    beginAccess(state);
+    try {
+      long version = findVersion(key, state.revision());
+      return version == NULL ? null : RowVersion.copyValue(version);
+    } finally {
+      endAccess();
+    }
+  }
+
+  @Override
   public final long getModRevision(byte[] key) {
     EngineState state = getState();
     beginAccess(state);
@@ -209,9 +221,14 @@ abstract sealed class AbstractView implements EngineView permits PinnedView, Wri
   }
 
   final TreeCursor openCursor(EngineState state, long root, KeyRange range, boolean reverse) {
+    return openCursor(state, root, range, reverse, Long.MAX_VALUE);
+  }
+
+  private TreeCursor openCursor(
+      EngineState state, long root, KeyRange range, boolean reverse, long limit) {
     beginAccess(state);
     try {
-      return TreeCursor.openRange(root, range, reverse, getRowIds());
+      return TreeCursor.openRange(root, range, reverse, limit, getRowIds());
     } finally {
       endAccess();
     }
@@ -220,8 +237,9 @@ abstract sealed class AbstractView implements EngineView permits PinnedView, Wri
   private void scanTree(
       long root, KeyRange range, boolean reverse, long limit, IndexMemberVisitor visitor) {
     EngineState state = getState();
-    TreeCursor cursor = openCursor(state, root, range, reverse);
+    TreeCursor cursor = openCursor(state, root, range, reverse, limit);
     RowScanner scanner = new RowScanner(this, state, cursor, state.revision(), limit);
+
     StoredRow row = scanner.nextRow();
     while (row != null && visitor.visitMember(scanner.getIndexKey(), row)) {
       row = scanner.nextRow();

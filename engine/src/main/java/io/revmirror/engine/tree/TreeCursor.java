@@ -3,10 +3,14 @@ package io.revmirror.engine.tree;
 import io.revmirror.engine.memory.NativeMemory;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.row.RowIdTable;
+import org.jspecify.annotations.Nullable;
 
 /** Iterates over a range of a tree's members in either direction, without reading their rows. */
 public final class TreeCursor {
   private static final byte[] EMPTY_KEY = new byte[0];
+
+  /** A scan this short usually ends in its first leaf, and needs no path to its range's end. */
+  private static final int MAX_SINGLE_LEAF_LIMIT = 32;
 
   /** The lowest node that contains the range. All ranks are relative to it. */
   private final long subtree;
@@ -39,21 +43,25 @@ public final class TreeCursor {
     return new TreeCursor(root, fromRank, TreeNode.getMemberCount(root), false);
   }
 
-  /** Descends once for both bounds of {@code range}, until they are in different children. */
+  /**
+   * Returns a cursor over {@code range}, which may end once it has passed {@code limit} members.
+   */
   public static TreeCursor openRange(
-      long root, KeyRange range, boolean reverse, RowIdTable rowIds) {
+      long root, KeyRange range, boolean reverse, long limit, RowIdTable rowIds) {
     Position from = Position.of(range.from());
     byte[] toExclusive = range.toExclusive();
-    long node = root;
-    int toRank;
-    if (toExclusive == null) {
-      toRank = TreeNode.getMemberCount(root);
-    } else {
-      Position to = Position.of(toExclusive);
-      node = findCommonSubtree(root, from, to);
-      toRank = TreeSearch.countMembersBelow(node, to, rowIds);
+    Position to = toExclusive == null ? null : Position.of(toExclusive);
+    if (!reverse && limit <= MAX_SINGLE_LEAF_LIMIT) {
+      long leaf = TreeSearch.findLeaf(root, from);
+      int fromRank = TreeSearch.countLeafMembersBelow(leaf, from, rowIds);
+      int toRank = findEndRank(leaf, to, rowIds);
+      if (toRank < TreeNode.getMemberCount(leaf) || toRank - fromRank >= limit) {
+        return new TreeCursor(leaf, fromRank, toRank, false);
+      }
     }
-    return new TreeCursor(node, TreeSearch.countMembersBelow(node, from, rowIds), toRank, reverse);
+    long subtree = to == null ? root : findCommonSubtree(root, from, to);
+    int fromRank = TreeSearch.countMembersBelow(subtree, from, rowIds);
+    return new TreeCursor(subtree, fromRank, findEndRank(subtree, to, rowIds), reverse);
   }
 
   /** On entering each leaf, prefetches its rows' entries of {@code table}, an array by row id. */
@@ -116,6 +124,13 @@ public final class TreeCursor {
     }
   }
 
+  private static int findEndRank(long node, @Nullable Position to, RowIdTable rowIds) {
+    return to == null
+        ? TreeNode.getMemberCount(node)
+        : TreeSearch.countMembersBelow(node, to, rowIds);
+  }
+
+  /** Descends once for both bounds, until they are in different children. */
   private static long findCommonSubtree(long root, Position from, Position to) {
     long node = root;
     while (!TreeNode.isLeaf(node)) {

@@ -31,6 +31,15 @@ final class TreeSearch {
     return rank + countLeafMembersBelow(node, position, rowIds);
   }
 
+  static long findLeaf(long root, Position position) {
+    TreeNode.prefetchNode(root, 1);
+    long node = root;
+    while (!TreeNode.isLeaf(node)) {
+      node = loadChild(node, findChildEntry(node, position));
+    }
+    return node;
+  }
+
   static long loadChild(long branch, int entry) {
     long child = TreeNode.getChild(branch, entry);
     TreeNode.prefetchNode(child, TreeNode.getHeight(branch) - 1);

@@ -28,6 +28,11 @@ public interface RowSource {
 
   @Nullable StoredRow getRow(byte[] key);
 
+  default byte @Nullable [] getValue(byte[] key) {
+    StoredRow row = getRow(key);
+    return row == null ? null : row.value();
+  }
+
   /** Visits at most {@code limit} members of {@code space} in order of position. */
   void scanMembers(
       int space, KeyRange range, boolean reverse, long limit, IndexMemberVisitor visitor);

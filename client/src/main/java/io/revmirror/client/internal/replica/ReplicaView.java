@@ -45,6 +45,15 @@ final class ReplicaView implements SourceView {
   }
 
   @Override
+  public byte @Nullable [] getValue(byte[] key) {
+    try {
+      return view.getValue(key);
+    } catch (ViewExpiredException e) {
+      throw createExpiredFailure(e);
+    }
+  }
+
+  @Override
   public void scanMembers(
       int space, KeyRange range, boolean reverse, long limit, IndexMemberVisitor visitor) {
     try {
