@@ -37,6 +37,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -114,15 +115,11 @@ public final class AdminClient implements AutoCloseable {
    * node has done so. The other nodes do so when they catch up.
    */
   public CompletableFuture<Long> compact(Duration timeout) {
-    long deadlineNanos = caller.getDeadlineNanos(timeout);
-    return callLeader(new CheckpointRequest(true), Committed.class, timeout)
-        .thenCompose(
-            mark ->
-                caller.retryUntil(
-                    deadlineNanos,
-                    () ->
-                        getStatus()
-                            .thenApply(status -> requireCompacted(status, mark.revision()))));
+    return runAfterCheckpoint(
+        new CheckpointRequest(true),
+        timeout,
+        (status, revision) ->
+            CompletableFuture.completedFuture(requireCompacted(status, revision)));
   }
 
   /**
@@ -226,16 +223,10 @@ public final class AdminClient implements AutoCloseable {
    * replaced only once the new content is complete, verified and synced.
    */
   public CompletableFuture<SnapshotManifest> backup(Path backupFile, Duration timeout) {
-    long deadlineNanos = caller.getDeadlineNanos(timeout);
-    return callLeader(new CheckpointRequest(false), Committed.class, timeout)
-        .thenCompose(
-            mark ->
-                caller.retryUntil(
-                    deadlineNanos,
-                    () ->
-                        getStatus()
-                            .thenCompose(
-                                status -> downloadSnapshot(status, mark.revision(), backupFile))));
+    return runAfterCheckpoint(
+        new CheckpointRequest(false),
+        timeout,
+        (status, revision) -> downloadSnapshot(status, revision, backupFile));
   }
 
   @Override
@@ -249,6 +240,23 @@ public final class AdminClient implements AutoCloseable {
 
   private CompletableFuture<NodeReport> findLeader() {
     return getStatus().thenApply(AdminClient::requireLeader);
+  }
+
+  /**
+   * Requests a checkpoint, then retries {@code step} with a new status and the checkpoint's
+   * revision.
+   */
+  private <T> CompletableFuture<T> runAfterCheckpoint(
+      CheckpointRequest request,
+      Duration timeout,
+      BiFunction<ClusterStatus, Long, CompletableFuture<T>> step) {
+    long deadlineNanos = caller.getDeadlineNanos(timeout);
+    return callLeader(request, Committed.class, timeout)
+        .thenCompose(
+            mark ->
+                caller.retryUntil(
+                    deadlineNanos,
+                    () -> getStatus().thenCompose(status -> step.apply(status, mark.revision()))));
   }
 
   private <T extends Message> CompletableFuture<T> callLeader(
