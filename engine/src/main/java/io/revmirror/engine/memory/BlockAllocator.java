@@ -3,6 +3,7 @@ package io.revmirror.engine.memory;
 import static io.revmirror.engine.memory.NativeMemory.NULL;
 import static io.revmirror.engine.memory.NativeMemory.getInt;
 import static io.revmirror.engine.memory.NativeMemory.putInt;
+import static io.revmirror.engine.memory.NativeRegions.HUGE_PAGE_BYTES;
 
 import java.util.HashMap;
 import java.util.Map;
@@ -30,9 +31,11 @@ public final class BlockAllocator {
   private static final int MAX_REGION_BYTES = 32 << 20;
   private static final int MAX_CACHED_BYTES = 4 << 20;
   private static final int ALLOCATED_BYTES_PER_CACHED_BYTE = 16;
+  private static final int PREFAULT_INTERVAL_BYTES = 256 << 10;
 
   private final FreeLists freeLists = new FreeLists();
   private final BlockCache cache = new BlockCache();
+  private final RegionPrefaulter prefaulter = new RegionPrefaulter();
   private final Map<Long, Integer> regionSizes = new HashMap<>();
   private long newestRegion;
   private long reservedBytes;
@@ -114,6 +117,9 @@ public final class BlockAllocator {
       block = addRegion(size);
     }
     int availableBytes = getBlockBytes(block);
+    if (block / PREFAULT_INTERVAL_BYTES != (block + size) / PREFAULT_INTERVAL_BYTES) {
+      prefaultAhead(block + size, availableBytes - size);
+    }
     freeLists.removeBlock(block, availableBytes);
     if (availableBytes - size >= MIN_BLOCK_BYTES) {
       addFreeBlock(block + size, availableBytes - size);
@@ -124,6 +130,21 @@ public final class BlockAllocator {
     setHeader(block, size);
     allocatedBytes += size;
     return block;
+  }
+
+  /** Prefaults the start of a free range, and a further region if no large block will remain. */
+  private void prefaultAhead(long freeAddress, int freeBytes) {
+    if (reservedBytes < HUGE_PAGE_BYTES) {
+      return;
+    }
+    if (freeLists.findBlock(HUGE_PAGE_BYTES) == NULL) {
+      prefaulter.prepareRegion(getNextRegionBytes());
+    }
+    RegionPrefaulter.prefaultRange(freeAddress, Math.min(freeBytes, HUGE_PAGE_BYTES));
+  }
+
+  private int getNextRegionBytes() {
+    return Math.clamp(Long.highestOneBit(reservedBytes), MIN_REGION_BYTES, MAX_REGION_BYTES);
   }
 
   private void evictCachedBlocks(long maxCachedBytes) {
@@ -160,10 +181,8 @@ public final class BlockAllocator {
   /** Doubles the reserved memory, up to the maximum region size, and returns the new free block. */
   private long addRegion(int minBlockBytes) {
     int regionBytes =
-        Math.max(
-            Math.clamp(Long.highestOneBit(reservedBytes), MIN_REGION_BYTES, MAX_REGION_BYTES),
-            2 * Integer.highestOneBit(getRegionBytes(minBlockBytes)));
-    newestRegion = NativeRegions.allocateRegion(regionBytes);
+        Math.max(getNextRegionBytes(), 2 * Integer.highestOneBit(getRegionBytes(minBlockBytes)));
+    newestRegion = prefaulter.takeRegion(regionBytes);
     regionSizes.put(newestRegion, regionBytes);
     reservedBytes += regionBytes;
     long block = newestRegion + ALIGNMENT;
@@ -194,6 +213,7 @@ public final class BlockAllocator {
   }
 
   private void clearRegions() {
+    prefaulter.freeSpareRegion();
     regionSizes.clear();
     reservedBytes = 0;
     allocatedBytes = 0;

@@ -12,8 +12,13 @@ import java.lang.invoke.MethodHandle;
  * region, which makes all of it resident, in small pages, before {@code madvise} can be called.
  */
 public final class NativeRegions {
-  private static final long HUGE_PAGE_BYTES = 2 << 20;
+  static final int HUGE_PAGE_BYTES = 2 << 20;
+
+  /** A multiple of the base page size on x86-64 and AArch64. */
+  private static final int PAGE_ALIGNMENT_BYTES = 64 << 10;
+
   private static final int MADV_HUGEPAGE = 14;
+  private static final int MADV_POPULATE_WRITE = 23;
 
   private static final MethodHandle ALIGNED_ALLOC =
       linkFunction("aligned_alloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
@@ -41,6 +46,17 @@ public final class NativeRegions {
       throw new OutOfMemoryError("cannot allocate " + alignedBytes + " bytes of off-heap memory");
     }
     return address;
+  }
+
+  /** Faults in the pages of a range without changing them. Does nothing if it is not mapped. */
+  static void populatePages(long address, long sizeBytes) {
+    long alignedAddress = address & -PAGE_ALIGNMENT_BYTES;
+    try {
+      MADVISE.invokeExact(
+          alignedAddress, address + sizeBytes - alignedAddress, MADV_POPULATE_WRITE);
+    } catch (Throwable e) {
+      throw new IllegalStateException("the call to madvise failed", e);
+    }
   }
 
   /** Frees a result of {@link #allocateRegion}; does nothing for {@link NativeMemory#NULL}. */

@@ -1,0 +1,53 @@
+package io.revmirror.engine.memory;
+
+import static io.revmirror.engine.memory.NativeRegions.HUGE_PAGE_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+class RegionPrefaulterTest {
+  private static final int PAGE_BYTES = 4096;
+
+  @Test
+  @EnabledOnOs(value = OS.LINUX, architectures = "amd64")
+  void pagesAheadOfTheLastAllocationBecomeResident() {
+    BlockAllocator allocator = new BlockAllocator();
+    int blockBytes = 1 << 20;
+    for (int count = 0; count < 40; count++) {
+      allocator.allocateBlock(blockBytes);
+    }
+    long unallocatedAddress = allocator.allocateBlock(blockBytes) + blockBytes + HUGE_PAGE_BYTES;
+
+    await().until(() -> isResident(unallocatedAddress));
+    allocator.freeAllRegions();
+  }
+
+  @Test
+  void populatingKeepsTheContent() {
+    byte[] content = new byte[HUGE_PAGE_BYTES];
+    new SplittableRandom(1).nextBytes(content);
+    long region = NativeRegions.allocateRegion(content.length);
+    NativeMemory.copyFromArray(content, 0, region, content.length);
+
+    NativeRegions.populatePages(region + 1, content.length - 1);
+
+    assertThat(NativeMemory.copyToNewArray(region, content.length)).isEqualTo(content);
+    NativeRegions.freeRegion(region);
+  }
+
+  /** Bit 63 of a little-endian pagemap entry is set for a resident page. */
+  private static boolean isResident(long address) throws IOException {
+    try (RandomAccessFile pagemap = new RandomAccessFile("/proc/self/pagemap", "r")) {
+      byte[] entry = new byte[Long.BYTES];
+      pagemap.seek(address / PAGE_BYTES * Long.BYTES);
+      pagemap.readFully(entry);
+      return entry[Long.BYTES - 1] < 0;
+    }
+  }
+}
