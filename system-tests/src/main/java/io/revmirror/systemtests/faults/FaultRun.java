@@ -8,6 +8,7 @@ import io.revmirror.systemtests.faults.inject.FaultInjector;
 import io.revmirror.systemtests.faults.inject.FaultType;
 import io.revmirror.systemtests.faults.testbed.ClusterAddress;
 import io.revmirror.systemtests.faults.testbed.Fleet;
+import io.revmirror.systemtests.faults.testbed.LoadSettings;
 import io.revmirror.systemtests.faults.testbed.ProxiedCluster;
 import io.revmirror.systemtests.faults.testbed.RunSettings;
 import java.io.IOException;
@@ -21,16 +22,21 @@ final class FaultRun {
 
   /** Starts a local cluster, and injects {@code faultCount} faults of the given {@code types}. */
   static void runOnLocalCluster(
-      RunSettings settings, List<FaultType> types, int faultCount, Verdict verdict)
+      RunSettings settings,
+      LoadSettings load,
+      List<FaultType> types,
+      int faultCount,
+      Duration faultDelay,
+      Verdict verdict)
       throws IOException, InterruptedException {
     try (ProxiedCluster cluster = new ProxiedCluster(settings);
-        Fleet fleet = new Fleet(settings, cluster.getAddress())) {
+        Fleet fleet = new Fleet(settings, load, cluster.getAddress())) {
       cluster.startNodes();
       fleet.startWorkers();
       FaultInjector injector = new FaultInjector(cluster, fleet);
       long startNanos = System.nanoTime();
       try {
-        injector.injectFaults(types, faultCount, settings.seed());
+        injector.injectFaults(types, faultCount, faultDelay, settings.seed());
         verdict.addStatistic(
             "seconds under faults", NANOSECONDS.toSeconds(System.nanoTime() - startNanos));
         cluster.getNodes().forEach(cluster::waitUntilReady);
@@ -56,15 +62,19 @@ final class FaultRun {
 
   /** Records clients for {@code duration}, while someone else injects faults into the cluster. */
   static void runOnExternalCluster(
-      RunSettings settings, ClusterAddress address, Duration duration, Verdict verdict)
+      RunSettings settings,
+      LoadSettings load,
+      ClusterAddress address,
+      Duration duration,
+      Verdict verdict)
       throws IOException, InterruptedException {
-    try (Fleet fleet = new Fleet(settings, address)) {
+    try (Fleet fleet = new Fleet(settings, load, address)) {
       fleet.startWorkers();
       System.err.println("Recording for " + duration.toSeconds() + " s; inject faults now.");
       Thread.sleep(duration);
       fleet.stopLoad();
       fleet.checkHistory(verdict);
-      fleet.getInspector().dropIndex(Items.OWNER);
+      fleet.getPermanentFields().forEach(fleet.getInspector()::dropIndex);
       fleet.getInspector().dropIndex(Items.COLOR);
     }
   }

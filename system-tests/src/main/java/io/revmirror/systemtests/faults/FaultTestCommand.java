@@ -12,11 +12,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The command behind {@code bin/fault-test}. */
@@ -30,14 +32,16 @@ public final class FaultTestCommand implements Callable<Integer> {
   @Option(names = "--faults", description = "Number of faults to inject.")
   int faultCount = 100;
 
-  @Option(names = "--rate", description = "Transactions per second offered by all mirrors.")
-  int transactionsPerSecond = 6000;
-
   @Option(names = "--seed", description = "Seed of the faults and the workload.")
   long seed = 1;
 
-  @Option(names = "--mirrors", description = "Number of mirror processes, at least 2.")
-  int mirrorCount = 4;
+  @Mixin LoadOptions load = new LoadOptions();
+
+  @Option(
+      names = "--fault-delay-seconds",
+      description =
+          "Delay before each fault of each of the four fault threads, in which the rate recovers.")
+  int faultDelaySeconds;
 
   @Option(
       names = "--faults-per-cluster",
@@ -49,8 +53,17 @@ public final class FaultTestCommand implements Callable<Integer> {
       names = "--types",
       split = ",",
       paramLabel = "TYPE",
-      description = "Fault types to inject.")
-  List<FaultType> types = List.of(FaultType.values());
+      description = "Inject only these of ${COMPLETION-CANDIDATES}.")
+  @Nullable List<FaultType> types;
+
+  @Option(
+      names = "--operations",
+      description =
+          "Also replace nodes, transfer the leadership, restore backups and, with --tls, send forbidden requests.")
+  boolean includesOperations;
+
+  @Option(names = "--tls", description = "Use mutual TLS on every link.")
+  boolean usesTls;
 
   @Option(names = "--faketime", description = "The libfaketime library, for wall-clock steps.")
   Path faketimeLibrary = Path.of("/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1");
@@ -70,6 +83,12 @@ public final class FaultTestCommand implements Callable<Integer> {
   @Nullable String endpoints;
 
   @Option(
+      names = "--etcd-endpoints",
+      description =
+          "With --endpoints: the etcd API of that cluster. With TLS, every node's certificate must name the first host.")
+  @Nullable String etcdEndpoints;
+
+  @Option(
       names = "--tls-dir",
       description = "With --endpoints: the directory of an admin certificate.")
   @Nullable Path tlsDirectory;
@@ -87,15 +106,9 @@ public final class FaultTestCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (mirrorCount < 2 || faultCount < 1 || faultsPerCluster < 1 || transactionsPerSecond < 1) {
-      System.err.println(
-          "--mirrors must be at least 2; --faults, --faults-per-cluster and --rate at least 1.");
-      return 2;
-    }
-    if (endpoints == null && !skipsClockSteps && !Files.exists(faketimeLibrary)) {
-      System.err.println(
-          faketimeLibrary
-              + " does not exist. Install libfaketime, or pass --faketime or --no-clock-steps.");
+    Optional<String> problem = load.findProblem().or(this::findProblem);
+    if (problem.isPresent()) {
+      System.err.println(problem.get());
       return 2;
     }
     Path directory =
@@ -107,9 +120,14 @@ public final class FaultTestCommand implements Callable<Integer> {
       runLocalClusters(directory, verdict);
     } else {
       ClusterAddress address =
-          new ClusterAddress(Endpoint.parseList(endpoints), List.of(), tlsDirectory, _ -> Map.of());
+          new ClusterAddress(
+              Endpoint.parseList(endpoints),
+              etcdEndpoints == null ? List.of() : Endpoint.parseList(etcdEndpoints),
+              tlsDirectory,
+              _ -> Map.of());
       FaultRun.runOnExternalCluster(
-          new RunSettings(directory, mirrorCount, transactionsPerSecond, seed, null),
+          new RunSettings(directory, seed, null, tlsDirectory != null),
+          load.createSettings(etcdEndpoints != null),
           address,
           Duration.ofSeconds(durationSeconds),
           verdict);
@@ -122,11 +140,36 @@ public final class FaultTestCommand implements Callable<Integer> {
     return 0;
   }
 
+  private Optional<String> findProblem() {
+    if (faultCount < 1 || faultsPerCluster < 1 || faultDelaySeconds < 0) {
+      return Optional.of(
+          "--faults and --faults-per-cluster must be at least 1; --fault-delay-seconds at least 0.");
+    }
+    if (endpoints == null && !skipsClockSteps && !Files.exists(faketimeLibrary)) {
+      return Optional.of(
+          faketimeLibrary
+              + " does not exist. Install libfaketime, or pass --faketime or --no-clock-steps.");
+    }
+    if (listEnabledTypes().isEmpty()) {
+      return Optional.of("--types " + types + " needs --tls or clock steps.");
+    }
+    return Optional.empty();
+  }
+
+  private List<FaultType> listEnabledTypes() {
+    List<FaultType> defaultTypes =
+        includesOperations ? List.of(FaultType.values()) : FaultType.listFailures();
+    return (types == null ? defaultTypes : types)
+        .stream()
+            .filter(type -> !(skipsClockSteps && type.needsFaketime()))
+            .filter(type -> usesTls || !type.needsTls())
+            .toList();
+  }
+
   private void runLocalClusters(Path directory, Verdict verdict)
       throws IOException, InterruptedException {
     Random seeds = new Random(seed);
-    List<FaultType> enabledTypes =
-        types.stream().filter(type -> !(skipsClockSteps && type.needsFaketime())).toList();
+
     for (int remaining = faultCount;
         remaining > 0 && verdict.isClean();
         remaining -= faultsPerCluster) {
@@ -134,12 +177,16 @@ public final class FaultTestCommand implements Callable<Integer> {
       RunSettings settings =
           new RunSettings(
               Files.createDirectory(directory),
-              mirrorCount,
-              transactionsPerSecond,
               seeds.nextLong(),
-              skipsClockSteps ? null : faketimeLibrary);
+              skipsClockSteps ? null : faketimeLibrary,
+              usesTls);
       FaultRun.runOnLocalCluster(
-          settings, enabledTypes, Math.min(remaining, faultsPerCluster), verdict);
+          settings,
+          load.createSettings(true),
+          listEnabledTypes(),
+          Math.min(remaining, faultsPerCluster),
+          Duration.ofSeconds(faultDelaySeconds),
+          verdict);
       System.err.println("Checked " + verdict.getStatistic("faults") + " faults.");
     }
   }

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.revmirror.systemtests.faults.check.Promise;
 import io.revmirror.systemtests.faults.check.Verdict;
 import io.revmirror.systemtests.faults.history.Items;
+import io.revmirror.systemtests.faults.history.KeySpace;
 import io.revmirror.systemtests.faults.inject.FaultInjector;
 import io.revmirror.systemtests.faults.inject.FaultType;
 import io.revmirror.systemtests.faults.testbed.Fleet;
+import io.revmirror.systemtests.faults.testbed.LoadSettings;
 import io.revmirror.systemtests.faults.testbed.ProxiedCluster;
 import io.revmirror.systemtests.faults.testbed.ProxyNetwork;
 import io.revmirror.systemtests.faults.testbed.RunSettings;
@@ -20,7 +22,6 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,9 +45,10 @@ final class PromiseTest {
   @BeforeAll
   static void startProcesses(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
       throws IOException {
-    RunSettings settings = new RunSettings(directory, 2, 300, SEED, null);
+    RunSettings settings = new RunSettings(directory, SEED, null, false);
     cluster = new ProxiedCluster(settings);
-    fleet = new Fleet(settings, cluster.getAddress());
+    fleet =
+        new Fleet(settings, new LoadSettings(2, 1, 300, new KeySpace(1, 0)), cluster.getAddress());
     cluster.startNodes();
     fleet.startWorkers();
     injector = new FaultInjector(cluster, fleet);
@@ -141,7 +143,10 @@ final class PromiseTest {
   @Test
   void allPromisesHoldUnderOverlappingFaults() throws Exception {
     injector.injectFaults(
-        Stream.of(FaultType.values()).filter(type -> !type.needsFaketime()).toList(), 12, SEED);
+        FaultType.listFailures().stream().filter(type -> !type.needsFaketime()).toList(),
+        12,
+        Duration.ZERO,
+        SEED);
     cluster.getNodes().forEach(cluster::waitUntilReady);
     assertPromiseHeld(Promise.COMPLETE_NOTIFICATIONS, "transactions: COMMITTED");
     cluster.verifyReplicas();

@@ -73,7 +73,7 @@ final class ReportedBugTest {
   @BeforeAll
   static void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
       throws IOException {
-    cluster = new ProxiedCluster(new RunSettings(directory, 0, 0, 0, null));
+    cluster = new ProxiedCluster(new RunSettings(directory, 0, null, false));
     cluster.startNodes();
     // The writer has its own revision floor, so the mirror learns of commits only from the store.
     writer =

@@ -12,6 +12,7 @@ import java.util.Set;
 /** The events of one cluster, with lookups by type and by receipt. */
 public final class History {
   private final List<Event> events;
+
   private final Map<String, RowState> finalRows = new HashMap<>();
 
   public History(List<Event> events) {
@@ -26,6 +27,7 @@ public final class History {
     new OutcomeChecker(this, verdict).checkOutcomes();
     new ReplayChecker(this, verdict).replayCommits();
     new RealTimeChecker(this, verdict).checkTimes();
+    CommitRates.addSamples(this, verdict);
     getEvents(Event.Defect.class).forEach(verdict::recordDefect);
     for (Event.Failure failure : getEvents(Event.Failure.class)) {
       verdict.addStatistic("errors: " + failure.operation() + " " + failure.code(), 1);

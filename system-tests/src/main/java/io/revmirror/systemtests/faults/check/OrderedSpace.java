@@ -58,6 +58,15 @@ final class OrderedSpace {
     return changes.isEmpty() ? 0 : Collections.max(changes.values());
   }
 
+  @Nullable String findFieldValue(RowState row) {
+    int memberIndex = row.value().indexOf(memberPrefix);
+    if (memberIndex < 0) {
+      return null;
+    }
+    int start = memberIndex + memberPrefix.length();
+    return row.value().substring(start, row.value().indexOf("\"", start));
+  }
+
   private List<RowState> findRows(Selection selection) {
     List<RowState> result = new ArrayList<>();
     Iterator<RowState> iterator = selectRange(rows, selection).values().iterator();
@@ -80,11 +89,7 @@ final class OrderedSpace {
     if (field.isEmpty()) {
       return row.key();
     }
-    int memberIndex = row.value().indexOf(memberPrefix);
-    if (memberIndex < 0) {
-      return null;
-    }
-    int start = memberIndex + memberPrefix.length();
-    return row.value().substring(start, row.value().indexOf("\"", start)) + SEPARATOR + row.key();
+    String value = findFieldValue(row);
+    return value == null ? null : value + SEPARATOR + row.key();
   }
 }

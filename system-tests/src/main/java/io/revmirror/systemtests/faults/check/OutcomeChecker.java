@@ -20,6 +20,10 @@ final class OutcomeChecker {
     history.getEvents(Event.BulkWrite.class).forEach(this::checkBulkWrite);
     history.getEvents(Event.Resolution.class).forEach(this::checkResolution);
     checkAmbiguousAttempts();
+    for (Event.ForbiddenRequest request : history.getEvents(Event.ForbiddenRequest.class)) {
+      verdict.recordCheck(
+          Promise.ACCESS_CONTROL, request.wasDenied(), "a forbidden request succeeded", request);
+    }
   }
 
   private void checkWrite(Event.Write write) {

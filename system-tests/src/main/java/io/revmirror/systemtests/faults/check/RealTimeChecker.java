@@ -36,10 +36,7 @@ final class RealTimeChecker {
   /** Groups by worker, without the start count, because P5 holds across restarts. */
   private void checkMonotonicReads() {
     Map<String, List<Event.Read>> readsByWorker =
-        reads.stream()
-            .collect(
-                Collectors.groupingBy(
-                    read -> read.process().substring(0, read.process().indexOf('.'))));
+        reads.stream().collect(Collectors.groupingBy(Event.Call::parseWorkerName));
     for (List<Event.Read> workerReads : readsByWorker.values()) {
       RevisionTimeline timeline = new RevisionTimeline(workerReads);
       for (Event.Read read : workerReads) {
@@ -80,12 +77,28 @@ final class RealTimeChecker {
       }
       checkMinRevision(Promise.P7_FRESH_READS, read, read.minRevision());
     }
+    history.getEvents(Event.Backup.class).forEach(backup -> checkBackup(backup, committed));
     long highestRevision = committed.getRevisionBefore(Long.MAX_VALUE);
     verdict.recordCheck(
         Promise.P1_DURABLE,
         highestRevision <= history.getFinalRevision(),
         "the final revision is below one that a client received",
         highestRevision);
+  }
+
+  private void checkBackup(Event.Backup backup, RevisionTimeline committed) {
+    long minRevision = committed.getRevisionBefore(backup.startNanos());
+    verdict.recordCheck(
+        Promise.COMPLETE_BACKUPS,
+        backup.revision() >= minRevision,
+        "a backup lacks a commit that was saved before it began",
+        minRevision,
+        backup);
+    verdict.recordCheck(
+        Promise.COMPLETE_BACKUPS,
+        backup.restoredRevision() > history.getFinalRevision(),
+        "a restored cluster reuses a revision of the old one",
+        backup);
   }
 
   private void checkQuorumLoss(Event.QuorumLoss loss) {

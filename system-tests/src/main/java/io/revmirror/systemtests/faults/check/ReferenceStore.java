@@ -51,6 +51,10 @@ final class ReferenceStore {
     return requireNonNull(spaces.get(selection.field())).getLastChangeRevision(selection);
   }
 
+  @Nullable String findFieldValue(RowState row, String field) {
+    return requireNonNull(spaces.get(field)).findFieldValue(row);
+  }
+
   private static @Nullable RowState createRow(
       @Nullable RowState oldRow, Mutation write, long revision) {
     String value = write.value();

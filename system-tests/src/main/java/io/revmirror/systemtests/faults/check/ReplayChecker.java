@@ -6,6 +6,7 @@ import io.revmirror.systemtests.faults.history.Event;
 import io.revmirror.systemtests.faults.history.Items;
 import io.revmirror.systemtests.faults.history.Observation;
 import io.revmirror.systemtests.faults.history.RowState;
+import io.revmirror.systemtests.faults.history.Selection;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,7 +25,8 @@ import java.util.stream.Stream;
  * compares every recorded result with the model at the revision that it reported.
  */
 final class ReplayChecker {
-  private record ViewResult(String process, long revision, List<Observation> observations) {}
+  private record ViewResult(
+      Promise promise, String process, long revision, List<Observation> observations) {}
 
   private final History history;
   private final Verdict verdict;
@@ -36,19 +38,10 @@ final class ReplayChecker {
     this.history = history;
     this.verdict = verdict;
     pendingViews =
-        Stream.concat(
-                history.getEvents(Event.Read.class).stream()
-                    .map(
-                        read ->
-                            new ViewResult(read.process(), read.revision(), read.observations())),
-                history.getEvents(Event.Attempt.class).stream()
-                    .map(
-                        attempt ->
-                            new ViewResult(
-                                attempt.process(), attempt.readRevision(), attempt.reads())))
+        streamViews(history)
             .sorted(Comparator.comparingLong(ViewResult::revision))
             .collect(Collectors.toCollection(ArrayDeque::new));
-    store = new ReferenceStore(Set.of("", Items.OWNER, Items.COLOR));
+    store = new ReferenceStore(Set.of("", Items.OWNER, Items.COLOR, Items.SERIAL));
   }
 
   void replayCommits() {
@@ -63,6 +56,37 @@ final class ReplayChecker {
     checkViewsBefore(Long.MAX_VALUE);
     checkFinalState();
     history.getEvents(Event.Notifications.class).forEach(this::checkNotifications);
+  }
+
+  private static Stream<ViewResult> streamViews(History history) {
+    return history.getEvents(Event.class).stream()
+        .mapMulti(
+            (event, views) -> {
+              switch (event) {
+                case Event.Read read ->
+                    views.accept(
+                        new ViewResult(
+                            Promise.P4_ONE_REVISION,
+                            read.process(),
+                            read.revision(),
+                            read.observations()));
+                case Event.Attempt attempt ->
+                    views.accept(
+                        new ViewResult(
+                            Promise.P4_ONE_REVISION,
+                            attempt.process(),
+                            attempt.readRevision(),
+                            attempt.reads()));
+                case Event.Backup backup ->
+                    views.accept(
+                        new ViewResult(
+                            Promise.COMPLETE_BACKUPS,
+                            backup.process(),
+                            backup.revision(),
+                            backup.observations()));
+                default -> {}
+              }
+            });
   }
 
   /** Only the rows of a bulk job, each an attempt with a single write, may share a revision. */
@@ -87,7 +111,19 @@ final class ReplayChecker {
             attempt);
       }
     }
+    changes.forEach(this::checkUniqueSerial);
     commitChecksums.put(revision, Checksums.hashCommit(changes));
+  }
+
+  private void checkUniqueSerial(RowState row) {
+    String serial = store.findFieldValue(row, Items.SERIAL);
+    if (serial != null) {
+      verdict.recordCheck(
+          Promise.UNIQUE_INDEXES,
+          store.evaluateSelection(Selection.ofEntry(Items.SERIAL, serial)).rowCount() == 1,
+          "a commit put a second row into a unique entry",
+          row);
+    }
   }
 
   private void checkPreconditions(Event.Attempt attempt, long revision) {
@@ -117,7 +153,7 @@ final class ReplayChecker {
       for (Observation actual : view.observations()) {
         Observation expected = store.evaluateSelection(actual.selection());
         verdict.recordCheck(
-            Promise.P4_ONE_REVISION,
+            view.promise(),
             expected.equals(actual),
             "a result differs from the model (process, revision, expected, actual)",
             view.process(),

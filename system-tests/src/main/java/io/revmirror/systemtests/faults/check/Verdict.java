@@ -18,6 +18,7 @@ public final class Verdict {
   private final Map<Promise, Long> checkCounts = new EnumMap<>(Promise.class);
   private final Map<Promise, Long> violationCounts = new EnumMap<>(Promise.class);
   private final Map<String, Long> statistics = new TreeMap<>();
+  private final Map<String, List<Integer>> rateSamples = new TreeMap<>();
   private final List<String> examples = new ArrayList<>();
   private final Set<String> defects = new TreeSet<>();
 
@@ -41,6 +42,11 @@ public final class Verdict {
     statistics.merge(name, count, Long::sum);
   }
 
+  /** Adds the number of transactions that were saved in one second of the type {@code name}. */
+  void addRateSample(String name, int commitCount) {
+    rateSamples.computeIfAbsent(name, _ -> new ArrayList<>()).add(commitCount);
+  }
+
   /** Counts one check, and a violation with its {@code evidence} unless {@code isSatisfied}. */
   void recordCheck(Promise promise, boolean isSatisfied, String violation, Object... evidence) {
     checkCounts.merge(promise, 1L, Long::sum);
@@ -58,6 +64,10 @@ public final class Verdict {
   public String toString() {
     StringBuilder text = new StringBuilder();
     statistics.forEach((name, count) -> text.append("%-52s %,12d%n".formatted(name, count)));
+    text.append(
+        "%n%-26s %12s %12s %12s %12s%n"
+            .formatted("transactions saved in", "mean", "median", "p90", "maximum"));
+    rateSamples.forEach((name, samples) -> text.append(formatRates(name, samples)));
     text.append("%n%-26s %12s %12s%n".formatted("promise", "checks", "violations"));
     for (Promise promise : Promise.values()) {
       text.append(
@@ -70,5 +80,17 @@ public final class Verdict {
         .limit(20)
         .forEach(defect -> text.append("DEFECT ").append(defect).append('\n'));
     return text.append(isClean() ? "PASSED" : "FAILED").toString();
+  }
+
+  private static String formatRates(String name, List<Integer> samples) {
+    List<Integer> sorted = samples.stream().sorted().toList();
+    long mean = sorted.stream().mapToLong(Integer::longValue).sum() / sorted.size();
+    return "%-26s %,12d %,12d %,12d %,12d%n"
+        .formatted(
+            name,
+            mean,
+            sorted.get(sorted.size() / 2),
+            sorted.get(sorted.size() * 9 / 10),
+            sorted.getLast());
   }
 }

@@ -20,6 +20,11 @@ public sealed interface Event {
     long endNanos();
 
     long revision();
+
+    /** Returns the name of the process without its start count. */
+    default String parseWorkerName() {
+      return process().substring(0, process().indexOf('.'));
+    }
   }
 
   /**
@@ -77,6 +82,29 @@ public sealed interface Event {
   /** The chained checksum of what a listener received after one revision and up to another. */
   record Notifications(String process, long afterRevision, long lastRevision, long checksum)
       implements Event {}
+
+  /**
+   * A backup at {@code revision}, and what a new cluster that was restored from it contained.
+   *
+   * @param restoredRevision the revision of the new cluster
+   */
+  record Backup(
+      String process,
+      long startNanos,
+      long endNanos,
+      long revision,
+      long restoredRevision,
+      List<Observation> observations)
+      implements Call {}
+
+  /**
+   * The answer to a request that the caller's certificate does not allow. Its writes belong to no
+   * attempt, so a write that took effect also makes the store differ from the model.
+   */
+  record ForbiddenRequest(String description, boolean wasDenied) implements Event {}
+
+  /** The start of a fault. */
+  record FaultStart(long timeNanos) implements Event {}
 
   /** A call that failed with a documented error {@code code}. */
   record Failure(String process, String operation, long timeNanos, String code) implements Event {}

@@ -17,18 +17,31 @@ public final class Items {
   /** The field whose index is dropped and rebuilt during a run. */
   public static final String COLOR = "color";
 
+  /** The field with a unique index. Only the rows of some groups have it. */
+  public static final String SERIAL = "serial";
+
   private static final int GROUP_COUNT = 1000;
+  private static final int UNIQUE_GROUP_COUNT = 5;
   private static final int KEYS_PER_GROUP = 10;
   private static final int ENTRIES_PER_GROUP = 4;
   private static final int HOT_GROUP_PERCENT = 2;
 
   private final RandomGenerator random;
   private final String group;
+  private final boolean hasSerials;
 
   /** Chooses the group of one operation. */
-  public Items(RandomGenerator random) {
+  public Items(RandomGenerator random, KeySpace keySpace) {
     this.random = random;
-    group = random.nextInt(100) < HOT_GROUP_PERCENT ? "hot" : "g" + random.nextInt(GROUP_COUNT);
+    int percentile = random.nextInt(100);
+    hasSerials = percentile >= 100 - keySpace.uniqueGroupPercent();
+    String name;
+    if (hasSerials) {
+      name = "u" + random.nextInt(UNIQUE_GROUP_COUNT);
+    } else {
+      name = percentile < HOT_GROUP_PERCENT ? "hot" : "g" + random.nextInt(GROUP_COUNT);
+    }
+    group = keySpace.scale() == 1 ? name : name + "." + random.nextInt(keySpace.scale());
   }
 
   public static String formatValue(String owner, String color, long nonce) {
@@ -47,8 +60,13 @@ public final class Items {
     return Selection.ofEntry(field, chooseFieldValue());
   }
 
+  /** Returns two queries, on the owner and on the group's other indexed field. */
+  public List<Selection> chooseSelections() {
+    return List.of(chooseSelection(OWNER), chooseSelection(hasSerials ? SERIAL : COLOR));
+  }
+
   /** Returns a query by key, by key prefix or on the index of {@code field}. */
-  public Selection chooseSelection(String field) {
+  private Selection chooseSelection(String field) {
     Selection range =
         random.nextInt(3) == 0 ? Selection.ofPrefix(getGroupPrefix()) : chooseEntry(field);
     return chooseVariant(range);
@@ -65,10 +83,12 @@ public final class Items {
   }
 
   private Mutation chooseMutation(String key) {
-    return random.nextInt(3) == 0
-        ? Mutation.ofDelete(key)
-        : Mutation.ofPut(
-            key, formatValue(chooseFieldValue(), chooseFieldValue(), random.nextInt()));
+    return random.nextInt(3) == 0 ? Mutation.ofDelete(key) : Mutation.ofPut(key, chooseValue());
+  }
+
+  private String chooseValue() {
+    String value = formatValue(chooseFieldValue(), chooseFieldValue(), random.nextInt());
+    return hasSerials ? "{\"serial\":\"" + chooseFieldValue() + "\"," + value.substring(1) : value;
   }
 
   private Selection chooseVariant(Selection range) {

@@ -18,7 +18,8 @@ import java.util.stream.Stream;
 /**
  * One fault in progress.
  *
- * @param nodes the nodes that no other fault stops or pauses meanwhile, in random order
+ * @param nodes the nodes that no other fault stops or pauses meanwhile, in random order. A fault
+ *     that replaces a node also replaces it in this list.
  * @param workers the same for workers
  */
 record FaultContext(
@@ -49,7 +50,7 @@ record FaultContext(
   /** Returns the names of all nodes and workers except {@code names}. */
   Set<String> getOtherNames(Set<String> names) {
     return Stream.concat(
-            getNames(cluster.getNodes()).stream(),
+            getNames(cluster.getMachines()).stream(),
             fleet.getWorkers().stream().map(WorkerProcess::getName))
         .filter(name -> !names.contains(name))
         .collect(Collectors.toSet());

@@ -1,5 +1,6 @@
 package io.revmirror.systemtests.faults.inject;
 
+import io.revmirror.systemtests.faults.history.Event;
 import io.revmirror.systemtests.faults.history.Items;
 import io.revmirror.systemtests.faults.testbed.Fleet;
 import io.revmirror.systemtests.faults.testbed.Progress;
@@ -54,8 +55,10 @@ public final class FaultInjector {
   /**
    * Injects {@code faultCount} faults, two on nodes and two on clients at a time, while an index is
    * rebuilt repeatedly. The first failure ends all of them and leaves their effects.
+   *
+   * @param faultDelay how long each of the four threads waits before each of its faults
    */
-  public void injectFaults(List<FaultType> types, int faultCount, long seed)
+  public void injectFaults(List<FaultType> types, int faultCount, Duration faultDelay, long seed)
       throws InterruptedException, ExecutionException {
     Random random = new Random(seed);
     try (ExecutorService nodeThreads =
@@ -77,6 +80,7 @@ public final class FaultInjector {
                   if (unstartedCount.getAndDecrement() <= 0) {
                     return false;
                   }
+                  Thread.sleep(faultDelay);
                   injectFault(type, faultSeed);
                   return unfinishedCount.decrementAndGet() == 0 && completion.complete(true);
                 });
@@ -97,6 +101,7 @@ public final class FaultInjector {
     FaultContext fault = acquireTargets(type, new Random(seed));
     Instant start = Instant.now();
     logFault("start", type, fault);
+    fault.recordEvent(new Event.FaultStart(System.nanoTime()));
     if (type.scope == FaultType.Scope.ALL_NODES) {
       Progress.beginOutage();
     }
@@ -117,6 +122,7 @@ public final class FaultInjector {
     List<ServerProcess> nodes = List.of();
     List<WorkerProcess> workers = List.of();
     switch (type.scope) {
+      case NONE -> {}
       case NODE ->
           nodes =
               nodePool.acquireOne(
@@ -126,7 +132,7 @@ public final class FaultInjector {
       case CLIENT -> workers = workerPool.acquireOne(random, Optional.empty());
       case ALL_CLIENTS -> workers = workerPool.acquireAll(random);
     }
-    return new FaultContext(cluster, fleet, random, nodes, workers);
+    return new FaultContext(cluster, fleet, random, new ArrayList<>(nodes), workers);
   }
 
   private boolean rebuildIndexUntil(Future<?> completion) throws InterruptedException {
@@ -138,14 +144,14 @@ public final class FaultInjector {
     return true;
   }
 
-  /** Returns permutations in which a fault of one process is three times as frequent as others. */
+  /** Returns permutations in which a fault of all nodes or clients is a third as frequent. */
   private static List<FaultType> shuffleTypes(
       List<FaultType> types, int permutationCount, Random random) {
     List<FaultType> permutation = new ArrayList<>();
     for (FaultType type : types) {
-      boolean hasOneTarget =
-          type.scope == FaultType.Scope.NODE || type.scope == FaultType.Scope.CLIENT;
-      permutation.addAll(Collections.nCopies(hasOneTarget ? 3 : 1, type));
+      boolean hasAllTargets =
+          type.scope == FaultType.Scope.ALL_NODES || type.scope == FaultType.Scope.ALL_CLIENTS;
+      permutation.addAll(Collections.nCopies(hasAllTargets ? 1 : 3, type));
     }
     List<FaultType> sequence = new ArrayList<>();
     for (int index = 0; index < permutationCount; index++) {

@@ -1,6 +1,8 @@
 package io.revmirror.systemtests.faults.inject;
 
 import java.io.IOException;
+import java.util.EnumSet;
+import java.util.List;
 
 /** Every fault that the test injects. A fault undoes itself before it returns. */
 public enum FaultType {
@@ -33,10 +35,16 @@ public enum FaultType {
   PAUSE_MAJORITY(Scope.ALL_NODES, ClusterFaults::pauseMajority),
   KILL_MAJORITY(Scope.ALL_NODES, ClusterFaults::killMajority),
   REBOOT_ALL_NODES(Scope.ALL_NODES, ClusterFaults::rebootAllNodes),
-  OLD_DISK_JOINS_MINORITY(Scope.ALL_NODES, ClusterFaults::joinOldDiskToMinority);
+  OLD_DISK_JOINS_MINORITY(Scope.ALL_NODES, ClusterFaults::joinOldDiskToMinority),
+  TRANSFER_LEADERSHIP(Scope.NODE, MembershipFaults::transferLeadership),
+  REPLACE_RUNNING_NODE(Scope.NODE, MembershipFaults::replaceRunningNode),
+  REPLACE_DEAD_NODE(Scope.NODE, MembershipFaults::replaceDeadNode),
+  BACK_UP_AND_RESTORE(Scope.NONE, BackupRecorder::backUpAndRestore),
+  SEND_FORBIDDEN_REQUESTS(Scope.NONE, ForbiddenRequests::sendRequests);
 
   /** The processes that a fault needs for itself. */
   enum Scope {
+    NONE,
     NODE,
     ALL_NODES,
     CLIENT,
@@ -56,6 +64,15 @@ public enum FaultType {
   FaultType(Scope scope, Action action) {
     this.scope = scope;
     this.action = action;
+  }
+
+  /** Returns the failures of processes, disks, links and clocks, without an operator's actions. */
+  public static List<FaultType> listFailures() {
+    return List.copyOf(EnumSet.range(KILL_NODE, OLD_DISK_JOINS_MINORITY));
+  }
+
+  public boolean needsTls() {
+    return this == SEND_FORBIDDEN_REQUESTS;
   }
 
   public boolean needsFaketime() {

@@ -29,7 +29,12 @@ final class NodeFaults {
 
   /** Cuts the node off from the other nodes. Clients still reach it. */
   static void isolateNode(FaultContext fault) throws IOException, InterruptedException {
-    fault.healAfterDelay(fault.separateNodes(fault.nodes(), shufflePeers(fault)));
+    List<ServerProcess> peers = shufflePeers(fault);
+    // The spare machine may run a node that is joining.
+    fault.cluster().getMachines().stream()
+        .filter(machine -> !machine.equals(fault.getNode()))
+        .forEach(peers::add);
+    fault.healAfterDelay(fault.separateNodes(fault.nodes(), peers));
   }
 
   static void blockOutput(FaultContext fault) throws IOException, InterruptedException {

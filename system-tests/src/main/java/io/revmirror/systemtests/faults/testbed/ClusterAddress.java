@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * How workers reach a cluster.
  *
- * @param etcdEndpoints empty to run without an etcd client
  * @param proxyPorts gives for a client's name, the proxy port to use for each port of a node
  */
 public record ClusterAddress(

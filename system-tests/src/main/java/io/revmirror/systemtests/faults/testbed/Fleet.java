@@ -22,29 +22,30 @@ public final class Fleet implements Closeable {
   private static final Duration IDLE_DURATION = Duration.ofSeconds(3);
 
   private final RunSettings settings;
+  private final LoadSettings load;
   private final ClusterAddress address;
   private final String namespace = "audit_" + UUID.randomUUID().toString().substring(0, 8);
+  private final Schema schema = new Schema(namespace);
   private final List<WorkerProcess> workers = new ArrayList<>();
   private final Inspector inspector;
 
-  /** The mirrors share the transaction rate of {@code settings}; direct writers add to it. */
-  public Fleet(RunSettings settings, ClusterAddress address) throws IOException {
+  public Fleet(RunSettings settings, LoadSettings load, ClusterAddress address) throws IOException {
     this.settings = settings;
+    this.load = load;
     this.address = address;
     inspector =
-        new Inspector(
-            address, new Schema(namespace), WorkerConfig.getHistoryDirectory(settings.directory()));
-    for (int number = 1; number <= settings.mirrorCount(); number++) {
+        new Inspector(address, schema, WorkerConfig.getHistoryDirectory(settings.directory()));
+    for (int number = 1; number <= load.mirrorCount(); number++) {
       addWorker(
           "mirror-" + number,
           number % 4 == 2 ? WorkerConfig.Role.MIRROR : WorkerConfig.Role.CACHING_MIRROR,
           address.endpoints(),
-          1.0 / settings.mirrorCount());
+          1.0 / load.mirrorCount());
     }
     addWorker("writer", WorkerConfig.Role.DIRECT_WRITER, address.endpoints(), DIRECT_WRITER_SHARE);
-    if (!address.etcdEndpoints().isEmpty()) {
+    for (int number = 1; number <= load.etcdWriterCount(); number++) {
       addWorker(
-          "etcd-writer",
+          number == 1 ? "etcd-writer" : "etcd-writer-" + number,
           WorkerConfig.Role.ETCD_WRITER,
           address.etcdEndpoints(),
           DIRECT_WRITER_SHARE);
@@ -53,7 +54,7 @@ public final class Fleet implements Closeable {
 
   /** Creates the indexes, and returns once every worker has committed and read. */
   public void startWorkers() throws IOException {
-    inspector.buildIndex(Items.OWNER);
+    getPermanentFields().forEach(inspector::buildIndex);
     inspector.buildIndex(Items.COLOR);
     for (WorkerProcess worker : workers) {
       worker.start();
@@ -63,6 +64,19 @@ public final class Fleet implements Closeable {
 
   public List<WorkerProcess> getWorkers() {
     return List.copyOf(workers);
+  }
+
+  public RunSettings getSettings() {
+    return settings;
+  }
+
+  public Schema getSchema() {
+    return schema;
+  }
+
+  /** Returns the fields whose index exists throughout the run. */
+  public List<String> getPermanentFields() {
+    return load.keySpace().listPermanentFields();
   }
 
   public Inspector getInspector() {
@@ -126,7 +140,8 @@ public final class Fleet implements Closeable {
             address.tlsDirectory(),
             settings.directory(),
             namespace,
-            settings.transactionsPerSecond() * rateShare,
+            load.keySpace(),
+            load.transactionsPerSecond() * rateShare,
             settings.seed());
     workers.add(new WorkerProcess(config, settings));
   }

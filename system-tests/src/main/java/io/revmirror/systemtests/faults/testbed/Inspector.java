@@ -6,7 +6,6 @@ import io.revmirror.client.CommitOutcome;
 import io.revmirror.client.OutcomeUnknownException;
 import io.revmirror.client.Snapshot;
 import io.revmirror.client.StoreClient;
-import io.revmirror.client.View;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.security.TlsConfig;
 import io.revmirror.systemtests.faults.check.History;
@@ -65,9 +64,7 @@ public final class Inspector implements Closeable {
     Progress.waitUntil(
         "the removal of the " + field + " index",
         () -> {
-          boolean exists =
-              client.read(View::listIndexes).value().stream()
-                  .anyMatch(index -> index.spec().name().equals(name));
+          boolean exists = client.read(view -> schema.hasIndex(view, field)).value();
           if (exists) {
             client.dropIndex(name);
           }

@@ -39,7 +39,8 @@ public final class Progress {
     return waitForValue(description, () -> Optional.of(operation.call()));
   }
 
-  static <T> T waitForValue(String description, Callable<Optional<T>> supplier) {
+  /** Repeats {@code supplier} while it returns nothing or the store is unavailable. */
+  public static <T> T waitForValue(String description, Callable<Optional<T>> supplier) {
     long remainingNanos = TIMEOUT.toNanos();
     RevmirrorException lastFailure = null;
     while (remainingNanos > 0) {

@@ -1,51 +1,71 @@
 package io.revmirror.systemtests.faults.testbed;
 
+import static java.util.Objects.requireNonNull;
+
+import io.revmirror.cli.cluster.ClusterLayout;
 import io.revmirror.cli.cluster.FileTrees;
 import io.revmirror.cli.cluster.LocalCluster;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.internal.Futures;
-import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.admin.VerifyReply;
+import io.revmirror.protocol.security.Role;
+import io.revmirror.protocol.security.TlsConfig;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
-/** Five store processes with a proxy on every link between them and to each client. */
+/**
+ * Five store processes and a spare machine, with a proxy on every link between them and to each
+ * client.
+ *
+ * <p>Nodes dial each other as {@code localhost:PORT}. A hosts file makes each node resolve that
+ * name to a loopback address of its own, where its proxies listen on the same ports. The one
+ * endpoint that the log records for an added member therefore also leads through each node's own
+ * proxy.
+ */
 public final class ProxiedCluster implements Closeable {
   private static final int NODE_COUNT = 5;
-  private static final Duration COMPACTION_ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration ADMIN_ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
 
   private final ProxyNetwork network = new ProxyNetwork();
-  private final List<ServerProcess> nodes = new ArrayList<>();
-
-  /** Includes the proxies between nodes, because nodes may announce those addresses to clients. */
-  private final Map<Integer, Integer> nodeIdsByPort = new HashMap<>();
-
+  private final List<ServerProcess> machines = new ArrayList<>();
+  private final List<ServerProcess> nodes = new CopyOnWriteArrayList<>();
+  private final BlockingQueue<ServerProcess> spareMachine = new ArrayBlockingQueue<>(1);
+  private final AtomicInteger lastNodeId = new AtomicInteger(NODE_COUNT);
   private final LocalCluster files;
+  private final @Nullable Certificates certificates;
   private final AdminClient admin;
 
   /** Formats the cluster; see {@link #startNodes()}. */
   public ProxiedCluster(RunSettings settings) throws IOException {
     files = LocalCluster.create(settings.directory().resolve("cluster"), NODE_COUNT);
-    admin = AdminClient.create(files.getEndpoints(), null);
+    certificates =
+        settings.usesTls() ? Certificates.createIn(settings.directory().resolve("certs")) : null;
+    admin =
+        AdminClient.create(
+            files.getEndpoints(),
+            certificates == null
+                ? null
+                : TlsConfig.ofDirectory(certificates.getDirectory(Role.ADMIN)));
     for (int nodeId : files.getLayout().getNodeIds()) {
-      Map<Integer, Endpoint> members = files.getLayout().getMembers();
-      members.replaceAll(
-          (peerId, endpoint) ->
-              peerId == nodeId
-                  ? endpoint
-                  : new Endpoint(
-                      endpoint.host(),
-                      network.addProxy(getNodeName(nodeId), getNodeName(peerId), endpoint.port())));
-      members.forEach((peerId, endpoint) -> nodeIdsByPort.put(endpoint.port(), peerId));
-      nodes.add(
-          new ServerProcess(
-              nodeId, new ChildProcess(getNodeName(nodeId), settings), files, members));
+      nodes.add(addMachine(nodeId, files.getDataDirectory(nodeId), settings));
     }
+    spareMachine.add(
+        addMachine(NODE_COUNT + 1, settings.directory().resolve("cluster/spare/data"), settings));
+    machines.forEach(this::addPeerProxies);
   }
 
   public void startNodes() throws IOException {
@@ -55,26 +75,67 @@ public final class ProxiedCluster implements Closeable {
     nodes.forEach(this::waitUntilReady);
   }
 
+  /** Returns the members. During a replacement, they include the old node and not the new one. */
   public List<ServerProcess> getNodes() {
     return List.copyOf(nodes);
+  }
+
+  /** Returns the members and the spare machine. */
+  public List<ServerProcess> getMachines() {
+    return List.copyOf(machines);
+  }
+
+  /** Starts an empty node with a new id on the spare machine, once no other caller uses it. */
+  public ServerProcess startSpareNode() throws IOException, InterruptedException {
+    ServerProcess node = spareMachine.take();
+    node.reinstallAs(lastNodeId.incrementAndGet());
+    node.start();
+    return node;
+  }
+
+  /** Updates the configuration of all nodes, and makes the stopped {@code oldNode} the spare. */
+  public void completeReplacement(ServerProcess oldNode, ServerProcess newNode) {
+    nodes.set(nodes.indexOf(oldNode), newNode);
+    spareMachine.add(oldNode);
+  }
+
+  /** Fails unless the cluster uses TLS. */
+  public Certificates getCertificates() {
+    return requireNonNull(certificates, "the cluster does not use TLS");
   }
 
   public ProxyNetwork getNetwork() {
     return network;
   }
 
-  public AdminClient getAdmin() {
-    return admin;
+  /** Repeats an idempotent {@code operation}, which takes a timeout, until it succeeds. */
+  public <T> T runAdminOperation(
+      String description, BiFunction<AdminClient, Duration, CompletableFuture<T>> operation) {
+    return Progress.retryOperation(
+        description, () -> Futures.joinFuture(operation.apply(admin, ADMIN_ATTEMPT_TIMEOUT)));
   }
 
   public ClusterAddress getAddress() {
     return new ClusterAddress(
-        files.getEndpoints(), files.getLayout().getEtcdEndpoints(), null, this::addClientProxies);
+        files.getEndpoints(),
+        files.getLayout().getEtcdEndpoints(),
+        findTlsDirectory(Role.ADMIN),
+        this::addClientProxies);
   }
 
   public ServerProcess waitForLeader() {
-    return nodes.get(
-        Progress.waitForValue("a leader", () -> admin.getStatus().join().findLeader()).id() - 1);
+    return Progress.waitForValue(
+        "a leader",
+        () ->
+            admin
+                .getStatus()
+                .join()
+                .findLeader()
+                .flatMap(
+                    leader ->
+                        machines.stream()
+                            .filter(node -> node.getNodeId() == leader.id())
+                            .findFirst()));
   }
 
   /** Waits until {@code node} is verified and has caught up. Fails if its process exits. */
@@ -121,38 +182,52 @@ public final class ProxiedCluster implements Closeable {
 
   /** Drops the history on every reachable node. */
   public void compactHistory() {
-    Progress.retryOperation(
-        "a compaction", () -> Futures.joinFuture(admin.compact(COMPACTION_ATTEMPT_TIMEOUT)));
+    runAdminOperation("a compaction", AdminClient::compact);
   }
 
   /** Kills the nodes and deletes their markers. Their data and logs stay. */
   @Override
   public void close() throws IOException {
     admin.close();
-    nodes.forEach(node -> node.getProcess().destroy());
+    machines.forEach(node -> node.getProcess().destroy());
     network.close();
     FileTrees.deleteTree(files.getMarkerDirectory());
   }
 
-  private Map<Integer, Integer> addClientProxies(String client) {
-    Map<Integer, Integer> proxyPorts = new HashMap<>();
-    for (ServerProcess node : nodes) {
-      int index = node.getNodeId() - 1;
-      int proxyPort =
-          network.addProxy(client, node.getName(), files.getEndpoints().get(index).port());
-      nodeIdsByPort.forEach(
-          (port, nodeId) -> {
-            if (nodeId == node.getNodeId()) {
-              proxyPorts.put(port, proxyPort);
-            }
-          });
-      int etcdPort = files.getLayout().getEtcdEndpoints().get(index).port();
-      proxyPorts.put(etcdPort, network.addProxy(client, node.getName(), etcdPort));
-    }
-    return proxyPorts;
+  private ServerProcess addMachine(int nodeId, Path dataDirectory, RunSettings settings)
+      throws IOException {
+    ServerProcess machine =
+        new ServerProcess(
+            nodeId,
+            new ChildProcess("node-" + nodeId, settings),
+            files,
+            dataDirectory,
+            nodes,
+            findTlsDirectory(Role.NODE));
+    machines.add(machine);
+    return machine;
   }
 
-  private static String getNodeName(int nodeId) {
-    return "node-" + nodeId;
+  private @Nullable Path findTlsDirectory(Role role) {
+    return certificates == null ? null : certificates.getDirectory(role);
+  }
+
+  private void addPeerProxies(ServerProcess node) {
+    for (ServerProcess peer : machines) {
+      int port = peer.getPeerEndpoint().port();
+      network.addProxy(
+          node.getName(), peer.getName(), port, new InetSocketAddress(node.getProxyHost(), port));
+    }
+  }
+
+  private Map<Integer, Integer> addClientProxies(String client) {
+    Map<Integer, Integer> proxyPorts = new HashMap<>();
+    for (ServerProcess node : machines) {
+      int mainPort = node.getPeerEndpoint().port();
+      for (int port : List.of(mainPort, mainPort + ClusterLayout.ETCD_PORT_OFFSET)) {
+        proxyPorts.put(port, network.addProxy(client, node.getName(), port));
+      }
+    }
+    return proxyPorts;
   }
 }

@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
@@ -37,8 +38,13 @@ public final class ProxyNetwork implements Closeable {
 
   /** Returns a port through which {@code client} reaches {@code server} at {@code serverPort}. */
   int addProxy(String client, String server, int serverPort) {
+    return addProxy(client, server, serverPort, new InetSocketAddress(loopback, 0));
+  }
+
+  int addProxy(String client, String server, int serverPort, InetSocketAddress listenAddress) {
     try {
-      ServerSocket listener = new ServerSocket(0, 0, loopback);
+      ServerSocket listener =
+          new ServerSocket(listenAddress.getPort(), 0, listenAddress.getAddress());
       listeners.add(listener);
       startThread(
           () -> {

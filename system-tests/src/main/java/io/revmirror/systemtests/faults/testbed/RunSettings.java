@@ -10,8 +10,4 @@ import org.jspecify.annotations.Nullable;
  * @param faketimeLibrary libfaketime, or null to run without wall-clock steps
  */
 public record RunSettings(
-    Path directory,
-    int mirrorCount,
-    double transactionsPerSecond,
-    long seed,
-    @Nullable Path faketimeLibrary) {}
+    Path directory, long seed, @Nullable Path faketimeLibrary, boolean usesTls) {}

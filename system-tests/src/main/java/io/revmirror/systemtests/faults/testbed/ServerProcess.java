@@ -3,6 +3,7 @@ package io.revmirror.systemtests.faults.testbed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.revmirror.cli.Main;
 import io.revmirror.cli.cluster.FileTrees;
 import io.revmirror.cli.cluster.LocalCluster;
 import io.revmirror.protocol.Endpoint;
@@ -12,33 +13,49 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** One store node: its process, its data directory and its marker. Used by one thread at a time. */
+/**
+ * The machine of one store node: its ports, its process, its data directory and its marker. One
+ * thread at a time may change it.
+ */
 public final class ServerProcess {
-  private final int nodeId;
+  private static final String PEER_HOST = "localhost";
+
   private final ChildProcess process;
+  private final Endpoint endpoint;
   private final Path dataDirectory;
   private final Path imageDirectory;
   private final Path markerDirectory;
-  private final List<String> arguments;
+  private final String proxyHost;
+  private final Path hostsFile;
+  private final List<ServerProcess> members;
+  private final @Nullable Path tlsDirectory;
+  private volatile int nodeId;
 
+  /** Each start configures the node with the then current content of {@code members}. */
   ServerProcess(
-      int nodeId, ChildProcess process, LocalCluster cluster, Map<Integer, Endpoint> members) {
+      int nodeId,
+      ChildProcess process,
+      LocalCluster cluster,
+      Path dataDirectory,
+      List<ServerProcess> members,
+      @Nullable Path tlsDirectory)
+      throws IOException {
     this.nodeId = nodeId;
     this.process = process;
-    dataDirectory = cluster.getDataDirectory(nodeId);
+    this.members = members;
+    this.tlsDirectory = tlsDirectory;
+    endpoint = new Endpoint("127.0.0.1", cluster.getLayout().basePort() + nodeId - 1);
+    this.dataDirectory = Files.createDirectories(dataDirectory);
     imageDirectory = dataDirectory.resolveSibling("image");
     markerDirectory = cluster.getMarkerDirectory().resolve(process.getName());
-    arguments =
-        new ArrayList<>(
-            List.of(
-                "server",
-                "--data-dir=" + dataDirectory,
-                "--node-id=" + nodeId,
-                "--marker-dir=" + markerDirectory));
-    members.forEach((id, endpoint) -> arguments.add("--members=" + id + "=" + endpoint));
+    proxyHost = "127.0.2." + nodeId;
+    hostsFile =
+        Files.writeString(
+            dataDirectory.resolveSibling("hosts"), proxyHost + " " + PEER_HOST + "\n");
   }
 
   public int getNodeId() {
@@ -53,6 +70,28 @@ public final class ServerProcess {
     return process;
   }
 
+  /** Returns the endpoint that other nodes dial; see {@link ProxiedCluster}. */
+  public Endpoint getPeerEndpoint() {
+    return new Endpoint(PEER_HOST, endpoint.port());
+  }
+
+  /** Returns the address to which this node resolves the host of {@link #getPeerEndpoint}. */
+  String getProxyHost() {
+    return proxyHost;
+  }
+
+  /** Gives the machine a new {@code nodeId} and an empty disk. Its process must have exited. */
+  void reinstallAs(int nodeId) throws IOException {
+    this.nodeId = nodeId;
+    wipeDisk();
+    removeMarker();
+  }
+
+  /** Formats the empty data directory with the content of {@code backupFile}. */
+  void restoreBackup(Path backupFile) throws IOException {
+    Programs.runRevmirror(createArguments("restore", backupFile.toString()).toArray(String[]::new));
+  }
+
   /** Starts the node with the JVM options of the distribution, and returns at once. */
   public void start() throws IOException {
     Files.createDirectories(markerDirectory);
@@ -61,8 +100,9 @@ public final class ServerProcess {
           new String(input.readAllBytes(), UTF_8)
               .lines()
               .filter(line -> line.startsWith("-"))
-              .toList();
-      process.start(options, "io.revmirror.cli.Main", arguments);
+              .collect(Collectors.toCollection(ArrayList::new));
+      options.add("-Djdk.net.hosts.file=" + hostsFile);
+      process.start(options, Main.class.getName(), createArguments("server"));
     }
   }
 
@@ -95,5 +135,22 @@ public final class ServerProcess {
   /** Deletes the memory-backed marker, as a reboot does. */
   public void removeMarker() throws IOException {
     FileTrees.deleteTree(markerDirectory);
+  }
+
+  private List<String> createArguments(String... command) {
+    List<String> arguments = new ArrayList<>(List.of(command));
+    arguments.add("--data-dir=" + dataDirectory);
+    arguments.add("--node-id=" + nodeId);
+    arguments.add("--marker-dir=" + markerDirectory);
+    arguments.add("--members=" + nodeId + "=" + endpoint);
+    for (ServerProcess member : members) {
+      if (member.nodeId != nodeId) {
+        arguments.add("--members=" + member.nodeId + "=" + member.getPeerEndpoint());
+      }
+    }
+    if (tlsDirectory != null) {
+      arguments.add("--tls-dir=" + tlsDirectory);
+    }
+    return arguments;
   }
 }

@@ -1,7 +1,6 @@
 package io.revmirror.systemtests.faults.worker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.etcd.jetcd.ByteSequence;
@@ -18,12 +17,14 @@ import io.revmirror.protocol.Endpoint;
 import io.revmirror.systemtests.faults.history.Event;
 import io.revmirror.systemtests.faults.history.HistoryFile;
 import io.revmirror.systemtests.faults.history.Items;
+import io.revmirror.systemtests.faults.history.KeySpace;
 import io.revmirror.systemtests.faults.history.Mutation;
 import io.revmirror.systemtests.faults.history.Observation;
 import io.revmirror.systemtests.faults.history.Outcome;
 import io.revmirror.systemtests.faults.history.ReadMode;
 import io.revmirror.systemtests.faults.history.RowState;
 import io.revmirror.systemtests.faults.history.Selection;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -42,29 +43,25 @@ final class EtcdWorkload implements Workload {
 
   private final HistoryFile history;
   private final EtcdNamespace namespace;
+  private final KeySpace keySpace;
   private final Client client;
   private final EtcdWatch watch;
   private final AtomicLong lastSequence = new AtomicLong();
 
-  EtcdWorkload(WorkerConfig config, HistoryFile history) {
+  EtcdWorkload(WorkerConfig config, HistoryFile history) throws IOException {
     this.history = history;
     namespace = new EtcdNamespace(config.namespace() + "/");
+    keySpace = config.keySpace();
     client =
-        Client.builder()
-            .endpoints(
-                Endpoint.parseList(config.endpoints()).stream()
-                    .map(
-                        endpoint ->
-                            "http://"
-                                + new Endpoint(
-                                    endpoint.host(),
-                                    requireNonNull(config.proxyPorts().get(endpoint.port()))))
-                    .toArray(String[]::new))
-            .loadBalancerPolicy("round_robin")
-            .waitForReady(false)
-            .retryMaxAttempts(0)
-            .maxInboundMessageSize(Integer.MAX_VALUE)
-            .build();
+        EtcdClients.createClient(
+            Endpoint.parseList(config.endpoints()).stream()
+                .map(
+                    endpoint ->
+                        new Endpoint(
+                            endpoint.host(),
+                            config.proxyPorts().getOrDefault(endpoint.port(), endpoint.port())))
+                .toList(),
+            config.tlsDirectory());
     watch = new EtcdWatch(client.getWatchClient(), namespace, history);
   }
 
@@ -77,14 +74,16 @@ final class EtcdWorkload implements Workload {
   public List<LoadGenerator> createReadLoad(RandomGenerator seeds) {
     return List.of(
         new LoadGenerator(
-            100, seeds.nextLong(), random -> recordRange(new Items(random).chooseKeySelection())),
+            100,
+            seeds.nextLong(),
+            random -> recordRange(new Items(random, keySpace).chooseKeySelection())),
         new LoadGenerator(5, seeds.nextLong(), _ -> watch.startUnlessRunning()));
   }
 
   /** Reads a row, and writes two rows on the condition that it is unchanged. */
   @Override
   public boolean commitAndRead(RandomGenerator random) {
-    Items items = new Items(random);
+    Items items = new Items(random, keySpace);
     Selection selection = Selection.ofKey(items.chooseKey());
     return recordRange(selection)
         .map(rows -> recordTransaction(selection, rows, items.chooseWrites(selection.operand())))

@@ -38,8 +38,8 @@ final class JavaWorkload implements Workload {
             tlsDirectory == null ? null : TlsConfig.ofDirectory(tlsDirectory), config.proxyPorts());
     client = startClient(config, environment);
     Schema schema = new Schema(config.namespace());
-    reads = new ReadRecorder(client, schema, history);
-    writes = new WriteRecorder(client, schema, history);
+    reads = new ReadRecorder(client, schema, config.keySpace(), history);
+    writes = new WriteRecorder(client, schema, config.keySpace(), history);
     if (client instanceof Mirror mirror) {
       mirror.addListener(new NotificationRecorder(history).createListener(schema.getTable()));
     }

@@ -9,6 +9,7 @@ import io.revmirror.client.View;
 import io.revmirror.systemtests.faults.history.Event;
 import io.revmirror.systemtests.faults.history.HistoryFile;
 import io.revmirror.systemtests.faults.history.Items;
+import io.revmirror.systemtests.faults.history.KeySpace;
 import io.revmirror.systemtests.faults.history.Observation;
 import io.revmirror.systemtests.faults.history.ReadMode;
 import io.revmirror.systemtests.faults.history.Selection;
@@ -24,12 +25,14 @@ final class ReadRecorder {
 
   private final Client client;
   private final Schema schema;
+  private final KeySpace keySpace;
   private final HistoryFile history;
   private volatile long lastRevision;
 
-  ReadRecorder(Client client, Schema schema, HistoryFile history) {
+  ReadRecorder(Client client, Schema schema, KeySpace keySpace, HistoryFile history) {
     this.client = client;
     this.schema = schema;
+    this.keySpace = keySpace;
     this.history = history;
   }
 
@@ -37,11 +40,8 @@ final class ReadRecorder {
    * Runs two random queries after {@code delay} inside the view, and returns whether it succeeded.
    */
   boolean readItems(RandomGenerator random, ReadMode mode, Duration delay) {
-    Items items = new Items(random);
-    return recordRead(
-        mode,
-        delay,
-        List.of(items.chooseSelection(Items.OWNER), items.chooseSelection(Items.COLOR)));
+    Items items = new Items(random, keySpace);
+    return recordRead(mode, delay, items.chooseSelections());
   }
 
   boolean readEverything() {

@@ -29,6 +29,10 @@ public final class Schema {
     table = Table.ofStrings(namespace + "/");
   }
 
+  public String getKeyPrefix() {
+    return namespace + "/";
+  }
+
   public Table<String> getTable() {
     return table;
   }
@@ -37,9 +41,18 @@ public final class Schema {
     return namespace + "_by_" + field;
   }
 
+  public boolean hasIndex(View view, String field) {
+    return view.listIndexes().stream()
+        .anyMatch(index -> index.spec().name().equals(getIndexName(field)));
+  }
+
   public IndexSpec createIndexSpec(String field) {
-    return IndexSpec.of(
-        getIndexName(field), namespace + "/" + Items.KEY_PREFIX, IndexField.ofJson("/" + field));
+    IndexSpec spec =
+        IndexSpec.of(
+            getIndexName(field),
+            namespace + "/" + Items.KEY_PREFIX,
+            IndexField.ofJson("/" + field));
+    return field.equals(Items.SERIAL) ? spec.asUnique() : spec;
   }
 
   public static RowState toRowState(Row<String> row) {
@@ -47,7 +60,7 @@ public final class Schema {
         row.key(), row.value(), row.createRevision(), row.modRevision(), row.version());
   }
 
-  Observation runSelection(View view, Selection selection) {
+  public Observation runSelection(View view, Selection selection) {
     return switch (selection.type()) {
       case GET -> toObservation(selection, view.getRow(table, selection.operand()).stream());
       case FIND -> toObservation(selection, view.find(createQuery(selection)).stream());

@@ -1,5 +1,6 @@
 package io.revmirror.systemtests.faults.worker;
 
+import io.revmirror.systemtests.faults.history.KeySpace;
 import java.nio.file.Path;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ public record WorkerConfig(
     @Nullable Path tlsDirectory,
     Path directory,
     String namespace,
+    KeySpace keySpace,
     double transactionsPerSecond,
     long seed) {
   /** The interface through which a worker uses the store. */

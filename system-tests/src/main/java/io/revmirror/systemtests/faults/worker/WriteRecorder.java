@@ -9,6 +9,7 @@ import io.revmirror.systemtests.faults.history.CountGuard;
 import io.revmirror.systemtests.faults.history.Event;
 import io.revmirror.systemtests.faults.history.HistoryFile;
 import io.revmirror.systemtests.faults.history.Items;
+import io.revmirror.systemtests.faults.history.KeySpace;
 import io.revmirror.systemtests.faults.history.Mutation;
 import io.revmirror.systemtests.faults.history.Observation;
 import io.revmirror.systemtests.faults.history.Outcome;
@@ -36,12 +37,14 @@ final class WriteRecorder {
 
   private final Client client;
   private final Schema schema;
+  private final KeySpace keySpace;
   private final HistoryFile history;
   private final AtomicLong lastSequence = new AtomicLong();
 
-  WriteRecorder(Client client, Schema schema, HistoryFile history) {
+  WriteRecorder(Client client, Schema schema, KeySpace keySpace, HistoryFile history) {
     this.client = client;
     this.schema = schema;
+    this.keySpace = keySpace;
     this.history = history;
   }
 
@@ -101,7 +104,7 @@ final class WriteRecorder {
   }
 
   private Plan choosePlan(RandomGenerator random) {
-    Items items = new Items(random);
+    Items items = new Items(random, keySpace);
     String key = items.chooseKey();
     List<Mutation> writes = items.chooseWrites(key);
     return switch (random.nextInt(10)) {
@@ -115,12 +118,7 @@ final class WriteRecorder {
               List.of(
                   writes.getFirst(),
                   Mutation.ofIncrement(items.getCounterKey(), random.nextInt(1, 10))));
-      default ->
-          new Plan(
-              List.of(items.chooseSelection(Items.OWNER), items.chooseSelection(Items.COLOR)),
-              List.of(),
-              List.of(),
-              writes);
+      default -> new Plan(items.chooseSelections(), List.of(), List.of(), writes);
     };
   }
 

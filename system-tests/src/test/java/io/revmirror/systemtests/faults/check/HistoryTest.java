@@ -238,6 +238,64 @@ final class HistoryTest {
   }
 
   @Test
+  void detectsSecondRowInUniqueEntry() {
+    String value = "{\"serial\":\"7\"}";
+    addCommit("insert", 3, Mutation.ofPut("items/b", value));
+    addCommit("move", 4, Mutation.ofPut("items/c", value), Mutation.ofDelete("items/b"));
+    finalRows.add(new RowState("items/c", value, 4, 4, 1));
+    assertViolations();
+
+    addCommit("duplicate", 5, Mutation.ofPut("items/d", value));
+    finalRows.add(new RowState("items/d", value, 5, 5, 1));
+    assertViolations(Promise.UNIQUE_INDEXES);
+  }
+
+  @Test
+  void detectsBackupThatLacksRow() {
+    addBackup(2, 101, ROW);
+    assertViolations();
+
+    addBackup(2, 101);
+    assertViolations(Promise.COMPLETE_BACKUPS);
+  }
+
+  @Test
+  void detectsBackupOlderThanSavedCommit() {
+    addBackup(1, 101);
+    assertViolations(Promise.COMPLETE_BACKUPS);
+  }
+
+  @Test
+  void detectsRestoreThatReusesRevision() {
+    addBackup(2, 100, ROW);
+    assertViolations(Promise.COMPLETE_BACKUPS);
+  }
+
+  @Test
+  void detectsForbiddenRequestThatSucceeded() {
+    events.add(new Event.ForbiddenRequest("write by a reader", false));
+    assertViolations(Promise.ACCESS_CONTROL);
+  }
+
+  @Test
+  void detectsDeniedWriteThatTookEffect() {
+    events.add(new Event.ForbiddenRequest("write by a reader", true));
+    finalRows.add(new RowState("forbidden", "", 3, 3, 1));
+    assertViolations(Promise.P1_DURABLE);
+  }
+
+  @Test
+  void reportsRateOfSavedTransactionsOnly() {
+    addWrite(Outcome.NOT_COMMITTED, 0, "refused");
+    events.add(new Event.FaultStart(SECOND + 1));
+    assertThat(checkHistory().toString()).containsPattern("before a fault +1 +1 +1 +1\n");
+
+    events.add(new Event.FaultStart(3 * SECOND));
+    events.add(new Event.FaultStart(4 * SECOND));
+    assertThat(checkHistory().toString()).containsPattern("before a fault +0 +0 +1 +1\n");
+  }
+
+  @Test
   void failsOnDefect() {
     events.add(new Event.Defect(MIRROR, "no progress"));
     assertThat(checkHistory().isClean()).isFalse();
@@ -291,6 +349,17 @@ final class HistoryTest {
       String process, ReadMode mode, int second, long revision, Observation... results) {
     long nanos = second * SECOND;
     events.add(new Event.Read(process, mode, nanos, nanos, nanos, 0, revision, List.of(results)));
+  }
+
+  private void addBackup(long revision, long restoredRevision, RowState... rows) {
+    events.add(
+        new Event.Backup(
+            MIRROR,
+            2 * SECOND,
+            3 * SECOND,
+            revision,
+            restoredRevision,
+            List.of(Observation.ofRows(ENTRY, List.of(rows)))));
   }
 
   private Verdict checkHistory() {
