@@ -59,7 +59,7 @@ public final class FaultTestCommand implements Callable<Integer> {
   @Option(
       names = "--operations",
       description =
-          "Also replace nodes, transfer the leadership, restore backups and, with --tls, send forbidden requests.")
+          "Also replace and move nodes, transfer the leadership, restore backups and, with --tls, send forbidden requests.")
   boolean includesOperations;
 
   @Option(names = "--tls", description = "Use mutual TLS on every link.")

@@ -29,6 +29,15 @@ final class LoadOptions {
       description = "Share of the operations that use rows under a unique index.")
   int uniqueGroupPercent;
 
+  /**
+   * Off because faults restart the clients often, and each start would compile again. See
+   * journal/audit-rate.md.
+   */
+  @Option(
+      names = "--optimize-clients",
+      description = "Run the clients with the JVM's optimizing compiler.")
+  boolean usesOptimizingCompiler;
+
   /** Returns what is wrong with the options, if anything. */
   Optional<String> findProblem() {
     if (mirrorCount < 2 || transactionsPerSecond < 1 || etcdWriterCount < 1 || keySpaceScale < 1) {
@@ -46,6 +55,7 @@ final class LoadOptions {
         mirrorCount,
         hasEtcdEndpoints ? etcdWriterCount : 0,
         transactionsPerSecond,
-        new KeySpace(keySpaceScale, uniqueGroupPercent));
+        new KeySpace(keySpaceScale, uniqueGroupPercent),
+        usesOptimizingCompiler);
   }
 }

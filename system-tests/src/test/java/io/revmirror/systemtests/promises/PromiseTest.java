@@ -48,7 +48,8 @@ final class PromiseTest {
     RunSettings settings = new RunSettings(directory, SEED, null, false);
     cluster = new ProxiedCluster(settings);
     fleet =
-        new Fleet(settings, new LoadSettings(2, 1, 300, new KeySpace(1, 0)), cluster.getAddress());
+        new Fleet(
+            settings, new LoadSettings(2, 1, 300, new KeySpace(1, 0), false), cluster.getAddress());
     cluster.startNodes();
     fleet.startWorkers();
     injector = new FaultInjector(cluster, fleet);

@@ -72,20 +72,39 @@ final class ClusterFaults {
    * reaches only those two. If it voted, they would elect a leader that lacks saved commits.
    */
   static void joinOldDiskToMinority(FaultContext fault) throws IOException, InterruptedException {
+    fault.getNode().saveDiskImage();
+    joinMinorityAfter(
+        fault, _ -> fault.getNode().restoreDiskImage(), NodeFaults::startWithOrWithoutMarker);
+  }
+
+  /** The same for a node that has moved to another host, and returns to its former one. */
+  static void joinFormerHostToMinority(FaultContext fault)
+      throws IOException, InterruptedException {
+    ServerProcess node = fault.getNode();
+    node.getProcess().kill();
+    node.moveToNewHost();
+    node.start();
+    fault.cluster().waitUntilReady(node);
+    joinMinorityAfter(fault, _ -> node.returnToFormerHost(), _ -> node.start());
+  }
+
+  private static void joinMinorityAfter(
+      FaultContext fault, FaultType.Action rollback, FaultType.Action restart)
+      throws IOException, InterruptedException {
     List<ServerProcess> nodes = fault.nodes();
     ServerProcess rolledBack = fault.getNode();
     List<ServerProcess> lagging = nodes.subList(1, 3);
     List<ServerProcess> current = nodes.subList(3, 5);
-    rolledBack.saveDiskImage();
+
     ProxyNetwork.Partition betweenSides = fault.separateNodes(lagging, current);
     ProxyNetwork.Partition fromLagging = fault.separateNodes(List.of(rolledBack), lagging);
     Thread.sleep(2000);
     rolledBack.getProcess().kill();
-    rolledBack.restoreDiskImage();
+    rollback.injectFault(fault);
     ProxyNetwork.Partition fromCurrent = fault.separateNodes(List.of(rolledBack), current);
     fault.getNetwork().resetConnections(fromLagging);
     fault.getNetwork().removePartition(fromLagging);
-    NodeFaults.startWithOrWithoutMarker(fault);
+    restart.injectFault(fault);
     fault.cluster().waitUntilStarted(rolledBack);
     fault.recordQuorumLoss();
     fault.healPartition(betweenSides);

@@ -39,6 +39,7 @@ public enum FaultType {
   TRANSFER_LEADERSHIP(Scope.NODE, MembershipFaults::transferLeadership),
   REPLACE_RUNNING_NODE(Scope.NODE, MembershipFaults::replaceRunningNode),
   REPLACE_DEAD_NODE(Scope.NODE, MembershipFaults::replaceDeadNode),
+  FORMER_HOST_JOINS_MINORITY(Scope.ALL_NODES, ClusterFaults::joinFormerHostToMinority),
   BACK_UP_AND_RESTORE(Scope.NONE, BackupRecorder::backUpAndRestore),
   SEND_FORBIDDEN_REQUESTS(Scope.NONE, ForbiddenRequests::sendRequests);
 

@@ -143,6 +143,6 @@ public final class Fleet implements Closeable {
             load.keySpace(),
             load.transactionsPerSecond() * rateShare,
             settings.seed());
-    workers.add(new WorkerProcess(config, settings));
+    workers.add(new WorkerProcess(config, settings, load.usesOptimizingCompiler()));
   }
 }

@@ -8,4 +8,8 @@ import io.revmirror.systemtests.faults.history.KeySpace;
  * @param transactionsPerSecond shared by the mirrors; each direct or etcd writer adds 5% to it
  */
 public record LoadSettings(
-    int mirrorCount, int etcdWriterCount, double transactionsPerSecond, KeySpace keySpace) {}
+    int mirrorCount,
+    int etcdWriterCount,
+    double transactionsPerSecond,
+    KeySpace keySpace,
+    boolean usesOptimizingCompiler) {}

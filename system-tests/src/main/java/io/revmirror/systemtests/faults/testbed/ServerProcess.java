@@ -29,6 +29,7 @@ public final class ServerProcess {
   private final Path dataDirectory;
   private final Path imageDirectory;
   private final Path markerDirectory;
+  private final Path formerMarkerDirectory;
   private final String proxyHost;
   private final Path hostsFile;
   private final List<ServerProcess> members;
@@ -52,6 +53,7 @@ public final class ServerProcess {
     this.dataDirectory = Files.createDirectories(dataDirectory);
     imageDirectory = dataDirectory.resolveSibling("image");
     markerDirectory = cluster.getMarkerDirectory().resolve(process.getName());
+    formerMarkerDirectory = markerDirectory.resolveSibling("former-" + process.getName());
     proxyHost = "127.0.2." + nodeId;
     hostsFile =
         Files.writeString(
@@ -125,6 +127,19 @@ public final class ServerProcess {
   public void restoreDiskImage() throws IOException {
     FileTrees.deleteTree(dataDirectory);
     Files.move(imageDirectory, dataDirectory);
+  }
+
+  /** Sets the data directory and the marker of the stopped node aside, and leaves it with none. */
+  public void moveToNewHost() throws IOException {
+    Files.move(dataDirectory, imageDirectory);
+    Files.move(markerDirectory, formerMarkerDirectory);
+    Files.createDirectory(dataDirectory);
+  }
+
+  public void returnToFormerHost() throws IOException {
+    restoreDiskImage();
+    removeMarker();
+    Files.move(formerMarkerDirectory, markerDirectory);
   }
 
   public void wipeDisk() throws IOException {

@@ -9,6 +9,7 @@ import io.revmirror.systemtests.faults.worker.WorkerMain;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Controls one mirror or direct-writer process. Used by one thread at a time. */
@@ -19,15 +20,19 @@ public final class WorkerProcess {
           "-Xmn128m",
           "-XX:+UseSerialGC",
           "-XX:ActiveProcessorCount=3",
-          "-XX:TieredStopAtLevel=1",
           "-XX:-UsePerfData",
           "-Dorg.slf4j.simpleLogger.log.io.etcd=error");
 
   private final WorkerConfig config;
   private final ChildProcess process;
+  private final List<String> jvmOptions = new ArrayList<>(JVM_OPTIONS);
   private int startCount;
 
-  WorkerProcess(WorkerConfig config, RunSettings settings) throws IOException {
+  WorkerProcess(WorkerConfig config, RunSettings settings, boolean usesOptimizingCompiler)
+      throws IOException {
+    if (!usesOptimizingCompiler) {
+      jvmOptions.add("-XX:TieredStopAtLevel=1");
+    }
     this.config = config;
     process = new ChildProcess(config.name(), settings);
   }
@@ -54,7 +59,7 @@ public final class WorkerProcess {
   public void start() throws IOException {
     startCount++;
     process.start(
-        JVM_OPTIONS,
+        jvmOptions,
         WorkerMain.class.getName(),
         List.of(new ObjectMapper().writeValueAsString(config), getHistoryName()));
     executeCommand(WorkerCommand.START_LOAD);
