@@ -30,7 +30,7 @@ public final class HistoryChecker {
   private final StoreModel model;
   private long modelRevision;
   private boolean unrecordedRevisionsAllowed;
-  private boolean undoneChangesAllowed;
+  private boolean undoneInsertsAllowed;
 
   /** Creates a checker from a {@code model} that holds the store's rows at {@code revision}. */
   public HistoryChecker(StoreModel model, long revision) {
@@ -47,11 +47,11 @@ public final class HistoryChecker {
   }
 
   /**
-   * Accepts a commit whose reads changed and changed back. That is serializable but weaker than P3;
-   * etcd cannot detect that an absent key was created and deleted again.
+   * Accepts a commit that read an absent row which was then inserted and deleted. That is
+   * serializable but weaker than P3. It is the only undone change that etcd cannot detect.
    */
-  public void setUndoneChangesAllowed(boolean allowed) {
-    undoneChangesAllowed = allowed;
+  public void setUndoneInsertsAllowed(boolean allowed) {
+    undoneInsertsAllowed = allowed;
   }
 
   /**
@@ -113,11 +113,12 @@ public final class HistoryChecker {
       }
       long expected = model.getExpectedResult(operation);
       long changeRevision = model.getChangeRevision(operation);
+      boolean isAbsentRow = operation.kind() == Operation.Kind.GET && expected == Digests.ABSENT;
       if (operation.result() != expected) {
         violations.addViolation(
             "%s: %s, but the expected result is %d"
                 .formatted(describeRecord(record), operation, expected));
-      } else if (changeRevision > record.readRevision() && !undoneChangesAllowed) {
+      } else if (changeRevision > record.readRevision() && !(undoneInsertsAllowed && isAbsentRow)) {
         violations.addViolation(
             "%s: %s conflicts with revision %d"
                 .formatted(describeRecord(record), operation, changeRevision));

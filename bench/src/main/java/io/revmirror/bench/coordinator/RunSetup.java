@@ -53,7 +53,7 @@ final class RunSetup {
 
     long loadStartNanos = System.nanoTime();
     HistoryChecker checker = new DatasetLoader(dataset, writer).prepareStore();
-    checker.setUndoneChangesAllowed(options.target == TargetName.ETCD);
+    checker.setUndoneInsertsAllowed(options.target == TargetName.ETCD);
     report.putNumber("load_seconds", Timing.getSecondsSince(loadStartNanos));
 
     long mirrorStartNanos = System.nanoTime();

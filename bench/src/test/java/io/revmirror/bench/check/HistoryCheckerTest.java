@@ -25,6 +25,7 @@ class HistoryCheckerTest {
   private final Operation unrelatedPut =
       Operation.ofPut(8, OTHER_ENTRY, devices.createValue(OTHER_ENTRY, 3));
   private final List<HistoryRecord> records = new ArrayList<>();
+  private boolean undoneInsertsAllowed;
 
   @Test
   void acceptsLongCorrectHistoryInAnyOrder() {
@@ -68,6 +69,9 @@ class HistoryCheckerTest {
     assertThat(checkHistory(13))
         .hasSize(2)
         .allMatch(violation -> violation.contains("conflicts with revision 12"));
+
+    undoneInsertsAllowed = true;
+    assertViolation(13, "COUNT", "conflicts with revision 12");
   }
 
   @Test
@@ -140,7 +144,9 @@ class HistoryCheckerTest {
     HistoryLog log = new HistoryLog();
     records.forEach(log::appendRecord);
     Violations violations = new Violations();
-    new HistoryChecker(model, BASE).checkPhase(log.getChunks(), finalRevision, violations);
+    HistoryChecker checker = new HistoryChecker(model, BASE);
+    checker.setUndoneInsertsAllowed(undoneInsertsAllowed);
+    checker.checkPhase(log.getChunks(), finalRevision, violations);
     return violations.getSummary().examples();
   }
 }
