@@ -50,6 +50,7 @@ public final class StoreNode implements AutoCloseable {
   private final CoreLoop coreLoop;
   private final List<EventLoop> clientLoops;
   private final WorkerPool adminWorker;
+  private final WorkerPool preparationWorker;
   private final ConnectionAcceptor acceptor;
   private final CompletableFuture<StoreService> serviceFuture = new CompletableFuture<>();
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
@@ -67,6 +68,7 @@ public final class StoreNode implements AutoCloseable {
             .mapToObj(index -> environment.createEventLoop(threadPrefix + "-client-" + index))
             .toList();
     adminWorker = environment.createWorkerPool(threadPrefix + "-admin", 1);
+    preparationWorker = environment.createWorkerPool(threadPrefix + "-prepare", 1);
     acceptor = new ConnectionAcceptor(config.nodeId());
   }
 
@@ -231,7 +233,8 @@ public final class StoreNode implements AutoCloseable {
     startedDriver.start(events);
     driver = startedDriver;
     AdminService admin = new AdminService(startedDriver, adminWorker, clients::getMirrorStatuses);
-    StoreService service = new StoreService(startedDriver, admin, clients, clientLoops.getFirst());
+    StoreService service =
+        new StoreService(startedDriver, admin, clients, clientLoops.getFirst(), preparationWorker);
     acceptor.startServing(service);
     LOGGER.info(
         "Node {} of cluster {} listens on {}", config.nodeId(), context.clusterId(), getEndpoint());
@@ -285,6 +288,7 @@ public final class StoreNode implements AutoCloseable {
 
   private void completeTermination(@Nullable Throwable failure) {
     adminWorker.close();
+    preparationWorker.close();
     coreLoop.close();
     if (failure == null) {
       termination.complete(null);

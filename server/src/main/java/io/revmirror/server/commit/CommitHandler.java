@@ -10,15 +10,16 @@ import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.ReadRange;
-import io.revmirror.server.index.ExtractedKeys;
 import io.revmirror.server.state.RecentChange;
 import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.state.Session;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.PendingState;
+import io.revmirror.server.validation.PreparedWrites;
 import io.revmirror.server.validation.ReadValidator;
 import io.revmirror.server.validation.WriteValidator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,16 +58,20 @@ final class CommitHandler {
     this.retries = retries;
     this.hotEntries = hotEntries;
     this.readValidator = new ReadValidator(state, pending);
-    this.writeValidator = new WriteValidator(pending, config.maxCommitBytes());
+    this.writeValidator = new WriteValidator(pending, readValidator, config.maxCommitBytes());
   }
 
-  void handleCommit(CommitRequest request, ExtractedKeys extracted, ReplyReceiver receiver) {
+  void handleCommit(
+      CommitRequest request, @Nullable PreparedWrites prepared, ReplyReceiver receiver) {
     boolean holdsGrant = retries.redeemGrant(request);
-    decideCommit(request, extracted, receiver, /* mayDefer= */ !holdsGrant);
+    decideCommit(request, prepared, receiver, /* mayDefer= */ !holdsGrant);
   }
 
   private void decideCommit(
-      CommitRequest request, ExtractedKeys extracted, ReplyReceiver receiver, boolean mayDefer) {
+      CommitRequest request,
+      @Nullable PreparedWrites prepared,
+      ReplyReceiver receiver,
+      boolean mayDefer) {
     Message sessionReply = checkSession(request);
     if (sessionReply != null) {
       replyAfterCommit(sessionReply, receiver);
@@ -76,10 +81,10 @@ final class CommitHandler {
     try {
       RecentChange conflict = readValidator.findConflict(request);
       if (conflict != null) {
-        handleConflict(request, conflict, receiver);
+        handleConflict(request, prepared, conflict, receiver);
         return;
       }
-      changes = writeValidator.validateWrites(request.guards(), request.writes(), extracted);
+      changes = writeValidator.validateWrites(request.guards(), request.writes(), prepared);
     } catch (CommitException e) {
       sessions.fence(request.transactionId());
       replyAfterCommit(e.toFailure(), receiver);
@@ -95,17 +100,30 @@ final class CommitHandler {
     batcher.awaitOpenBatch(new DeferredReply(receiver, reply, true));
   }
 
-  private void handleConflict(CommitRequest request, RecentChange change, ReplyReceiver receiver) {
+  private void handleConflict(
+      CommitRequest request,
+      @Nullable PreparedWrites prepared,
+      RecentChange change,
+      ReplyReceiver receiver) {
     ReadRange read = findChangedRead(request, change);
     if (read != null) {
       hotEntries.recordConflict(change);
       retries.scheduleRetry(
-          request, RetryClaims.selectClaims(request, read, writeValidator), change, receiver);
+          request,
+          RetryClaims.selectClaims(request, read, () -> estimateChanges(request, prepared)),
+          change,
+          receiver);
     } else {
       Conflict reply =
           new Conflict(change.space(), change.position(), change.revision(), Conflict.NO_GRANT);
       batcher.awaitRevision(change.revision(), new DeferredReply(receiver, reply, false));
     }
+  }
+
+  private ChangeSet estimateChanges(CommitRequest request, @Nullable PreparedWrites prepared) {
+    return prepared != null
+        ? prepared.changes()
+        : writeValidator.validateWrites(List.of(), request.writes(), null);
   }
 
   /** Returns the range or key that {@code change} falls in, or null if an index was dropped. */
@@ -131,7 +149,7 @@ final class CommitHandler {
     Runnable resume =
         () -> {
           deferredBytes -= requestBytes;
-          decideCommit(request, ExtractedKeys.NONE, receiver, /* mayDefer= */ false);
+          decideCommit(request, null, receiver, /* mayDefer= */ false);
         };
     queue.deferWrite(Operation.of(resume, receiver));
     return true;

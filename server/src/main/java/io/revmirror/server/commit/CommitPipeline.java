@@ -13,15 +13,16 @@ import io.revmirror.protocol.commit.ResolveRequest;
 import io.revmirror.protocol.commit.SessionOpened;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
-import io.revmirror.server.index.ExtractedKeys;
 import io.revmirror.server.state.BatchMark;
 import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.stream.History;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.PendingState;
+import io.revmirror.server.validation.PreparedWrites;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The write path of one leader in one term. Confined to the core loop.
@@ -88,15 +89,15 @@ public final class CommitPipeline {
    * MirrorProgress}.
    *
    * @param clientId the unit of fair admission, such as a connection
-   * @param extracted index keys of a commit's puts that are already known
+   * @param prepared the effect of a commit's writes on a published view, if it is known
    * @param receiver gets exactly one reply, on the core loop
    */
   public void submit(
-      long clientId, Message request, ExtractedKeys extracted, ReplyReceiver receiver) {
+      long clientId, Message request, @Nullable PreparedWrites prepared, ReplyReceiver receiver) {
     long requestBytes =
         request instanceof CommitRequest commit ? RequestSizes.estimateBytes(commit) : 0;
     Operation operation =
-        Operation.of(() -> handleRequest(clientId, request, extracted, receiver), receiver);
+        Operation.of(() -> handleRequest(clientId, request, prepared, receiver), receiver);
     if (request instanceof CommitRequest commit
         && requestBytes < BulkPacer.MIN_PACED_BYTES
         && retries.tryExpediteRetry(commit)) {
@@ -166,9 +167,9 @@ public final class CommitPipeline {
   }
 
   private void handleRequest(
-      long clientId, Message request, ExtractedKeys extracted, ReplyReceiver receiver) {
+      long clientId, Message request, @Nullable PreparedWrites prepared, ReplyReceiver receiver) {
     switch (request) {
-      case CommitRequest commit -> commitHandler.handleCommit(commit, extracted, receiver);
+      case CommitRequest commit -> commitHandler.handleCommit(commit, prepared, receiver);
       case ResolveRequest resolve -> resolver.resolveOutcome(resolve.transactionId(), receiver);
       case OpenSession _ -> {
         SessionOpened reply = new SessionOpened(sessions.openSession());

@@ -2,7 +2,6 @@ package io.revmirror.server.commit;
 
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.Failure;
-import io.revmirror.server.index.ExtractedKeys;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.CommitDraft;
 import io.revmirror.server.validation.CommitException;
@@ -69,8 +68,10 @@ final class ProcedureCall<T> implements Operation, BatchWaiter {
   }
 
   private Evaluation<T> evaluateProcedure() {
-    CommitDraft draft = new CommitDraft(pending, maxCommitBytes);
+    CommitDraft draft = pending.createDraft(maxCommitBytes);
     T value = procedure.execute(draft);
-    return new Evaluation<>(value, draft.buildChangeSet(ExtractedKeys.NONE));
+    ChangeSet changes = draft.buildChangeSet();
+    pending.checkUniqueIndexes(changes);
+    return new Evaluation<>(value, changes);
   }
 }

@@ -4,15 +4,14 @@ import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.ReadRange;
-import io.revmirror.server.index.ExtractedKeys;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.CommitException;
-import io.revmirror.server.validation.WriteValidator;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 
 /**
  * Selects what a retry needs to itself: the read that conflicted, and every read that the
@@ -31,16 +30,13 @@ final class RetryClaims {
   private RetryClaims() {}
 
   static NavigableSet<ReadRange> selectClaims(
-      CommitRequest request, ReadRange changedRead, WriteValidator writeValidator) {
+      CommitRequest request, ReadRange changedRead, Supplier<ChangeSet> changes) {
     NavigableSet<ReadRange> claims = new TreeSet<>(BY_START);
     claims.add(changedRead);
     int readCount = request.readKeys().size() + request.readRanges().size();
     if (readCount > 1 && readCount + request.writes().size() <= MAX_OPERATION_COUNT) {
       try {
-        addChangedReads(
-            request,
-            writeValidator.validateWrites(List.of(), request.writes(), ExtractedKeys.NONE),
-            claims);
+        addChangedReads(request, changes.get(), claims);
       } catch (CommitException _) {
         // The writes came from stale reads. If the retry's are invalid too, it is rejected then.
       }

@@ -7,9 +7,9 @@ import io.revmirror.protocol.Message;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.server.commit.CommitPipeline;
 import io.revmirror.server.commit.ReplyReceiver;
-import io.revmirror.server.index.ExtractedKeys;
 import io.revmirror.server.stream.History;
 import io.revmirror.server.validation.CommitException;
+import io.revmirror.server.validation.PreparedWrites;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,11 +46,11 @@ public final class Leadership {
 
   /** See {@link CommitPipeline#submit}. */
   public void submitRequest(
-      long clientId, Message request, ExtractedKeys extracted, ReplyReceiver receiver) {
+      long clientId, Message request, @Nullable PreparedWrites prepared, ReplyReceiver receiver) {
     if (pipeline == null) {
       receiver.accept(notLeader);
     } else {
-      pipeline.submit(clientId, request, extracted, receiver);
+      pipeline.submit(clientId, request, prepared, receiver);
     }
   }
 

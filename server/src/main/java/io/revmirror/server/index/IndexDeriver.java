@@ -2,6 +2,7 @@ package io.revmirror.server.index;
 
 import io.revmirror.engine.extract.IndexKeyExtractor;
 import io.revmirror.engine.extract.InvalidValueException;
+import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexState;
 import io.revmirror.engine.model.Keys;
@@ -28,6 +29,10 @@ public final class IndexDeriver {
     this.extractor = new IndexKeyExtractor(index.spec());
   }
 
+  public static List<IndexDeriver> createDerivers(IndexCatalog catalog) {
+    return catalog.definitions().stream().map(IndexDeriver::new).toList();
+  }
+
   /** Returns the sorted index keys of {@code row}, whether or not it is indexed yet. */
   public List<byte[]> extractIndexKeys(@Nullable StoredRow row) {
     return row == null ? List.of() : extractor.extractIndexKeys(row.key(), row.value());
@@ -44,13 +49,11 @@ public final class IndexDeriver {
       byte[] key,
       @Nullable StoredRow oldRow,
       @Nullable StoredRow newRow,
-      ExtractedKeys extracted,
       Consumer<MemberChange> sink) {
     if (!index.spec().coversKey(key) || index.state() == IndexState.FAILED) {
       return;
     }
-    List<byte[]> knownKeys = newRow == null ? null : extracted.findKeys(index.id(), newRow);
-    List<byte[]> newKeys = knownKeys != null ? knownKeys : extractIndexKeys(newRow);
+    List<byte[]> newKeys = extractIndexKeys(newRow);
     if (isIndexed(key)) {
       List<byte[]> oldKeys =
           oldRow == null ? List.of() : extractor.extractAcceptedIndexKeys(key, oldRow.value());

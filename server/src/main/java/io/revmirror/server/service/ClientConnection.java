@@ -27,8 +27,8 @@ import io.revmirror.server.admin.AdminService;
 import io.revmirror.server.commit.ReplyReceiver;
 import io.revmirror.server.commit.RequestSizes;
 import io.revmirror.server.consensus.RaftDriver;
-import io.revmirror.server.index.ExtractedKeys;
 import io.revmirror.server.stream.Subscription;
+import io.revmirror.server.validation.PreparedWrites;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +75,7 @@ final class ClientConnection {
     switch (request) {
       case CommitRequest commit -> submitCommit(requestId, commit);
       case OpenSession _, ResolveRequest _, MirrorProgress _ ->
-          submitToPipeline(request, inFlight.beginRequest(requestId, 0));
+          submitToPipeline(request, null, inFlight.beginRequest(requestId, 0));
       case Probe probe -> answerProbe(probe, inFlight.beginRequest(requestId, 0));
       case ViewRequest read ->
           views.handleRequest(
@@ -151,7 +151,8 @@ final class ClientConnection {
             .beginRequest(requestId, requestBytes, commit.allowsDelayedReply())
             .andThen(reply -> store.recordCommit(reply, startNanos));
     if (isAdmitted) {
-      submitToPipeline(commit, receiver);
+      store.prepareCommit(
+          commit, requestBytes, prepared -> submitToPipeline(commit, prepared, receiver));
     } else {
       receiver.accept(
           new Failure(
@@ -160,20 +161,16 @@ final class ClientConnection {
     }
   }
 
-  private void submitToPipeline(Message request, Consumer<Message> receiver) {
-    ExtractedKeys extracted =
-        request instanceof CommitRequest commit
-            ? ExtractedKeys.extractKeys(commit.writes(), store::getCatalog)
-            : ExtractedKeys.NONE;
+  private void submitToPipeline(
+      Message request, @Nullable PreparedWrites prepared, Consumer<Message> receiver) {
+
     ReplyReceiver batchedReceiver = store.getReplyBatcher().createReceiver(connection, receiver);
     driver
         .getContext()
         .coreLoop()
         .execute(
             () ->
-                driver
-                    .getLeadership()
-                    .submitRequest(clientId, request, extracted, batchedReceiver));
+                driver.getLeadership().submitRequest(clientId, request, prepared, batchedReceiver));
   }
 
   private void answerProbe(Probe probe, Consumer<Message> receiver) {

@@ -9,7 +9,6 @@ import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.protocol.ErrorCode;
-import io.revmirror.server.index.ExtractedKeys;
 import io.revmirror.server.index.IndexDeriver;
 import io.revmirror.server.index.MemberChange;
 import java.util.ArrayList;
@@ -18,13 +17,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The row writes of one commit while it is prepared. Reads see the pending state plus the draft's
- * own writes. A draft changes nothing outside itself, so a rejection needs no rollback.
+ * The row writes of one commit while it is prepared. Reads see the base rows plus the draft's own
+ * writes. A draft changes nothing outside itself, so a rejection needs no rollback.
  *
  * <p>Any method may throw {@link CommitException} for a limit. A scan's visitor must not write.
  */
 public final class CommitDraft implements RowReader {
-  private final PendingState pending;
+  private final List<IndexDeriver> derivers;
   private final CommitBudget budget;
   private final RowOverlay rows;
   private final long commitRevision;
@@ -32,11 +31,11 @@ public final class CommitDraft implements RowReader {
   /** Each written key with its row before this commit, in the order of first write. */
   private final List<RowChange> replacedRows = new ArrayList<>();
 
-  public CommitDraft(PendingState pending, int maxCommitBytes) {
-    this.pending = pending;
+  CommitDraft(RowReader base, List<IndexDeriver> derivers, int maxCommitBytes) {
+    this.derivers = derivers;
     this.budget = new CommitBudget(maxCommitBytes);
-    this.rows = new RowOverlay(pending::getRows, pending.getRevision());
-    this.commitRevision = pending.getRevision() + 1;
+    this.rows = new RowOverlay(() -> base, base.getRevision());
+    this.commitRevision = base.getRevision() + 1;
   }
 
   /** Returns the pending revision before the first write, and this commit's revision after it. */
@@ -107,8 +106,8 @@ public final class CommitDraft implements RowReader {
     }
   }
 
-  /** Derives the index changes and checks unique indexes against the state after all writes. */
-  public ChangeSet buildChangeSet(ExtractedKeys extracted) {
+  /** Derives the index changes of all writes. The caller checks unique indexes. */
+  public ChangeSet buildChangeSet() {
     List<RowChange> rowChanges = new ArrayList<>(replacedRows.size());
     List<MemberChange> memberChanges = new ArrayList<>();
     Consumer<MemberChange> sink =
@@ -120,21 +119,18 @@ public final class CommitDraft implements RowReader {
       StoredRow newRow = rows.getRow(replaced.key());
       if (newRow != null || replaced.row() != null) {
         rowChanges.add(new RowChange(replaced.key(), newRow));
-        deriveMemberChanges(replaced, newRow, extracted, sink);
+        deriveMemberChanges(replaced, newRow, sink);
       }
     }
-    new IndexCounts(pending, memberChanges).checkUniqueIndexes();
     return new ChangeSet(commitRevision, rowChanges, memberChanges, CatalogChange.NONE);
   }
 
   private void deriveMemberChanges(
-      RowChange replaced,
-      @Nullable StoredRow newRow,
-      ExtractedKeys extracted,
-      Consumer<MemberChange> sink) {
+      RowChange replaced, @Nullable StoredRow newRow, Consumer<MemberChange> sink) {
+
     try {
-      for (IndexDeriver deriver : pending.getDerivers()) {
-        deriver.deriveChanges(replaced.key(), replaced.row(), newRow, extracted, sink);
+      for (IndexDeriver deriver : derivers) {
+        deriver.deriveChanges(replaced.key(), replaced.row(), newRow, sink);
       }
     } catch (InvalidValueException e) {
       throw new CommitException(e);

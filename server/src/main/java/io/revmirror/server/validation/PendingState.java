@@ -34,7 +34,7 @@ public final class PendingState {
     this.engine = engine;
     this.rows = new RowOverlay(this::getView, engine.getRevision());
     this.catalog = engine.getWriterView().getCatalog();
-    this.derivers = createDerivers(catalog);
+    this.derivers = IndexDeriver.createDerivers(catalog);
   }
 
   public long getRevision() {
@@ -61,7 +61,7 @@ public final class PendingState {
     }
     if (!commit.catalogChange().isEmpty()) {
       catalog = commit.catalogChange().applyTo(catalog);
-      derivers = createDerivers(catalog);
+      derivers = IndexDeriver.createDerivers(catalog);
     }
   }
 
@@ -91,8 +91,17 @@ public final class PendingState {
     }
   }
 
-  void prefetchRows(List<byte[]> keys) {
-    getView().prefetchRows(keys);
+  public CommitDraft createDraft(int maxCommitBytes) {
+    return new CommitDraft(rows, derivers, maxCommitBytes);
+  }
+
+  /** Throws a {@link CommitException} if {@code changes} would violate a unique index. */
+  public void checkUniqueIndexes(ChangeSet changes) {
+    new IndexCounts(this, changes.memberChanges()).checkUniqueIndexes();
+  }
+
+  EngineView getView() {
+    return requireNonNull(view, "the pending state was read outside readState");
   }
 
   RowOverlay getRows() {
@@ -101,10 +110,6 @@ public final class PendingState {
 
   MemberOverlay getMembers() {
     return members;
-  }
-
-  List<IndexDeriver> getDerivers() {
-    return derivers;
   }
 
   long countMembers(int indexId, KeyRange positions) {
@@ -126,16 +131,8 @@ public final class PendingState {
     };
   }
 
-  private EngineView getView() {
-    return requireNonNull(view, "the pending state was read outside readState");
-  }
-
   private void discardThrough(long revision) {
     rows.discardThrough(revision);
     members.discardThrough(revision);
-  }
-
-  private static List<IndexDeriver> createDerivers(IndexCatalog catalog) {
-    return catalog.definitions().stream().map(IndexDeriver::new).toList();
   }
 }

@@ -51,13 +51,7 @@ public final class ReadValidator {
     }
     long readRevision = request.readRevision();
     List<ConflictWindow> windows = requireWindows(readRevision);
-    RecentChange newest = null;
-    for (byte[] key : request.readKeys()) {
-      newest = RecentChange.selectLater(newest, pending.getRows().findChange(key, readRevision));
-      for (ConflictWindow window : windows) {
-        newest = RecentChange.selectLater(newest, window.findKeyChange(key, readRevision));
-      }
-    }
+    RecentChange newest = findKeyChange(request.readKeys(), readRevision, windows);
     for (var entry : groupBySpace(request.readRanges()).entrySet()) {
       RangeSet ranges = new RangeSet(entry.getValue());
       RecentChange change =
@@ -65,6 +59,26 @@ public final class ReadValidator {
               ? findRowChange(ranges, readRevision, windows)
               : findMemberChange(entry.getKey(), ranges, readRevision, windows);
       newest = RecentChange.selectLater(newest, change);
+    }
+    return newest;
+  }
+
+  /**
+   * Returns whether no row at {@code keys} has changed after {@code revision}; false if unknown.
+   */
+  boolean areRowsUnchanged(List<byte[]> keys, long revision) {
+    List<ConflictWindow> windows = state.findConflictWindows(revision);
+    return !windows.isEmpty() && findKeyChange(keys, revision, windows) == null;
+  }
+
+  private @Nullable RecentChange findKeyChange(
+      List<byte[]> keys, long readRevision, List<ConflictWindow> windows) {
+    RecentChange newest = null;
+    for (byte[] key : keys) {
+      newest = RecentChange.selectLater(newest, pending.getRows().findChange(key, readRevision));
+      for (ConflictWindow window : windows) {
+        newest = RecentChange.selectLater(newest, window.findKeyChange(key, readRevision));
+      }
     }
     return newest;
   }

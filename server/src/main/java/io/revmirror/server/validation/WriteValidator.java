@@ -8,9 +8,9 @@ import io.revmirror.engine.model.StoredRow;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.Write;
-import io.revmirror.server.index.ExtractedKeys;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the guards and writes of a request into a change set. Row guards see the state before the
@@ -20,13 +20,13 @@ public final class WriteValidator {
   /** A count guard costs time in proportion to the pending changes in its range. */
   private static final int MAX_COUNT_GUARDS = 256;
 
-  private static final int PREFETCH_KEY_COUNT = 64;
-
   private final PendingState pending;
+  private final ReadValidator readValidator;
   private final int maxCommitBytes;
 
-  public WriteValidator(PendingState pending, int maxCommitBytes) {
+  public WriteValidator(PendingState pending, ReadValidator readValidator, int maxCommitBytes) {
     this.pending = pending;
+    this.readValidator = readValidator;
     this.maxCommitBytes = maxCommitBytes;
   }
 
@@ -35,60 +35,44 @@ public final class WriteValidator {
    *
    * @throws CommitException if it is rejected
    */
-  public ChangeSet validateWrites(List<Guard> guards, List<Write> writes, ExtractedKeys extracted) {
-    return pending.readState(() -> evaluateRequest(guards, writes, extracted));
+  public ChangeSet validateWrites(
+      List<Guard> guards, List<Write> writes, @Nullable PreparedWrites prepared) {
+    return pending.readState(() -> evaluateRequest(guards, writes, prepared));
   }
 
   private ChangeSet evaluateRequest(
-      List<Guard> guards, List<Write> writes, ExtractedKeys extracted) {
-    CommitDraft draft = new CommitDraft(pending, maxCommitBytes);
-    List<Guard> countGuards = checkRowGuards(guards, draft);
-    ChangeSet changes = executeWrites(writes, extracted, draft);
-    checkCountGuards(countGuards, new IndexCounts(pending, changes.memberChanges()));
+      List<Guard> guards, List<Write> writes, @Nullable PreparedWrites prepared) {
+    List<Guard> countGuards =
+        guards.isEmpty() ? guards : checkRowGuards(guards, pending.createDraft(maxCommitBytes));
+    ChangeSet changes =
+        prepared != null && isCurrent(prepared)
+            ? prepared.changes().withRevision(pending.getRevision() + 1)
+            : executeWrites(writes);
+    IndexCounts counts = new IndexCounts(pending, changes.memberChanges());
+    counts.checkUniqueIndexes();
+    checkCountGuards(countGuards, counts);
     return changes;
   }
 
-  private ChangeSet executeWrites(List<Write> writes, ExtractedKeys extracted, CommitDraft draft) {
-    for (int index = 0; index < writes.size(); index++) {
-      if (index % PREFETCH_KEY_COUNT == 0) {
-        prefetchRows(writes.subList(index, Math.min(writes.size(), index + PREFETCH_KEY_COUNT)));
-      }
-      switch (writes.get(index)) {
-        case Write.Put put -> draft.putRow(put.key(), put.value());
-        case Write.Delete delete -> draft.deleteRow(delete.key());
-        case Write.Increment increment ->
-            draft.incrementField(increment.key(), increment.pointer(), increment.delta());
-        case Write.CreateIndex create -> {
-          return changeCatalog(writes, CatalogChange.ofCreate(pending.getCatalog(), create.spec()));
-        }
-        case Write.DropIndex drop -> {
-          return changeCatalog(writes, CatalogChange.ofDrop(pending.getCatalog(), drop.name()));
-        }
-      }
-    }
-    return draft.buildChangeSet(extracted);
+  private boolean isCurrent(PreparedWrites prepared) {
+    return prepared.isValidFor(pending.getCatalog())
+        && readValidator.areRowsUnchanged(prepared.keys(), prepared.baseRevision());
   }
 
-  /** Overlaps the cache misses of reading the rows that {@code writes} replace. */
-  private void prefetchRows(List<Write> writes) {
-    List<byte[]> keys = new ArrayList<>(writes.size());
-    for (Write write : writes) {
-      switch (write) {
-        case Write.Put put -> keys.add(put.key());
-        case Write.Delete delete -> keys.add(delete.key());
-        case Write.Increment increment -> keys.add(increment.key());
-        case Write.CreateIndex _, Write.DropIndex _ -> {}
-      }
+  private ChangeSet executeWrites(List<Write> writes) {
+    Write onlyWrite = writes.size() == 1 ? writes.getFirst() : null;
+    if (onlyWrite instanceof Write.CreateIndex create) {
+      return toChangeSet(CatalogChange.ofCreate(pending.getCatalog(), create.spec()));
     }
-    pending.prefetchRows(keys);
+    if (onlyWrite instanceof Write.DropIndex drop) {
+      return toChangeSet(CatalogChange.ofDrop(pending.getCatalog(), drop.name()));
+    }
+    CommitDraft draft = pending.createDraft(maxCommitBytes);
+    RowWrites.executeWrites(writes, pending.getView(), draft);
+    return draft.buildChangeSet();
   }
 
-  private ChangeSet changeCatalog(List<Write> writes, CatalogChange change) {
-    if (writes.size() > 1) {
-      throw new CommitException(
-          ErrorCode.INVALID_REQUEST,
-          "a commit that creates or drops an index has " + writes.size() + " writes, expected 1");
-    }
+  private ChangeSet toChangeSet(CatalogChange change) {
     return new ChangeSet(pending.getRevision() + 1, List.of(), List.of(), change);
   }
 

@@ -11,11 +11,13 @@ import io.revmirror.engine.model.StoredRow;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.ResolveRequest;
-import io.revmirror.server.index.ExtractedKeys;
 import io.revmirror.server.state.BatchMark;
 import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.stream.History;
+import io.revmirror.server.validation.PreparedWrites;
+import io.revmirror.server.validation.WritePreparer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -66,7 +68,7 @@ final class TestLeader implements History, AutoCloseable {
     pipeline.submit(
         clientId,
         request,
-        ExtractedKeys.NONE,
+        request instanceof CommitRequest commit ? prepareWrites(commit) : null,
         message -> assertThat(reply.complete(message)).as("first reply").isTrue());
     advanceTime(Duration.ZERO);
     return reply;
@@ -153,6 +155,11 @@ final class TestLeader implements History, AutoCloseable {
     engine.publish();
     history.add(batch);
     return batch;
+  }
+
+  private PreparedWrites prepareWrites(CommitRequest commit) {
+    return new WritePreparer(config.maxCommitBytes())
+        .prepareWrites(engine, commit.writes(), RequestSizes.estimateBytes(commit));
   }
 
   private void startTerm() {

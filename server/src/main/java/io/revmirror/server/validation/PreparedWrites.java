@@ -1,0 +1,37 @@
+package io.revmirror.server.validation;
+
+import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.IndexState;
+import java.util.List;
+
+/**
+ * The effect of a request's writes on a published view, computed off the core loop.
+ *
+ * <p>Safety: that effect depends only on the rows at {@code keys} and on the indexes. It is
+ * therefore also the effect on the pending state if none of those rows has changed since {@code
+ * baseRevision} and the catalog {@linkplain #isValidFor is equivalent}.
+ *
+ * @param keys the key of every write, including those that changed nothing
+ */
+public record PreparedWrites(
+    long baseRevision, IndexCatalog catalog, List<byte[]> keys, ChangeSet changes) {
+  /** An index id fixes the specification, so only a state or a backfill cursor can differ. */
+  boolean isValidFor(IndexCatalog laterCatalog) {
+    List<IndexDefinition> definitions = laterCatalog.definitions();
+    if (definitions.size() != catalog.definitions().size()) {
+      return false;
+    }
+    for (int position = 0; position < definitions.size(); position++) {
+      IndexDefinition earlier = catalog.definitions().get(position);
+      IndexDefinition later = definitions.get(position);
+      if (later.id() != earlier.id() || later.state() != earlier.state()) {
+        return false;
+      }
+      if (later.state() == IndexState.BUILDING && keys.stream().anyMatch(later.spec()::coversKey)) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,56 @@
+package io.revmirror.server.validation;
+
+import io.revmirror.engine.Engine;
+import io.revmirror.engine.EngineView;
+import io.revmirror.engine.ViewExpiredException;
+import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.protocol.commit.Write;
+import io.revmirror.server.index.IndexDeriver;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the replaced rows and derives the index changes of a request before the core loop sees it.
+ * This is only an optimization: the core loop repeats whatever fails or is outdated. Thread-safe.
+ */
+public final class WritePreparer {
+  /** Keeps the memory of queued results proportional to the request bytes, which are bounded. */
+  private static final int MAX_CHANGE_BYTES_PER_REQUEST_BYTE = 2;
+
+  private record CachedDerivers(IndexCatalog catalog, List<IndexDeriver> derivers) {}
+
+  private final int maxCommitBytes;
+  private volatile CachedDerivers cache = new CachedDerivers(IndexCatalog.EMPTY, List.of());
+
+  public WritePreparer(int maxCommitBytes) {
+    this.maxCommitBytes = maxCommitBytes;
+  }
+
+  /** Returns null if {@code writes} are invalid, expand too much or change the catalog. */
+  public @Nullable PreparedWrites prepareWrites(
+      Engine engine, List<Write> writes, long requestBytes) {
+    List<byte[]> keys = RowWrites.listKeys(writes);
+    if (keys.size() != writes.size()) {
+      return null;
+    }
+    int maxBytes = (int) Math.min(maxCommitBytes, MAX_CHANGE_BYTES_PER_REQUEST_BYTE * requestBytes);
+    try (EngineView view = engine.openView()) {
+      CommitDraft draft = new CommitDraft(view, getDerivers(view.getCatalog()), maxBytes);
+      RowWrites.executeWrites(writes, view, draft);
+      return new PreparedWrites(
+          view.getRevision(), view.getCatalog(), keys, draft.buildChangeSet());
+    } catch (CommitException | ViewExpiredException e) {
+      return null;
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Views share a catalog until it changes.
+  private List<IndexDeriver> getDerivers(IndexCatalog catalog) {
+    CachedDerivers cached = cache;
+    if (cached.catalog() != catalog) {
+      cached = new CachedDerivers(catalog, IndexDeriver.createDerivers(catalog));
+      cache = cached;
+    }
+    return cached.derivers();
+  }
+}
