@@ -70,7 +70,13 @@ public final class CommitPipeline {
     this.config = config;
     this.environment = environment;
     this.pending = new PendingState(state.getEngine());
-    this.batcher = new Batcher(state, pending, config, environment, proposer);
+    this.batcher =
+        new Batcher(
+            state,
+            pending,
+            config,
+            environment,
+            proposer.andThen(batch -> mirrorLag.recordBatch(batch, environment.nanoTime())));
     this.sessions = new PendingSessions(state.copySessions(), pending, batcher, environment);
     this.pacer = new BulkPacer(mirrorLag, environment.nanoTime());
     IndexBackfill backfill = new IndexBackfill(pending, batcher, config.maxCommitBytes());
@@ -129,7 +135,7 @@ public final class CommitPipeline {
   /** Sends the replies that waited for {@code batch}. Call it right after the state applied it. */
   public void onApplied(ChangeBatch batch) {
     if (!scheduler.isClosed()) {
-      mirrorLag.recordBatch(batch, environment.nanoTime());
+
       batcher.completeBatch(batch);
       scheduler.scheduleTask();
     }

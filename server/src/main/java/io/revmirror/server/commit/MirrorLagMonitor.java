@@ -11,13 +11,16 @@ import java.util.concurrent.TimeUnit;
  * Detects from the mirrors' progress reports that large batches are queueing on the way to them.
  *
  * <p>A mirror lags if it is saturated, or if the oldest large batch that it lacks is older than the
- * shortest delay that it has ever shown, plus a target. Distance alone is therefore not lag. All
- * times are the leader's.
+ * shortest delay that it has recently shown, plus a target. Distance alone is therefore not lag.
+ * All times are the leader's, and count from a batch's proposal.
  */
 final class MirrorLagMonitor {
   private static final long TARGET_QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
   private static final long MIRROR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_BATCH_COUNT = 1024;
+
+  /** Added to the shortest delay in each round, or a lasting rise in latency would count as lag. */
+  private static final long BASE_DELAY_DRIFT_NANOS = TimeUnit.MICROSECONDS.toNanos(20);
 
   /** Congestion needs one in this many mirrors to lag, which is less than one follower's share. */
   private static final int CONGESTED_FRACTION = 6;
@@ -37,14 +40,14 @@ final class MirrorLagMonitor {
     boolean hasTimelyReport;
   }
 
-  private final TreeMap<Long, Long> applyNanosByRevision = new TreeMap<>();
+  private final TreeMap<Long, Long> proposalNanosByRevision = new TreeMap<>();
   private final Map<Long, MirrorState> mirrorsByClientId = new HashMap<>();
 
   void recordBatch(ChangeBatch batch, long nowNanos) {
     if (batch.getBytes().length >= MirrorProgress.MIN_BATCH_BYTES) {
-      applyNanosByRevision.putIfAbsent(batch.getRevision(), nowNanos);
-      if (applyNanosByRevision.size() > MAX_BATCH_COUNT) {
-        applyNanosByRevision.pollFirstEntry();
+      proposalNanosByRevision.putIfAbsent(batch.getRevision(), nowNanos);
+      if (proposalNanosByRevision.size() > MAX_BATCH_COUNT) {
+        proposalNanosByRevision.pollFirstEntry();
       }
     }
   }
@@ -52,11 +55,11 @@ final class MirrorLagMonitor {
   void recordProgress(long clientId, MirrorProgress progress, long nowNanos) {
     MirrorState mirror = mirrorsByClientId.computeIfAbsent(clientId, _ -> new MirrorState());
     mirror.lastReportNanos = nowNanos;
-    Long applyNanos = applyNanosByRevision.get(progress.revision());
-    if (applyNanos != null) {
-      mirror.baseDelayNanos = Math.min(mirror.baseDelayNanos, nowNanos - applyNanos);
+    Long proposalNanos = proposalNanosByRevision.get(progress.revision());
+    if (proposalNanos != null) {
+      mirror.baseDelayNanos = Math.min(mirror.baseDelayNanos, nowNanos - proposalNanos);
     }
-    Map.Entry<Long, Long> missing = applyNanosByRevision.higherEntry(progress.revision());
+    Map.Entry<Long, Long> missing = proposalNanosByRevision.higherEntry(progress.revision());
     boolean isQueueing =
         missing != null
             && nowNanos - missing.getValue() > mirror.baseDelayNanos + TARGET_QUEUEING_NANOS;
@@ -78,6 +81,7 @@ final class MirrorLagMonitor {
     for (MirrorState mirror : mirrorsByClientId.values()) {
       // Jitter delays single reports, whereas a standing queue delays all of them.
       laggingCount += mirror.hasLaggingReport && !mirror.hasTimelyReport ? 1 : 0;
+      mirror.baseDelayNanos += BASE_DELAY_DRIFT_NANOS;
       mirror.hasLaggingReport = false;
       mirror.hasTimelyReport = false;
     }
