@@ -7,6 +7,7 @@ import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.CommitException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
@@ -21,8 +22,10 @@ import java.util.function.Supplier;
 final class RetryClaims {
   /** Limited scans of one entry differ only in their ends, so they are one claim. */
   static final Comparator<ReadRange> BY_START =
-      Comparator.comparingInt(ReadRange::space)
-          .thenComparing(read -> read.range().from(), Keys.ORDER);
+      (first, second) ->
+          first.space() != second.space()
+              ? Integer.compare(first.space(), second.space())
+              : Arrays.compareUnsigned(first.range().from(), second.range().from());
 
   /** A larger transaction claims only the read that conflicted, which bounds the work per retry. */
   private static final int MAX_OPERATION_COUNT = 64;

@@ -2,7 +2,6 @@ package io.revmirror.server.state;
 
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +35,8 @@ public final class Session {
     }
   }
 
-  private final TreeMap<Long, Outcome> outcomes = new TreeMap<>();
-  private final TreeMap<Long, Outcome> retainedOutcomes = new TreeMap<>();
+  private final OutcomeTable outcomes = new OutcomeTable();
+  private final OutcomeTable retainedOutcomes = new OutcomeTable();
   private final long id;
   private final long openRevision;
   private long lastCommitRevision;
@@ -57,20 +56,16 @@ public final class Session {
     session.watermark = reader.readVarLong();
     session.lastNoOpSequence = reader.readVarLong();
     session.lastActiveMillis = reader.readVarLong();
-    for (Outcome outcome : reader.readList(Outcome::readFrom)) {
-      session.outcomes.put(outcome.sequence(), outcome);
-    }
-    for (Outcome outcome : reader.readList(Outcome::readFrom)) {
-      session.retainedOutcomes.put(outcome.sequence(), outcome);
-    }
+    reader.readList(Outcome::readFrom).forEach(session.outcomes::putOutcome);
+    reader.readList(Outcome::readFrom).forEach(session.retainedOutcomes::putOutcome);
     return session;
   }
 
   void writeTo(ByteWriter writer) {
     writer.writeLong(id).writeVarLong(openRevision).writeVarLong(lastCommitRevision);
     writer.writeVarLong(watermark).writeVarLong(lastNoOpSequence).writeVarLong(lastActiveMillis);
-    writer.writeList(outcomes.values(), Outcome::writeTo);
-    writer.writeList(retainedOutcomes.values(), Outcome::writeTo);
+    writer.writeList(outcomes.listOutcomes(), Outcome::writeTo);
+    writer.writeList(retainedOutcomes.listOutcomes(), Outcome::writeTo);
   }
 
   public long getId() {
@@ -78,17 +73,18 @@ public final class Session {
   }
 
   public @Nullable Outcome findOutcome(long sequence) {
-    Outcome outcome = outcomes.get(sequence);
-    return outcome != null ? outcome : retainedOutcomes.get(sequence);
+    Outcome outcome = outcomes.findOutcome(sequence);
+    return outcome != null ? outcome : retainedOutcomes.findOutcome(sequence);
   }
 
   public boolean isRetained(long sequence) {
-    return retainedOutcomes.containsKey(sequence);
+    return retainedOutcomes.findOutcome(sequence) != null;
   }
 
   /** Returns whether no outcome can be added until the client raises its watermark. */
   public boolean isFull() {
-    return outcomes.size() >= MAX_OUTCOME_COUNT || retainedOutcomes.size() > MAX_OUTCOME_COUNT;
+    return outcomes.getSize() >= MAX_OUTCOME_COUNT
+        || retainedOutcomes.getSize() > MAX_OUTCOME_COUNT;
   }
 
   public long getWatermark() {
@@ -132,26 +128,31 @@ public final class Session {
   }
 
   void retainOutcome(long sequence) {
-    Outcome outcome = outcomes.remove(sequence);
+    Outcome outcome = outcomes.removeOutcome(sequence);
     long revision = outcome != null ? outcome.revision() : 0;
-    retainedOutcomes.put(sequence, new Outcome(sequence, revision, lastActiveMillis));
+    retainedOutcomes.putOutcome(new Outcome(sequence, revision, lastActiveMillis));
   }
 
   void raiseWatermark(long sequence) {
     watermark = sequence;
-    outcomes.headMap(sequence, true).clear();
-    while (!retainedOutcomes.isEmpty() && isExpired(retainedOutcomes.firstEntry().getValue())) {
-      retainedOutcomes.pollFirstEntry();
+    outcomes.removeThrough(sequence);
+    int expiredCount = 0;
+    while (expiredCount < retainedOutcomes.getSize() && isExpired(expiredCount)) {
+      expiredCount++;
+    }
+    if (expiredCount > 0) {
+      retainedOutcomes.removeThrough(retainedOutcomes.getOutcome(expiredCount - 1).sequence());
     }
   }
 
-  private boolean isExpired(Outcome retained) {
+  private boolean isExpired(int retainedIndex) {
+    Outcome retained = retainedOutcomes.getOutcome(retainedIndex);
     return retained.sequence() <= watermark
         && (lastActiveMillis - retained.clockMillis() > SessionTable.RETENTION_MILLIS
-            || retainedOutcomes.size() > MAX_OUTCOME_COUNT);
+            || retainedOutcomes.getSize() - retainedIndex > MAX_OUTCOME_COUNT);
   }
 
   private void recordOutcome(long sequence, long revision) {
-    outcomes.put(sequence, new Outcome(sequence, revision, lastActiveMillis));
+    outcomes.putOutcome(new Outcome(sequence, revision, lastActiveMillis));
   }
 }

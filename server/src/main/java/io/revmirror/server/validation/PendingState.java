@@ -28,6 +28,7 @@ public final class PendingState {
   private IndexCatalog catalog;
   private List<IndexDeriver> derivers;
   private @Nullable EngineView view;
+  private long discardedRevision;
 
   /** Starts from {@code engine}, which must have published every committed batch. */
   public PendingState(Engine engine) {
@@ -132,7 +133,10 @@ public final class PendingState {
   }
 
   private void discardThrough(long revision) {
-    rows.discardThrough(revision);
-    members.discardThrough(revision);
+    if (revision > discardedRevision) {
+      discardedRevision = revision;
+      rows.discardThrough(revision);
+      members.discardThrough(revision);
+    }
   }
 }

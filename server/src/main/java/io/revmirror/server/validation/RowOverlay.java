@@ -23,7 +23,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowOverlay implements RowReader {
   /** A write of one key. A null row is a delete. */
-  private record RowWrite(byte[] key, @Nullable StoredRow row, long revision) {}
+  private record RowWrite(HashedKey hashedKey, @Nullable StoredRow row, long revision) {
+    byte[] key() {
+      return hashedKey.bytes();
+    }
+  }
 
   private final Map<HashedKey, RowWrite> writes = new HashMap<>();
 
@@ -51,10 +55,10 @@ final class RowOverlay implements RowReader {
 
   /** Adds a write, and returns whether it is the only one of {@code key} in this overlay. */
   boolean writeRow(byte[] key, @Nullable StoredRow row, long writeRevision) {
-    RowWrite write = new RowWrite(key, row, writeRevision);
+    RowWrite write = new RowWrite(new HashedKey(key), row, writeRevision);
     revision = writeRevision;
     unsortedQueue.add(write);
-    return writes.put(new HashedKey(key), write) == null;
+    return writes.put(write.hashedKey(), write) == null;
   }
 
   /** Drops the writes that the base includes once it is at {@code appliedRevision}. */
@@ -62,11 +66,11 @@ final class RowOverlay implements RowReader {
     while (!sortedQueue.isEmpty() && sortedQueue.getFirst().revision() <= appliedRevision) {
       RowWrite write = sortedQueue.removeFirst();
       sortedWrites.remove(write.key(), write);
-      writes.remove(new HashedKey(write.key()), write);
+      writes.remove(write.hashedKey(), write);
     }
     while (!unsortedQueue.isEmpty() && unsortedQueue.getFirst().revision() <= appliedRevision) {
       RowWrite write = unsortedQueue.removeFirst();
-      writes.remove(new HashedKey(write.key()), write);
+      writes.remove(write.hashedKey(), write);
     }
   }
 
