@@ -7,39 +7,57 @@ import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.protocol.Message;
+import java.util.List;
 
 /**
- * A {@link BatchFrame} for a subscriber that asked for compression.
+ * Consecutive batches for a subscriber that asked for compression.
  *
- * @param compressedBytes the bytes of {@code batch} as one zstd frame
+ * @param rawBytes the size of the encoded list of {@code batches}
+ * @param compressedBytes that list as one zstd frame
  */
-public record CompressedBatchFrame(ChangeBatch batch, byte[] compressedBytes) implements Message {
+public record CompressedBatchFrame(List<ChangeBatch> batches, int rawBytes, byte[] compressedBytes)
+    implements Message {
   private static final int COMPRESSION_LEVEL = 1;
+  private static final int MAX_VARINT_BYTES = 5;
 
   /** Bounds what a small frame can make its receiver allocate. */
-  public static final int MAX_BATCH_BYTES = 3 << 20;
+  private static final int MAX_RAW_BYTES = 3 << 20;
 
-  public static CompressedBatchFrame compressBatch(ChangeBatch batch) {
-    return new CompressedBatchFrame(batch, Zstd.compress(batch.getBytes(), COMPRESSION_LEVEL));
+  /** Returns whether {@code batches} are within the size limit of one frame. */
+  public static boolean canHold(List<ChangeBatch> batches) {
+    long sizeBytes = MAX_VARINT_BYTES;
+    for (ChangeBatch batch : batches) {
+      sizeBytes += MAX_VARINT_BYTES + batch.getBytes().length;
+    }
+    return sizeBytes <= MAX_RAW_BYTES;
+  }
+
+  public static CompressedBatchFrame compressBatches(List<ChangeBatch> batches) {
+    ByteWriter writer = new ByteWriter().writeVarInt(batches.size());
+    batches.forEach(batch -> writer.writeBytes(batch.getBytes()));
+    return new CompressedBatchFrame(
+        batches, writer.getSize(), Zstd.compress(writer.toByteArray(), COMPRESSION_LEVEL));
   }
 
   public static CompressedBatchFrame readFrom(ByteReader reader) {
-    int batchBytes = reader.readVarInt();
-    if (batchBytes > MAX_BATCH_BYTES) {
+    int rawBytes = reader.readVarInt();
+    if (rawBytes > MAX_RAW_BYTES) {
       throw new MalformedDataException(
-          "a batch of " + batchBytes + " bytes exceeds the limit of " + MAX_BATCH_BYTES);
+          "batches of " + rawBytes + " bytes exceed the limit of " + MAX_RAW_BYTES);
     }
     byte[] compressed = reader.readRaw(reader.getRemaining());
     try {
-      return new CompressedBatchFrame(
-          ChangeBatch.decode(Zstd.decompress(compressed, batchBytes)), compressed);
+      ByteReader content = new ByteReader(Zstd.decompress(compressed, rawBytes));
+      List<ChangeBatch> batches = content.readList(item -> ChangeBatch.decode(item.readBytes()));
+      content.requireEnd();
+      return new CompressedBatchFrame(batches, rawBytes, compressed);
     } catch (ZstdException e) {
-      throw new MalformedDataException("cannot decompress a batch: " + e.getMessage(), e);
+      throw new MalformedDataException("cannot decompress batches: " + e.getMessage(), e);
     }
   }
 
   @Override
   public void writeTo(ByteWriter writer) {
-    writer.writeVarInt(batch.getBytes().length).writeRaw(compressedBytes);
+    writer.writeVarInt(rawBytes).writeRaw(compressedBytes);
   }
 }

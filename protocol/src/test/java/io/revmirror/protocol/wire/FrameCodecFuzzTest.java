@@ -53,7 +53,7 @@ class FrameCodecFuzzTest {
       corpus.add(batch.getBytes());
     } else if (type.messageClass() == CompressedBatchFrame.class) {
       ByteWriter writer = new ByteWriter();
-      CompressedBatchFrame.compressBatch(batch).writeTo(writer);
+      CompressedBatchFrame.compressBatches(List.of(batch)).writeTo(writer);
       corpus.add(writer.toByteArray());
     }
     for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {

@@ -7,6 +7,7 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.server.stream.BandwidthBudget;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -22,8 +23,7 @@ final class ChunkQueue {
   private static final int MAX_ACTIVE_READS = 2;
   private static final long MAX_WAIT_NANOS = SECONDS.toNanos(2);
 
-  /** The unused budget that carries over, so that timer delays do not reduce the rate. */
-  private static final long MAX_BURST_NANOS = MILLISECONDS.toNanos(20);
+  private static final long BUSY_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
   /** Answers released requests. */
   @FunctionalInterface
@@ -34,23 +34,21 @@ final class ChunkQueue {
 
   private final Environment environment;
   private final EventLoop loop;
-  private final long bytesPerSecond;
+  private final BandwidthBudget budget;
   private final Server server;
   private final Queue<QueuedChunkRequest> requests =
       new PriorityQueue<>(
           Comparator.comparingLong(
                   (QueuedChunkRequest queued) -> queued.request().startTimeMillis())
               .thenComparingLong(QueuedChunkRequest::arrivalNanos));
-  private long nextReleaseNanos;
   private int activeReadCount;
   private boolean isTimerSet;
 
-  ChunkQueue(Environment environment, EventLoop loop, long bytesPerSecond, Server server) {
+  ChunkQueue(Environment environment, EventLoop loop, BandwidthBudget budget, Server server) {
     this.environment = environment;
     this.loop = loop;
-    this.bytesPerSecond = bytesPerSecond;
+    this.budget = budget;
     this.server = server;
-    this.nextReleaseNanos = environment.nanoTime();
   }
 
   void addRequest(QueuedChunkRequest request) {
@@ -69,24 +67,20 @@ final class ChunkQueue {
   }
 
   private void releaseRequests() {
-    long nowNanos = environment.nanoTime();
-    if (nowNanos - nextReleaseNanos > MAX_BURST_NANOS) {
-      nextReleaseNanos = nowNanos - MAX_BURST_NANOS;
-    }
     while (!requests.isEmpty()
         && activeReadCount < MAX_ACTIVE_READS
-        && nowNanos - nextReleaseNanos >= 0) {
+        && budget.getDelayNanos() == 0) {
       int readBytes = server.serveRequest(requests.remove());
       if (readBytes > 0) {
         activeReadCount++;
-        nextReleaseNanos += SECONDS.toNanos(readBytes) / bytesPerSecond;
+        budget.chargeBytes(readBytes);
       }
     }
     if (!requests.isEmpty() && !isTimerSet) {
       isTimerSet = true;
-      long delayNanos = nextReleaseNanos - nowNanos;
+      long delayNanos = budget.getDelayNanos();
       loop.schedule(
-          delayNanos > 0 ? Math.min(delayNanos, MAX_WAIT_NANOS / 2) : MAX_BURST_NANOS,
+          delayNanos > 0 ? Math.min(delayNanos, MAX_WAIT_NANOS / 2) : BUSY_POLL_INTERVAL_NANOS,
           this::onTimer);
     }
   }

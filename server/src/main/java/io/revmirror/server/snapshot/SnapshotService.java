@@ -22,6 +22,7 @@ import io.revmirror.protocol.snapshot.LeaseRequest;
 import io.revmirror.protocol.snapshot.ManifestReply;
 import io.revmirror.protocol.snapshot.ManifestRequest;
 import io.revmirror.protocol.snapshot.SnapshotRequest;
+import io.revmirror.server.stream.BandwidthBudget;
 import io.revmirror.server.stream.ChangeFeed;
 import io.revmirror.server.stream.Leases;
 import java.util.List;
@@ -60,7 +61,7 @@ public final class SnapshotService {
       Leases leases,
       EventLoop loop,
       Executor readers,
-      long bytesPerSecond,
+      BandwidthBudget budget,
       Runnable onDamage) {
     this.environment = environment;
     this.store = store;
@@ -70,7 +71,7 @@ public final class SnapshotService {
     this.onDamage = onDamage;
     this.peerFailures = new PeerFailures(environment::nanoTime);
     this.peerTracker = new PeerTracker(environment, peerFailures);
-    this.queue = new ChunkQueue(environment, loop, bytesPerSecond, this::serveRequest);
+    this.queue = new ChunkQueue(environment, loop, budget, this::serveRequest);
   }
 
   /** Answers {@code request}. The caller has checked that the sender may read all keys. */

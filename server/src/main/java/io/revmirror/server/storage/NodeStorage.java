@@ -27,6 +27,7 @@ import io.revmirror.server.snapshot.CheckpointWriter;
 import io.revmirror.server.snapshot.InstallSink;
 import io.revmirror.server.snapshot.LoadedCheckpoint;
 import io.revmirror.server.snapshot.SnapshotService;
+import io.revmirror.server.stream.BandwidthBudget;
 import io.revmirror.server.stream.ChangeFeed;
 import io.revmirror.server.stream.Leases;
 import java.io.IOException;
@@ -98,7 +99,11 @@ public final class NodeStorage {
             sequence -> runOnCoreLoop(() -> listener.onPersisted(sequence)),
             error -> runOnCoreLoop(() -> listener.onFailure(error)));
     Leases leases = new Leases(environment::nanoTime);
-    feed = new ChangeFeed(log, leases, threads.readers(), threads.loop(), config.feedBufferBytes());
+    BandwidthBudget budget =
+        new BandwidthBudget(environment::nanoTime, config.snapshotBytesPerSecond());
+    feed =
+        new ChangeFeed(
+            log, leases, budget, threads.readers(), threads.loop(), config.feedBufferBytes());
     startFeed(feed, log.getIndex(), files.checkpoint());
     Runnable requestCheckpoint = () -> runOnCoreLoop(listener::onCheckpointNeeded);
     checkpointWriter = new CheckpointWriter(checkpoints, background, coreLoop, requestCheckpoint);
@@ -109,7 +114,7 @@ public final class NodeStorage {
             leases,
             threads.loop(),
             threads.readers(),
-            config.snapshotBytesPerSecond(),
+            budget,
             requestCheckpoint);
     retention = new Retention(config, files, log, feed, leases, background);
   }

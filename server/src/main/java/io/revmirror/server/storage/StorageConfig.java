@@ -9,7 +9,7 @@ import java.nio.file.Path;
  * @param segmentBytes the largest size of a log segment
  * @param maxHistoryBytes the log size above which entries that a checkpoint covers are deleted
  * @param feedBufferBytes the recent batches kept in memory for subscribers
- * @param snapshotBytesPerSecond the budget for sending snapshot chunks
+ * @param snapshotBytesPerSecond the budget for sending snapshot chunks and history to mirrors
  */
 public record StorageConfig(
     Path dataDirectory,

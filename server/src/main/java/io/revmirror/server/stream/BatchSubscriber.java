@@ -2,6 +2,7 @@ package io.revmirror.server.stream;
 
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.Failure;
+import java.util.List;
 
 /** Receives committed batches in order, on the loop of its {@link Subscription}. */
 public interface BatchSubscriber {
@@ -9,6 +10,14 @@ public interface BatchSubscriber {
    * Returns whether to deliver more. After false, delivery waits for {@link Subscription#resume}.
    */
   boolean isWritable();
+
+  /**
+   * Announces batches from the log that are delivered next, and returns the bytes to charge to the
+   * {@link BandwidthBudget}. It runs on a reader thread, while nothing is being delivered.
+   */
+  default int prepareBatches(List<ChangeBatch> batches) {
+    return 0;
+  }
 
   /** Delivers a batch with commits. The first may begin before the requested revision. */
   void onBatch(ChangeBatch batch);

@@ -1,7 +1,6 @@
 package io.revmirror.server.stream;
 
 import io.revmirror.engine.batch.ChangeBatch;
-import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.runtime.Connection;
@@ -32,6 +31,7 @@ public final class ChangeFeed implements History {
 
   private final DurableLog log;
   private final Leases leases;
+  private final BandwidthBudget budget;
   private final Executor readers;
   private final EventLoop timerLoop;
   private final RecentBatches recentBatches;
@@ -42,9 +42,15 @@ public final class ChangeFeed implements History {
   private volatile long checkpointRevision;
 
   public ChangeFeed(
-      DurableLog log, Leases leases, Executor readers, EventLoop timerLoop, long bufferBytes) {
+      DurableLog log,
+      Leases leases,
+      BandwidthBudget budget,
+      Executor readers,
+      EventLoop timerLoop,
+      long bufferBytes) {
     this.log = log;
     this.leases = leases;
+    this.budget = budget;
     this.readers = readers;
     this.timerLoop = timerLoop;
     this.recentBatches = new RecentBatches(bufferBytes);
@@ -146,8 +152,12 @@ public final class ChangeFeed implements History {
     return recentBatches.findBatchAfter(afterRevision);
   }
 
-  CompletableFuture<List<ChangeBatch>> readBatches(long afterRevision) {
-    return DiskTasks.submitTask(readers, () -> fetchBatches(afterRevision));
+  BandwidthBudget getBudget() {
+    return budget;
+  }
+
+  Executor getReaders() {
+    return readers;
   }
 
   /** Returns the next batches, or none if they are deleted or not in the log yet. Blocks. */

@@ -3,27 +3,28 @@ package io.revmirror.server.stream;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
-import io.revmirror.protocol.Message;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.stream.BatchFrame;
+import io.revmirror.protocol.stream.CompressedBatchFrame;
 import io.revmirror.protocol.stream.Subscribe;
-import java.util.function.Function;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Pushes batches to a mirror, after checking that each continues the mirror's history. */
 final class ConnectionSubscriber implements BatchSubscriber {
   private final Connection connection;
-  private final Function<ChangeBatch, Message> frameFactory;
+  private final @Nullable FrameCompressor compressor;
   private final boolean isReplica;
   private long revision;
   private long historyHash;
   private boolean hasFailed;
 
+  /** Holds the batches that are being delivered, and is sent once the last has been checked. */
+  private @Nullable CompressedBatchFrame preparedFrame;
+
   ConnectionSubscriber(Connection connection, Subscribe request, FrameCompressor compressor) {
     this.connection = connection;
-    this.frameFactory =
-        request.mode() == Subscribe.Mode.COMPRESSED_REPLICA
-            ? compressor::getFrame
-            : BatchFrame::new;
+    this.compressor = request.mode() == Subscribe.Mode.COMPRESSED_REPLICA ? compressor : null;
     this.isReplica = request.isReplica();
     this.revision = request.revision();
     this.historyHash = request.historyHash();
@@ -41,6 +42,18 @@ final class ConnectionSubscriber implements BatchSubscriber {
   }
 
   @Override
+  public int prepareBatches(List<ChangeBatch> batches) {
+    if (compressor == null) {
+      return 0;
+    }
+    if (!CompressedBatchFrame.canHold(batches)) {
+      return batches.stream().mapToInt(batch -> batch.getBytes().length).sum();
+    }
+    preparedFrame = CompressedBatchFrame.compressBatches(batches);
+    return preparedFrame.compressedBytes().length;
+  }
+
+  @Override
   public void onBatch(ChangeBatch batch) {
     if (isReplica
         && (batch.getBaseRevision() != revision || batch.getBaseHistoryHash() != historyHash)) {
@@ -49,7 +62,14 @@ final class ConnectionSubscriber implements BatchSubscriber {
     }
     revision = batch.getRevision();
     historyHash = batch.getHistoryHash();
-    connection.send(Connection.PUSH_REQUEST_ID, frameFactory.apply(batch));
+    if (preparedFrame == null) {
+      connection.send(
+          Connection.PUSH_REQUEST_ID,
+          compressor == null ? new BatchFrame(batch) : compressor.getFrame(batch));
+    } else if (revision == preparedFrame.batches().getLast().getRevision()) {
+      connection.send(Connection.PUSH_REQUEST_ID, preparedFrame);
+      preparedFrame = null;
+    }
   }
 
   @Override

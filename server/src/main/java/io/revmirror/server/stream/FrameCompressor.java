@@ -5,6 +5,7 @@ import io.revmirror.protocol.Message;
 import io.revmirror.protocol.stream.BatchFrame;
 import io.revmirror.protocol.stream.CompressedBatchFrame;
 import java.util.LinkedHashMap;
+import java.util.List;
 
 /** Compresses each batch once for all subscribers of one loop. Confined to that loop. */
 final class FrameCompressor {
@@ -18,7 +19,7 @@ final class FrameCompressor {
 
   Message getFrame(ChangeBatch batch) {
     int batchBytes = batch.getBytes().length;
-    if (batchBytes < MIN_COMPRESSED_BYTES || batchBytes > CompressedBatchFrame.MAX_BATCH_BYTES) {
+    if (batchBytes < MIN_COMPRESSED_BYTES || !CompressedBatchFrame.canHold(List.of(batch))) {
       return new BatchFrame(batch);
     }
     Message frame = framesByBatch.get(batch);
@@ -26,7 +27,7 @@ final class FrameCompressor {
       while (cachedBytes > MAX_CACHED_BYTES) {
         cachedBytes -= framesByBatch.pollFirstEntry().getKey().getBytes().length;
       }
-      frame = CompressedBatchFrame.compressBatch(batch);
+      frame = CompressedBatchFrame.compressBatches(List.of(batch));
       framesByBatch.put(batch, frame);
       cachedBytes += batchBytes;
     }

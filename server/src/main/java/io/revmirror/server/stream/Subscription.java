@@ -7,7 +7,9 @@ import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.stream.StreamDemand;
+import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 
 /**
@@ -24,6 +26,11 @@ public final class Subscription {
   /** A subscriber that is catching up yields the loop to the others after this much. */
   private static final int MAX_BYTES_PER_TASK = 256 << 10;
 
+  /** Below the time after which a mirror leaves a silent node. */
+  private static final long MAX_BUDGET_DELAY_NANOS = MILLISECONDS.toNanos(100);
+
+  private record PreparedBatches(List<ChangeBatch> batches, int chargedBytes) {}
+
   private final ChangeFeed feed;
   private final SubscriberGroup group;
   private final BatchSubscriber subscriber;
@@ -32,6 +39,7 @@ public final class Subscription {
   private long awaitedRevision;
   private long awaitedSessionId;
   private long logReadCount;
+  private long minLagRevisions = Long.MAX_VALUE;
   private boolean isSuspended;
   private boolean closed;
 
@@ -62,6 +70,9 @@ public final class Subscription {
         deliveredBytes += batch.getBytes().length;
         subscriber.onBatch(batch);
       }
+    }
+    if (revision >= feedRevision) {
+      minLagRevisions = Long.MAX_VALUE;
     }
   }
 
@@ -101,19 +112,39 @@ public final class Subscription {
     }
     isSuspended = true;
     DiskTasks.handleResult(
-        feed.readBatches(revision),
+        DiskTasks.submitTask(feed.getReaders(), this::prepareBatches),
         group.getLoop(),
-        batches -> {
-          batchesFromLog.addAll(batches);
-          if (batches.isEmpty()) {
-            group.getLoop().schedule(RETRY_DELAY_NANOS, this::endSuspension);
-          } else {
-            endSuspension();
-          }
-        },
+        this::onBatchesPrepared,
         error ->
             endWithFailure(
                 new Failure(ErrorCode.STORAGE_FAILURE, String.valueOf(error.getMessage()))));
+  }
+
+  /** Runs on a reader thread. The subscription is suspended, so {@code revision} is constant. */
+  private PreparedBatches prepareBatches() throws IOException {
+    List<ChangeBatch> batches = feed.fetchBatches(revision);
+    return new PreparedBatches(batches, batches.isEmpty() ? 0 : subscriber.prepareBatches(batches));
+  }
+
+  private void onBatchesPrepared(PreparedBatches prepared) {
+    batchesFromLog.addAll(prepared.batches());
+    long delayNanos =
+        batchesFromLog.isEmpty() ? RETRY_DELAY_NANOS : reserveBudget(prepared.chargedBytes());
+    if (delayNanos == 0) {
+      endSuspension();
+    } else {
+      group.getLoop().schedule(delayNanos, this::endSuspension);
+    }
+  }
+
+  /** Delays only a subscriber whose lag is shrinking, so that no budget prevents catching up. */
+  private long reserveBudget(int byteCount) {
+    long lagRevisions = feed.getRevision() - revision;
+    if (byteCount == 0 || lagRevisions >= minLagRevisions) {
+      return 0;
+    }
+    minLagRevisions = lagRevisions;
+    return feed.getBudget().reserveBytes(byteCount, MAX_BUDGET_DELAY_NANOS);
   }
 
   private void endSuspension() {

@@ -16,6 +16,7 @@ import io.revmirror.server.disk.NodeIdentity;
 import io.revmirror.server.snapshot.CheckpointStore;
 import io.revmirror.server.snapshot.SnapshotService;
 import io.revmirror.server.snapshot.SyntheticCheckpoint;
+import io.revmirror.server.stream.BandwidthBudget;
 import io.revmirror.server.stream.Leases;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -151,7 +152,7 @@ class ReloadStormTest {
             new Leases(process::nanoTime),
             loop,
             loop,
-            BUDGET_BYTES_PER_SECOND,
+            new BandwidthBudget(process::nanoTime, BUDGET_BYTES_PER_SECOND),
             () -> {});
     Endpoint endpoint = new Endpoint("store" + nodeId, 7400);
     network.listen(endpoint, List.of(loop), _ -> TestNode.createHandler(service));

@@ -162,8 +162,9 @@ final class StreamFollower implements RpcListener {
       return;
     }
     switch (message) {
-      case BatchFrame frame -> receiveBatch(source, frame.batch());
-      case CompressedBatchFrame frame -> receiveBatch(source, frame.batch());
+      case BatchFrame frame -> receiveBatch(connection, frame.batch());
+      case CompressedBatchFrame frame ->
+          frame.batches().forEach(batch -> receiveBatch(connection, batch));
       case Failure failure ->
           onStreamFailed(
               connection,
@@ -172,8 +173,12 @@ final class StreamFollower implements RpcListener {
     }
   }
 
-  private void receiveBatch(Source sender, ChangeBatch batch) {
-    sender.monitor().onFrame();
+  private void receiveBatch(RpcConnection connection, ChangeBatch batch) {
+    // An earlier batch of the same frame may have ended the subscription.
+    if (source == null || !source.connection().equals(connection)) {
+      return;
+    }
+    source.monitor().onFrame();
     resetTriedNodes();
     burst.addBatch(batch);
   }
