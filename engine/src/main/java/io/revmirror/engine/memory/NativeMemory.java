@@ -82,7 +82,21 @@ public final class NativeMemory {
    * the processor executes past it.
    */
   public static void prefetchLine(long address) {
-    if (getInt(address) == IMPROBABLE_VALUE) {
+    consumeValue(getInt(address));
+  }
+
+  /** Takes a third of the instructions of four {@link #prefetchLine}s, so more misses overlap. */
+  public static void prefetchFourLines(long address) {
+    long start = address & ADDRESS_MASK & -CACHE_LINE_BYTES;
+    consumeValue(
+        (int) INT.get(ALL, start)
+            + (int) INT.get(ALL, start + CACHE_LINE_BYTES)
+            + (int) INT.get(ALL, start + 2 * CACHE_LINE_BYTES)
+            + (int) INT.get(ALL, start + 3 * CACHE_LINE_BYTES));
+  }
+
+  private static void consumeValue(int value) {
+    if (value == IMPROBABLE_VALUE) {
       Thread.onSpinWait();
     }
   }

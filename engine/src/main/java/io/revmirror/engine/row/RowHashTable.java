@@ -58,23 +58,20 @@ public final class RowHashTable {
   /**
    * Prefetches the slots of {@code hashCount} hashes, and then the versions whose tags match.
    *
-   * @return the number of those versions, which are stored in {@code versions}
+   * @param versions receives the version for each hash, or NULL
    */
-  public int prefetchVersions(long[] hashes, int hashCount, long[] versions) {
+  public void prefetchVersions(long[] hashes, int hashCount, long[] versions) {
     for (int index = 0; index < hashCount; index++) {
       prefetchSlot(hashes[index]);
     }
-    int versionCount = 0;
     for (int index = 0; index < hashCount; index++) {
-      long version = HashSegment.findCandidateVersion(getSegment(hashes[index]), hashes[index]);
-      if (version != NativeMemory.NULL) {
-        versions[versionCount++] = version;
+      versions[index] = HashSegment.findCandidateVersion(getSegment(hashes[index]), hashes[index]);
+    }
+    for (int index = 0; index < hashCount; index++) {
+      if (versions[index] != NativeMemory.NULL) {
+        RowVersion.prefetchVersion(versions[index]);
       }
     }
-    for (int index = 0; index < versionCount; index++) {
-      RowVersion.prefetchVersion(versions[index]);
-    }
-    return versionCount;
   }
 
   public void prefetchSlot(long hash) {

@@ -28,24 +28,34 @@ public final class RowIdTable {
   }
 
   public long getNewestVersion(int rowId) {
-    long version = NativeMemory.getLongAcquire(getEntryAddress(rowId));
-    if (version < 0) {
-      throw new IllegalStateException("an index member refers to a deleted row");
+    return requireVersion(NativeMemory.getLongAcquire(getEntryAddress(rowId)));
+  }
+
+  /**
+   * Replaces the first {@code rowCount} row ids in {@code rows} by their newest versions. The loop
+   * that misses the cache does nothing else, so that many of its iterations are in flight at once.
+   */
+  public void resolveVersions(long[] rows, int rowCount) {
+    for (int index = 0; index < rowCount; index++) {
+      rows[index] = getEntryAddress((int) rows[index]);
     }
-    return version;
+    for (int index = 0; index < rowCount; index++) {
+      rows[index] = NativeMemory.getLongAcquire(rows[index]);
+    }
+    for (int index = 0; index < rowCount; index++) {
+      requireVersion(rows[index]);
+    }
   }
 
   public void prefetchEntry(int rowId) {
     NativeMemory.prefetchLine(getEntryAddress(rowId));
   }
 
-  /** Prefetches the keys of the first {@code rowCount} of {@code rowIds}, overlapping misses. */
-  public void prefetchKeys(int[] rowIds, int rowCount) {
+  /** Like {@link #resolveVersions}, and prefetches the keys of those versions. */
+  public void prefetchKeys(long[] rows, int rowCount) {
+    resolveVersions(rows, rowCount);
     for (int index = 0; index < rowCount; index++) {
-      prefetchEntry(rowIds[index]);
-    }
-    for (int index = 0; index < rowCount; index++) {
-      RowVersion.prefetchKey(getNewestVersion(rowIds[index]));
+      RowVersion.prefetchKey(rows[index]);
     }
   }
 
@@ -81,6 +91,13 @@ public final class RowIdTable {
       pages = grownPages;
     }
     rowIdLimit = newRowIdLimit;
+  }
+
+  private static long requireVersion(long entry) {
+    if (entry < 0) {
+      throw new IllegalStateException("an index member refers to a deleted row");
+    }
+    return entry;
   }
 
   private long getEntryAddress(int rowId) {

@@ -1,6 +1,5 @@
 package io.revmirror.engine.row;
 
-import static io.revmirror.engine.memory.NativeMemory.CACHE_LINE_BYTES;
 import static io.revmirror.engine.memory.NativeMemory.NULL;
 import static io.revmirror.engine.row.VersionHeader.NO_VALUE;
 import static io.revmirror.engine.row.VersionHeader.getKeyLength;
@@ -72,17 +71,13 @@ public final class RowVersion {
 
   /** Starts loading a typical row's cache lines together, before its length is known. */
   public static void prefetchVersion(long version) {
-    long start = version - BlockAllocator.HEADER_BYTES;
-    NativeMemory.prefetchLine(start);
-    NativeMemory.prefetchLine(start + CACHE_LINE_BYTES);
-    NativeMemory.prefetchLine(start + 2 * CACHE_LINE_BYTES);
-    NativeMemory.prefetchLine(start + 3 * CACHE_LINE_BYTES);
+    NativeMemory.prefetchFourLines(version - BlockAllocator.HEADER_BYTES);
   }
 
   /** Starts loading the length and the first bytes of the key. */
   public static void prefetchKey(long version) {
     NativeMemory.prefetchLine(version);
-    NativeMemory.prefetchLine(version + KEY_OFFSET + 2 * Long.BYTES);
+    NativeMemory.prefetchLine(version + KEY_OFFSET + 3 * Long.BYTES);
   }
 
   public static long getModRevision(long version) {

@@ -3,9 +3,13 @@ package io.revmirror.engine.store;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.batch.ChangeType;
+import io.revmirror.engine.memory.NativeMemory;
 import io.revmirror.engine.row.RowHashTable;
 import io.revmirror.engine.row.RowVersion;
+import io.revmirror.engine.tree.EditPath;
+import io.revmirror.engine.tree.Position;
 import io.revmirror.engine.tree.TreePrefetcher;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -14,23 +18,28 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads ahead of the writer, across batches, and hashes the keys. A change costs three dependent
  * cache misses: hash slot, newest version and id table entry. Taking each step for a window of
- * changes in a tight loop makes the whole window cost little more than one change.
+ * changes in a tight loop makes the whole window cost little more than one change. The same goes
+ * for the searches of the changes that edit a tree.
  */
 final class ChangePrefetcher {
   private static final int WINDOW_SIZE = 64;
 
   private final EngineMemory memory;
+  private final RowWriter rows;
   private final IndexWriter indexes;
   private final TreePrefetcher treePrefetcher;
   private final long[] hashes = new long[WINDOW_SIZE];
   private final long[] versions = new long[WINDOW_SIZE];
+  private final ChangeType[] types = new ChangeType[WINDOW_SIZE];
+  private final List<EditPath> paths = new ArrayList<>();
   private Iterator<ChangeBatch> unreadBatches = Collections.emptyIterator();
   private @Nullable ChangeCursor lookahead;
   private int hashCount;
   private int nextIndex;
 
-  ChangePrefetcher(EngineMemory memory, IndexWriter indexes) {
+  ChangePrefetcher(EngineMemory memory, RowWriter rows, IndexWriter indexes) {
     this.memory = memory;
+    this.rows = rows;
     this.indexes = indexes;
     this.treePrefetcher = new TreePrefetcher(memory.rowIds(), WINDOW_SIZE);
   }
@@ -41,17 +50,27 @@ final class ChangePrefetcher {
     nextIndex = hashCount;
   }
 
-  /** Returns the key hash of the next change that has a key. */
-  long nextKeyHash() {
+  /** Moves to the next change that has a key. */
+  void moveToNextChange() {
     if (nextIndex == hashCount) {
       hashWindow();
-      prefetchWindow();
+      prefetchRows();
+      addRowTreePaths();
       treePrefetcher.prefetchPaths();
     }
-    return hashes[nextIndex++];
+    nextIndex++;
+  }
+
+  long getKeyHash() {
+    return hashes[nextIndex - 1];
+  }
+
+  EditPath getPath() {
+    return paths.get(nextIndex - 1);
   }
 
   private void hashWindow() {
+    paths.clear();
     hashCount = 0;
     nextIndex = 0;
     while (hashCount < WINDOW_SIZE && lookahead != null) {
@@ -65,9 +84,15 @@ final class ChangePrefetcher {
 
   private void hashChange(ChangeCursor change) {
     if (change.getType() != ChangeType.PUT_INDEX && change.getType() != ChangeType.DROP_INDEX) {
+      types[hashCount] = change.getType();
       hashes[hashCount++] =
           RowHashTable.hashKey(change.getBuffer(), change.getKeyOffset(), change.getKeyLength());
-      indexes.addPathTo(treePrefetcher, change);
+      EditPath path =
+          new EditPath(
+              new Position(
+                  change.getBuffer(), change.getPositionOffset(), change.getPositionLength()));
+      paths.add(path);
+      indexes.addPathTo(treePrefetcher, change, path);
     }
   }
 
@@ -75,10 +100,22 @@ final class ChangePrefetcher {
     return unreadBatches.hasNext() ? unreadBatches.next().openCursor() : null;
   }
 
-  private void prefetchWindow() {
-    int versionCount = memory.hashTable().prefetchVersions(hashes, hashCount, versions);
-    for (int index = 0; index < versionCount; index++) {
-      memory.rowIds().prefetchEntry(RowVersion.getRowId(versions[index]));
+  private void prefetchRows() {
+    memory.hashTable().prefetchVersions(hashes, hashCount, versions);
+    for (int index = 0; index < hashCount; index++) {
+      if (versions[index] != NativeMemory.NULL) {
+        memory.rowIds().prefetchEntry(RowVersion.getRowId(versions[index]));
+      }
+    }
+  }
+
+  private void addRowTreePaths() {
+    for (int index = 0; index < hashCount; index++) {
+      boolean insertsRow =
+          types[index] == ChangeType.PUT_ROW && !RowVersion.isPresent(versions[index]);
+      if (insertsRow || types[index] == ChangeType.DELETE_ROW) {
+        rows.addPathTo(treePrefetcher, paths.get(index), insertsRow);
+      }
     }
   }
 }

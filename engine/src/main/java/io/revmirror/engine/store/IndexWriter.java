@@ -7,7 +7,7 @@ import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexState;
 import io.revmirror.engine.reclaim.GarbageKind;
-import io.revmirror.engine.tree.Position;
+import io.revmirror.engine.tree.EditPath;
 import io.revmirror.engine.tree.TreeEditor;
 import io.revmirror.engine.tree.TreePrefetcher;
 import java.util.Arrays;
@@ -65,11 +65,11 @@ final class IndexWriter {
     digests = newDigests;
   }
 
-  void addMember(ChangeCursor change, int rowId) {
+  void addMember(ChangeCursor change, EditPath path, int rowId) {
     int slot = Arrays.binarySearch(indexIds, change.getIndexId());
     if (slot >= 0) {
       int keyLength = change.getIndexKeyLength();
-      long root = trees.insertMember(roots[slot], getPosition(change), keyLength, rowId);
+      long root = trees.insertMember(roots[slot], path, keyLength, rowId);
       recordEdit(slot, root, computeDigestTerm(change));
     } else if (catalog.findById(change.getIndexId()) == null) {
       throw new MalformedDataException(
@@ -78,19 +78,18 @@ final class IndexWriter {
     }
   }
 
-  void removeMember(ChangeCursor change, int rowId) {
+  void removeMember(ChangeCursor change, EditPath path, int rowId) {
     int slot = Arrays.binarySearch(indexIds, change.getIndexId());
     if (slot >= 0) {
-      long root = trees.removeMember(roots[slot], getPosition(change), rowId);
+      long root = trees.removeMember(roots[slot], path, rowId);
       recordEdit(slot, root, -computeDigestTerm(change));
     }
   }
 
-  void addPathTo(TreePrefetcher prefetcher, ChangeCursor change) {
+  void addPathTo(TreePrefetcher prefetcher, ChangeCursor change, EditPath path) {
     int slot = Arrays.binarySearch(indexIds, change.getIndexId());
     if (slot >= 0) {
-      prefetcher.addPath(
-          roots[slot], getPosition(change), change.getType() == ChangeType.ADD_INDEX_MEMBER);
+      prefetcher.addPath(roots[slot], path, change.getType() == ChangeType.ADD_INDEX_MEMBER);
     }
   }
 
@@ -113,10 +112,6 @@ final class IndexWriter {
       sum += digest;
     }
     return sum;
-  }
-
-  static Position getPosition(ChangeCursor change) {
-    return new Position(change.getBuffer(), change.getPositionOffset(), change.getPositionLength());
   }
 
   private void recordEdit(int slot, long newRoot, long digestDelta) {

@@ -3,7 +3,6 @@ package io.revmirror.engine.store;
 import static io.revmirror.engine.memory.NativeMemory.NULL;
 
 import io.revmirror.engine.model.StoredRow;
-import io.revmirror.engine.row.RowIdTable;
 import io.revmirror.engine.row.RowVersion;
 import io.revmirror.engine.tree.TreeCursor;
 import org.jspecify.annotations.Nullable;
@@ -90,10 +89,7 @@ final class RowScanner {
       newestVersions[index] = cursor.nextRowId();
       indexKeys[index] = cursor.getIndexKey();
     }
-    RowIdTable rowIds = view.getRowIds();
-    for (int index = 0; index < size; index++) {
-      newestVersions[index] = rowIds.getNewestVersion((int) newestVersions[index]);
-    }
+    view.getRowIds().resolveVersions(newestVersions, size);
     for (int index = 0; index < size; index++) {
       RowVersion.prefetchVersion(newestVersions[index]);
     }

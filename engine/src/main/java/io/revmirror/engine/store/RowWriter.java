@@ -7,9 +7,11 @@ import io.revmirror.engine.row.RowBuffer;
 import io.revmirror.engine.row.RowHashTable;
 import io.revmirror.engine.row.RowSlice;
 import io.revmirror.engine.row.RowVersion;
+import io.revmirror.engine.tree.EditPath;
 import io.revmirror.engine.tree.Position;
 import io.revmirror.engine.tree.RowTree;
 import io.revmirror.engine.tree.TreeEditor;
+import io.revmirror.engine.tree.TreePrefetcher;
 
 /**
  * Applies row changes to the hash table, the row id table and the trees of rows.
@@ -36,7 +38,7 @@ final class RowWriter {
   }
 
   /** Writes {@code row}, whose key has {@code hash} and the newest version {@code previous}. */
-  void putRow(RowSlice row, long hash, long previous) {
+  void putRow(RowSlice row, EditPath path, long hash, long previous) {
     int rowId = previous == NULL ? memory.rowIds().allocateRowId() : RowVersion.getRowId(previous);
     long version = RowVersion.createVersion(memory.rowAllocator(), row, rowId, previous);
     linkVersion(hash, rowId, previous, version);
@@ -47,21 +49,21 @@ final class RowWriter {
       retireVersion(previous, keyHash, row.modRevision());
       return;
     }
-    Position key = new Position(row.buffer(), row.keyOffset(), row.keyLength());
-    presentRows.insertRow(key, rowId);
+    presentRows.insertRow(path, rowId);
     if (previous != NULL) {
-      deletedRows.removeRow(key, rowId);
+      deletedRows.removeRow(new EditPath(path.getPosition()), rowId);
     }
   }
 
   /** Deletes the row whose newest version is {@code previous}, which must be present. */
-  void deleteRow(Position key, long hash, long previous, long revision) {
+  void deleteRow(EditPath path, long hash, long previous, long revision) {
+    Position key = path.getPosition();
     int rowId = RowVersion.getRowId(previous);
     long tombstone = RowVersion.createTombstone(memory.rowAllocator(), previous, revision);
     linkVersion(hash, rowId, previous, tombstone);
-    presentRows.removeRow(key, rowId);
+    presentRows.removeRow(path, rowId);
     if (memory.history().isEnabled()) {
-      deletedRows.insertRow(key, rowId);
+      deletedRows.insertRow(new EditPath(key), rowId);
     }
     retireVersion(previous, Digests.hashBytes(key.buffer(), key.offset(), key.length()), revision);
     memory.history().retireVersion(GarbageKind.LINKED_TOMBSTONE, tombstone, revision);
@@ -77,8 +79,12 @@ final class RowWriter {
     }
     byte[] key = RowVersion.copyKey(tombstone);
     memory.hashTable().removeVersion(RowHashTable.hashKey(key, 0, key.length), tombstone);
-    deletedRows.removeRow(Position.of(key), rowId);
+    deletedRows.removeRow(new EditPath(Position.of(key)), rowId);
     memory.reclaimer().retireBlock(GarbageKind.UNLINKED_TOMBSTONE, tombstone);
+  }
+
+  void addPathTo(TreePrefetcher prefetcher, EditPath path, boolean insertsRow) {
+    presentRows.addPathTo(prefetcher, path, insertsRow);
   }
 
   long getRoot() {

@@ -8,6 +8,7 @@ import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.reclaim.GarbageKind;
 import io.revmirror.engine.row.RowSlice;
 import io.revmirror.engine.row.RowVersion;
+import io.revmirror.engine.tree.EditPath;
 import io.revmirror.engine.tree.TreeNode;
 import java.util.List;
 
@@ -27,7 +28,7 @@ final class StateWriter {
     this.memory = memory;
     this.rows = rows;
     this.indexes = indexes;
-    this.prefetcher = new ChangePrefetcher(memory, indexes);
+    this.prefetcher = new ChangePrefetcher(memory, rows, indexes);
     this.revision = revision;
     this.historyHash = historyHash;
   }
@@ -104,19 +105,21 @@ final class StateWriter {
           indexes.replaceCatalog(indexes.getCatalog().withIndex(change.getIndexDefinition()));
       case DROP_INDEX ->
           indexes.replaceCatalog(indexes.getCatalog().withoutIndex(change.getIndexId()));
-      case PUT_ROW, DELETE_ROW, ADD_INDEX_MEMBER, REMOVE_INDEX_MEMBER ->
-          applyKeyedChange(change, prefetcher.nextKeyHash());
+      case PUT_ROW, DELETE_ROW, ADD_INDEX_MEMBER, REMOVE_INDEX_MEMBER -> applyKeyedChange(change);
     }
   }
 
-  private void applyKeyedChange(ChangeCursor change, long hash) {
+  private void applyKeyedChange(ChangeCursor change) {
+    prefetcher.moveToNextChange();
+    long hash = prefetcher.getKeyHash();
+    EditPath path = prefetcher.getPath();
     byte[] buffer = change.getBuffer();
     int keyOffset = change.getKeyOffset();
     int keyLength = change.getKeyLength();
     long newest = memory.hashTable().findNewestVersion(hash, buffer, keyOffset, keyLength);
     ChangeType type = change.getType();
     if (type == ChangeType.PUT_ROW) {
-      rows.putRow(getRow(change), hash, newest);
+      rows.putRow(getRow(change), path, hash, newest);
     } else if (!RowVersion.isPresent(newest)) {
       if (type == ChangeType.ADD_INDEX_MEMBER) {
         throw new MalformedDataException(
@@ -124,11 +127,11 @@ final class StateWriter {
                 .formatted(change.getRevision(), Keys.toDisplayString(change.copyKey())));
       }
     } else if (type == ChangeType.DELETE_ROW) {
-      rows.deleteRow(IndexWriter.getPosition(change), hash, newest, change.getRevision());
+      rows.deleteRow(path, hash, newest, change.getRevision());
     } else if (type == ChangeType.ADD_INDEX_MEMBER) {
-      indexes.addMember(change, RowVersion.getRowId(newest));
+      indexes.addMember(change, path, RowVersion.getRowId(newest));
     } else {
-      indexes.removeMember(change, RowVersion.getRowId(newest));
+      indexes.removeMember(change, path, RowVersion.getRowId(newest));
     }
   }
 

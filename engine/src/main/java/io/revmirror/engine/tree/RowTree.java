@@ -14,28 +14,38 @@ public final class RowTree {
   private static final int MIN_ROWS_PER_EDIT = 4;
 
   private final TreeEditor editor;
-  private final List<Position> bufferedKeys = new ArrayList<>();
+  private final List<EditPath> bufferedPaths = new ArrayList<>();
   private final int[] bufferedRowIds = new int[MAX_BUFFERED_ROWS];
   private long root;
+
+  /** Whether the last insertions were adjacent, and so made in one edit. */
+  private boolean isLoadingInOrder;
 
   public RowTree(TreeEditor editor, long root) {
     this.editor = editor;
     this.root = root;
   }
 
-  /** Inserts an absent row. The buffer of {@code key} must not change until {@link #getRoot}. */
-  public void insertRow(Position key, int rowId) {
-    if (bufferedKeys.size() == MAX_BUFFERED_ROWS
-        || (!bufferedKeys.isEmpty() && !key.isAbove(bufferedKeys.getLast()))) {
+  /** Inserts an absent row. The buffer of {@code path} must not change until {@link #getRoot}. */
+  public void insertRow(EditPath path, int rowId) {
+    if (bufferedPaths.size() == MAX_BUFFERED_ROWS
+        || (!bufferedPaths.isEmpty() && !path.position.isAbove(bufferedPaths.getLast().position))) {
       flushInsertions();
     }
-    bufferedRowIds[bufferedKeys.size()] = rowId;
-    bufferedKeys.add(key);
+    bufferedRowIds[bufferedPaths.size()] = rowId;
+    bufferedPaths.add(path);
   }
 
   /** Removes a row if it is present. */
-  public void removeRow(Position key, int rowId) {
-    acceptEdit(editor.removeMember(getRoot(), key, rowId));
+  public void removeRow(EditPath path, int rowId) {
+    acceptEdit(editor.removeMember(getRoot(), path, rowId));
+  }
+
+  /** Omits the insertions of a load in key order, whose leaf is cached already. */
+  public void addPathTo(TreePrefetcher prefetcher, EditPath path, boolean insertsRow) {
+    if (!insertsRow || !isLoadingInOrder) {
+      prefetcher.addPath(root, path, insertsRow);
+    }
   }
 
   /** Returns the root, after making the buffered insertions. */
@@ -45,20 +55,23 @@ public final class RowTree {
   }
 
   private void flushInsertions() {
-    int rowCount = bufferedKeys.size();
-    boolean isInserted =
+    int rowCount = bufferedPaths.size();
+    if (rowCount == 0) {
+      return;
+    }
+    isLoadingInOrder =
         rowCount >= MIN_ROWS_PER_EDIT
             && acceptEdit(
                 editor.tryInsertAdjacentRows(
                     root,
-                    bufferedKeys.getFirst(),
-                    bufferedKeys.getLast(),
+                    bufferedPaths.getFirst(),
+                    bufferedPaths.getLast(),
                     bufferedRowIds,
                     rowCount));
-    for (int index = 0; index < rowCount && !isInserted; index++) {
-      acceptEdit(editor.insertMember(root, bufferedKeys.get(index), 0, bufferedRowIds[index]));
+    for (int index = 0; index < rowCount && !isLoadingInOrder; index++) {
+      acceptEdit(editor.insertMember(root, bufferedPaths.get(index), 0, bufferedRowIds[index]));
     }
-    bufferedKeys.clear();
+    bufferedPaths.clear();
   }
 
   private boolean acceptEdit(long newRoot) {

@@ -28,9 +28,6 @@ public final class TreeEditor {
   private final int[] pathEntries = new int[MAX_HEIGHT];
   private int pathLength;
 
-  /** Whether the last insertion ended its run, as they do when keys are loaded in order. */
-  private boolean isAppending;
-
   private record Split(long left, byte[] separator, long right) {}
 
   public TreeEditor(BlockAllocator allocator, Reclaimer reclaimer, RowIdTable rowIds) {
@@ -45,11 +42,10 @@ public final class TreeEditor {
   }
 
   /** Returns the new root, or {@link #UNCHANGED} if the member is present. */
-  public long insertMember(long root, Position position, int indexKeyLength, int rowId) {
-    long leaf = descendToLeaf(root, position);
-    int run = TreeSearch.findRun(leaf, position);
-    int rank = TreeSearch.findRank(leaf, run, position, rowIds, isAppending);
-    isAppending = run < 0 ? isAppending : rank == TreeNode.getFirstRank(leaf, run + 1);
+  public long insertMember(long root, EditPath path, int indexKeyLength, int rowId) {
+    Position position = path.position;
+    long leaf = descendToLeaf(root, path);
+    int rank = TreeSearch.countLeafMembersBelow(leaf, position, rowIds, path.successorCount);
     if (rank < TreeNode.getMemberCount(leaf)
         && TreeNode.getRowId(leaf, rank) == rowId
         && TreeSearch.findMember(leaf, position, rowId) == rank) {
@@ -67,27 +63,27 @@ public final class TreeEditor {
    * @return the new root, or {@link #UNCHANGED} unless all of them fall into one gap of one leaf
    */
   long tryInsertAdjacentRows(
-      long root, Position first, Position last, int[] newRowIds, int rowCount) {
+      long root, EditPath first, EditPath last, int[] newRowIds, int rowCount) {
     long leaf = descendToLeaf(root, first);
     if (descendToLeaf(root, last) != leaf) {
       return UNCHANGED;
     }
-    int rank = TreeSearch.countLeafMembersBelow(leaf, first, rowIds);
-    if (TreeSearch.countLeafMembersBelow(leaf, last, rowIds) != rank) {
+    int rank = TreeSearch.countLeafMembersBelow(leaf, first.position, rowIds);
+    if (TreeSearch.countLeafMembersBelow(leaf, last.position, rowIds) != rank) {
       return UNCHANGED;
     }
     builder.appendItems(leaf, 0, rank);
     for (int index = 0; index < rowCount; index++) {
-      builder.appendMember(first.buffer(), 0, 0, newRowIds[index]);
+      builder.appendMember(first.position.buffer(), 0, 0, newRowIds[index]);
     }
     builder.appendItemsFrom(leaf, rank);
     return rebuildPath(buildReplacement(leaf), rowCount);
   }
 
   /** Returns the new root, or {@link #UNCHANGED} if the member is absent. */
-  public long removeMember(long root, Position position, int rowId) {
-    long leaf = descendToLeaf(root, position);
-    int rank = TreeSearch.findMember(leaf, position, rowId);
+  public long removeMember(long root, EditPath path, int rowId) {
+    long leaf = descendToLeaf(root, path);
+    int rank = TreeSearch.findMember(leaf, path.position, rowId);
     if (rank == TreeSearch.NOT_FOUND) {
       return UNCHANGED;
     }
@@ -95,10 +91,13 @@ public final class TreeEditor {
     return rebuildPath(buildReplacement(leaf), -1);
   }
 
-  private long descendToLeaf(long root, Position position) {
+  private long descendToLeaf(long root, EditPath path) {
     long node = root;
     for (pathLength = 0; !TreeNode.isLeaf(node); pathLength++) {
-      int entry = TreeSearch.findChildEntry(node, position);
+      int entry = path.getEntry(TreeNode.getHeight(node));
+      if (!TreeSearch.isChildEntry(node, entry, path.position)) {
+        entry = TreeSearch.findChildEntry(node, path.position);
+      }
       pathBranches[pathLength] = node;
       pathEntries[pathLength] = entry;
       node = TreeSearch.loadChild(node, entry);

@@ -67,7 +67,7 @@ public final class TreeLoader {
 
   /** Overlaps the misses for the first and last row of each leaf, which separators compare. */
   private static void prefetchBoundaryKeys(long[] leaves, int from, int to, RowIdTable rowIds) {
-    int[] boundaryRowIds = new int[2 * (to - from)];
+    long[] boundaryRowIds = new long[2 * (to - from)];
     for (int index = 0; index < boundaryRowIds.length; index += 2) {
       long leaf = leaves[from + index / 2];
       boundaryRowIds[index] = TreeNode.getRowId(leaf, 0);

@@ -6,7 +6,6 @@ import static io.revmirror.engine.memory.NativeMemory.getLong;
 import static io.revmirror.engine.memory.NativeMemory.putInt;
 import static io.revmirror.engine.memory.NativeMemory.putLong;
 
-import io.revmirror.engine.memory.BlockAllocator;
 import io.revmirror.engine.memory.NativeMemory;
 import java.util.function.LongConsumer;
 
@@ -36,8 +35,6 @@ public final class TreeNode {
   /** A leaf with long index keys exceeds {@link #MAX_LEAF_BYTES} until it has this many members. */
   static final int MIN_MEMBERS_TO_SPLIT = 16;
 
-  private static final int TYPICAL_BRANCH_BYTES =
-      BlockAllocator.PREFETCHABLE_BYTES - CACHE_LINE_BYTES;
   private static final int MIN_FILL_DIVISOR = 4;
   private static final int HEIGHT_OFFSET = 8;
   private static final int ENTRY_COUNT_OFFSET = 12;
@@ -169,9 +166,13 @@ public final class TreeNode {
 
   /** Starts loading a typical node's cache lines together, so a search waits for one miss. */
   static void prefetchNode(long node, int height) {
-    int sizeBytes = height == 0 ? MAX_LEAF_BYTES : TYPICAL_BRANCH_BYTES;
-    for (int offset = 0; offset <= sizeBytes; offset += CACHE_LINE_BYTES) {
-      NativeMemory.prefetchLine(node + offset);
+    NativeMemory.prefetchFourLines(node);
+    NativeMemory.prefetchFourLines(node + 4 * CACHE_LINE_BYTES);
+    if (height > 0) {
+      NativeMemory.prefetchFourLines(node + 8 * CACHE_LINE_BYTES);
+      NativeMemory.prefetchFourLines(node + 12 * CACHE_LINE_BYTES);
+    } else {
+      NativeMemory.prefetchLine(node + MAX_LEAF_BYTES - Integer.BYTES);
     }
   }
 }

@@ -5,73 +5,119 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Warms the paths of several upcoming edits, one level at a time, so that their cache misses
- * overlap. It ends at the last row of each run, which an insertion in key order compares first.
+ * Searches for several upcoming edits in lockstep, so that their cache misses overlap: one level at
+ * a time, then one round of each insertion's {@link RunSearch} at a time.
  */
 public final class TreePrefetcher {
-  /** With fewer paths, repeating the searches costs more than the overlap saves. */
-  private static final int MIN_PATH_COUNT = 3;
+  /** About as many misses as a core keeps in flight. */
+  private static final int PIVOTS_PER_ROUND = 32;
 
   private final RowIdTable rowIds;
-  private final List<Position> positions = new ArrayList<>();
+  private final List<EditPath> paths = new ArrayList<>();
   private final long[] nodes;
   private final int[] heights;
   private final boolean[] isInsertion;
-  private final int[] lastRowIds;
+  private final long[] pivots;
+
+  /** Whether the last insertion ended its run, as they do when keys are loaded in order. */
+  private boolean isAppending;
+
+  private record Insertion(EditPath path, RunSearch search) {}
 
   public TreePrefetcher(RowIdTable rowIds, int maxPathCount) {
     this.rowIds = rowIds;
     nodes = new long[maxPathCount];
     heights = new int[maxPathCount];
     isInsertion = new boolean[maxPathCount];
-    lastRowIds = new int[maxPathCount];
+    pivots = new long[Math.max(maxPathCount, PIVOTS_PER_ROUND)];
   }
 
   /** The tree must not change until {@link #prefetchPaths}. */
-  public void addPath(long root, Position position, boolean insertsMember) {
-    int path = positions.size();
-    nodes[path] = root;
-    heights[path] = TreeNode.getHeight(root);
-    isInsertion[path] = insertsMember;
-    positions.add(position);
+  public void addPath(long root, EditPath path, boolean insertsMember) {
+    int index = paths.size();
+    nodes[index] = root;
+    heights[index] = TreeNode.getHeight(root);
+    isInsertion[index] = insertsMember;
+    paths.add(path);
   }
 
-  /** Prefetches and then discards the added paths. */
+  /** Prefetches and completes the added paths, then discards them. */
   public void prefetchPaths() {
-    if (positions.size() >= MIN_PATH_COUNT) {
-      int maxHeight = 0;
-      for (int path = 0; path < positions.size(); path++) {
-        maxHeight = Math.max(maxHeight, heights[path]);
-      }
-      for (int height = maxHeight; height > 0; height--) {
-        descendFrom(height);
-      }
-      prefetchRunEnds();
+    int maxHeight = 0;
+    for (int index = 0; index < paths.size(); index++) {
+      maxHeight = Math.max(maxHeight, heights[index]);
     }
-    positions.clear();
+    for (int height = maxHeight; height > 0; height--) {
+      descendFrom(height);
+    }
+    List<Insertion> insertions = listInsertionsIntoRuns();
+    if (!insertions.isEmpty()) {
+      searchRuns(insertions);
+    }
+    paths.clear();
   }
 
   private void descendFrom(int height) {
-    for (int path = 0; path < positions.size(); path++) {
-      if (heights[path] >= height) {
-        int entry = TreeSearch.findChildEntry(nodes[path], positions.get(path));
-        nodes[path] = TreeNode.getChild(nodes[path], entry);
+    for (int index = 0; index < paths.size(); index++) {
+      if (heights[index] >= height) {
+        EditPath path = paths.get(index);
+        int entry = TreeSearch.findChildEntry(nodes[index], path.position);
+        path.setEntry(height, entry);
+        nodes[index] = TreeNode.getChild(nodes[index], entry);
       }
     }
-    for (int path = 0; path < positions.size(); path++) {
-      TreeNode.prefetchNode(nodes[path], height - 1);
+
+    for (int index = 0; index < paths.size(); index++) {
+      TreeNode.prefetchNode(nodes[index], height - 1);
     }
   }
 
-  private void prefetchRunEnds() {
-    int rowCount = 0;
-    for (int path = 0; path < positions.size(); path++) {
-      long leaf = nodes[path];
-      int run = isInsertion[path] ? TreeSearch.findRun(leaf, positions.get(path)) : -1;
+  private List<Insertion> listInsertionsIntoRuns() {
+    List<Insertion> insertions = new ArrayList<>();
+    for (int index = 0; index < paths.size(); index++) {
+      EditPath path = paths.get(index);
+      int run = isInsertion[index] ? TreeSearch.findRun(nodes[index], path.position) : -1;
       if (run >= 0) {
-        lastRowIds[rowCount++] = TreeNode.getRowId(leaf, TreeNode.getFirstRank(leaf, run + 1) - 1);
+        insertions.add(
+            new Insertion(path, new RunSearch(nodes[index], run, path.position, rowIds)));
       }
     }
-    rowIds.prefetchKeys(lastRowIds, rowCount);
+    return insertions;
+  }
+
+  private void searchRuns(List<Insertion> insertions) {
+    RunSearch[] searches = new RunSearch[insertions.size()];
+    for (int index = 0; index < searches.length; index++) {
+      searches[index] = insertions.get(index).search;
+    }
+    int pivotCount = Math.clamp(PIVOTS_PER_ROUND / searches.length, 1, RunSearch.MAX_PIVOT_COUNT);
+    int searchCount =
+        isAppending
+            ? runRound(searches, searches.length, RunSearch.LAST_MEMBER_ONLY)
+            : searches.length;
+    while (searchCount > 0) {
+      searchCount = runRound(searches, searchCount, pivotCount);
+    }
+    for (Insertion insertion : insertions) {
+      insertion.path.successorCount = insertion.search.getSuccessorCount();
+    }
+    isAppending = insertions.getLast().path.successorCount == 0;
+  }
+
+  /** Moves the unfinished searches to the front and returns their number. */
+  private int runRound(RunSearch[] searches, int searchCount, int pivotCount) {
+    int totalCount = 0;
+    for (int index = 0; index < searchCount; index++) {
+      totalCount = searches[index].choosePivots(pivotCount, pivots, totalCount);
+    }
+    rowIds.prefetchKeys(pivots, totalCount);
+    int unfinishedCount = 0;
+    for (int index = 0; index < searchCount; index++) {
+      searches[index].comparePivots();
+      if (!searches[index].isDone()) {
+        searches[unfinishedCount++] = searches[index];
+      }
+    }
+    return unfinishedCount;
   }
 }

@@ -14,9 +14,6 @@ import java.util.Arrays;
 final class TreeSearch {
   static final int NOT_FOUND = -1;
 
-  /** Two rounds of this many pivots search a full leaf. */
-  private static final int MAX_PIVOTS = 11;
-
   private TreeSearch() {}
 
   /** Returns the number of members below {@code position} in the subtree of {@code root}. */
@@ -56,50 +53,39 @@ final class TreeSearch {
     return entry;
   }
 
+  /** Returns whether {@link #findChildEntry} would return {@code entry}, which may be invalid. */
+  static boolean isChildEntry(long branch, int entry, Position position) {
+    int lastEntry = TreeNode.getEntryCount(branch) - 1;
+    return entry >= 0
+        && entry <= lastEntry
+        && (entry == 0 || compareLowerBound(branch, entry, position) <= 0)
+        && (entry == lastEntry || compareLowerBound(branch, entry + 1, position) > 0);
+  }
+
   static int compareLowerBound(long branch, int entry, Position position) {
     return TreeNode.compareKey(
         branch, entry, position.buffer(), position.offset(), position.length());
   }
 
   static int countLeafMembersBelow(long leaf, Position position, RowIdTable rowIds) {
-    return findRank(leaf, findRun(leaf, position), position, rowIds, false);
+    return countLeafMembersBelow(leaf, position, rowIds, EditPath.UNKNOWN);
   }
 
-  /**
-   * Returns the number of members of {@code leaf} below {@code position}.
-   *
-   * @param run the result of {@link #findRun}
-   * @param isRunEndLikely whether to compare with the run's last row before any other
-   */
-  static int findRank(
-      long leaf, int run, Position position, RowIdTable rowIds, boolean isRunEndLikely) {
+  /** Tests {@code likelySuccessorCount}, an {@link EditPath#successorCount}, before searching. */
+  static int countLeafMembersBelow(
+      long leaf, Position position, RowIdTable rowIds, int likelySuccessorCount) {
+    int run = findRun(leaf, position);
     if (run < 0) {
       return TreeNode.getFirstRank(leaf, -run - 1);
     }
-    int indexKeyLength = TreeNode.getKeyLength(leaf, run);
-    int keyOffset = position.offset() + indexKeyLength;
-    int keyLength = position.length() - indexKeyLength;
-    int low = TreeNode.getFirstRank(leaf, run);
-    int high = keyLength == 0 ? low : TreeNode.getFirstRank(leaf, run + 1);
-    // Each round narrows the range to one gap between evenly spaced pivots.
-    for (int round = 0; low < high; round++) {
-      int stride =
-          round == 0 && isRunEndLikely ? high - low : Math.ceilDiv(high - low + 1, MAX_PIVOTS + 1);
-      prefetchPivots(leaf, low + stride - 1, high, stride, rowIds);
-      for (int pivotCount = (high - low) / stride; pivotCount > 0; ) {
-        int lowerCount = pivotCount >>> 1;
-        int rank = low + (lowerCount + 1) * stride - 1;
-        long version = rowIds.getNewestVersion(TreeNode.getRowId(leaf, rank));
-        if (RowVersion.compareKey(version, position.buffer(), keyOffset, keyLength) < 0) {
-          low = rank + 1;
-          pivotCount -= lowerCount + 1;
-        } else {
-          high = rank;
-          pivotCount = lowerCount;
-        }
-      }
+    if (position.length() == TreeNode.getKeyLength(leaf, run)) {
+      return TreeNode.getFirstRank(leaf, run);
     }
-    return low;
+    RunSearch search = new RunSearch(leaf, run, position, rowIds);
+    if (likelySuccessorCount != EditPath.UNKNOWN) {
+      search.trySuccessorCount(likelySuccessorCount);
+    }
+    return search.findRank();
   }
 
   /** Returns the rank of a member without reading any row, or {@link #NOT_FOUND}. */
@@ -128,19 +114,6 @@ final class TreeSearch {
           "position " + Keys.toDisplayString(first) + " is not above its predecessor");
     }
     return Arrays.copyOf(first, Arrays.mismatch(last, first) + 1);
-  }
-
-  /** Overlaps the pivots' cache misses: first their id table entries, then their keys. */
-  private static void prefetchPivots(
-      long leaf, int firstRank, int endRank, int stride, RowIdTable rowIds) {
-    long payload = TreeNode.getPayloadAddress(leaf);
-    for (long rank = firstRank; rank < endRank; rank += stride) {
-      rowIds.prefetchEntry(NativeMemory.getInt(payload + rank * Integer.BYTES));
-    }
-    for (long rank = firstRank; rank < endRank; rank += stride) {
-      int rowId = NativeMemory.getInt(payload + rank * Integer.BYTES);
-      RowVersion.prefetchKey(rowIds.getNewestVersion(rowId));
-    }
   }
 
   private static byte[] copyPosition(long leaf, int rank, RowIdTable rowIds) {
