@@ -17,6 +17,7 @@ public final class CommitSummary {
 
   private final Phase phase;
   private final Latencies latencies = new Latencies();
+  private final Latencies firstAttemptLatencies = new Latencies();
   private final List<Latencies> latenciesBySecond;
   private final Map<String, Long> failureCounts = new TreeMap<>();
   private long finishedCommitCount;
@@ -53,6 +54,9 @@ public final class CommitSummary {
     if (committed) {
       scheduledCommitCount++;
       second.recordNanos(finishedNanos - scheduledNanos);
+      if (samples.attemptCounts()[index] == 1) {
+        firstAttemptLatencies.recordNanos(finishedNanos - scheduledNanos);
+      }
     } else {
       second.recordFailure();
     }
@@ -85,6 +89,10 @@ public final class CommitSummary {
     report.putNumber(namePrefix + "p99_ms", latencies.getPercentileMillis(99));
     report.putNumber(namePrefix + "p999_ms", latencies.getPercentileMillis(99.9));
     report.putNumber(namePrefix + "max_ms", latencies.getPercentileMillis(100));
+    report.putNumber(
+        namePrefix + "first_attempt_p50_ms", firstAttemptLatencies.getPercentileMillis(50));
+    report.putNumber(
+        namePrefix + "first_attempt_p99_ms", firstAttemptLatencies.getPercentileMillis(99));
     report.putNumber(namePrefix + "worst_10s_p99_ms", getWorstWindowP99Millis());
     report.putNumbers(
         namePrefix + "p99_ms_by_second",

@@ -11,13 +11,22 @@ import java.util.UUID;
 
 /** The worker JVMs that this process started. Closing ends them and deletes their files. */
 public final class WorkerProcesses implements AutoCloseable {
-  /** Few threads and a small young generation, because hundreds of these may share a machine. */
+  /**
+   * Few threads and a small young generation, because hundreds of these may share a machine. The
+   * compiler options shorten the warm-up: at 100 transactions a second in each mirror, the default
+   * thresholds take minutes to reach.
+   */
   private static final List<String> JVM_OPTIONS =
       List.of(
           "-XX:+UseSerialGC",
           "-Xms96m",
           "-Xmn64m",
           "-XX:CICompilerCount=2",
+          "-XX:FreqInlineSize=100",
+          "-XX:InlineSmallCode=1000",
+          "-XX:Tier4InvocationThreshold=1000",
+          "-XX:Tier4MinInvocationThreshold=200",
+          "-XX:Tier4CompileThreshold=3000",
           "-XX:+PerfDisableSharedMem",
           "-XX:+ExitOnOutOfMemoryError",
           "-Djdk.virtualThreadScheduler.parallelism=2",
