@@ -11,7 +11,8 @@ import java.util.function.Consumer;
  * publish once. Loop-confined.
  */
 final class BatchBurst {
-  private static final int MAX_BYTES = 64 << 10;
+  /** Publishing frees replaced rows, whose memory is then reused while it is still cached. */
+  private static final int MAX_BYTES = 8 << 10;
 
   private final EventLoop loop;
   private final Consumer<List<ChangeBatch>> consumer;
