@@ -9,19 +9,24 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
  */
 final class BatchSpacing {
   private static final int BATCHES_PER_LATENCY = 4;
-  private static final long MIN_INTERVAL_NANOS = MICROSECONDS.toNanos(500);
+  private static final long MIN_INTERVAL_NANOS = MICROSECONDS.toNanos(900);
   private static final int SMOOTHING_FACTOR = 16;
 
   private long meanLatencyNanos;
   private long lastProposalNanos;
+  private boolean hasConcurrentWriters;
 
-  /** Returns how long the next proposal must wait while a batch is in flight. */
-  long getDelayNanos(long nowNanos) {
+  /** Returns how long the next proposal must wait. A sequential writer never waits. */
+  long getDelayNanos(long nowNanos, boolean isBatchInFlight) {
+    if (!isBatchInFlight && !hasConcurrentWriters) {
+      return 0;
+    }
     long intervalNanos = Math.max(MIN_INTERVAL_NANOS, meanLatencyNanos / BATCHES_PER_LATENCY);
     return Math.max(0, lastProposalNanos + intervalNanos - nowNanos);
   }
 
-  void recordProposal(long nowNanos) {
+  void recordProposal(long nowNanos, int commitCount) {
+    hasConcurrentWriters = commitCount > 1;
     lastProposalNanos = nowNanos;
   }
 

@@ -118,7 +118,7 @@ final class Batcher {
     if (open.isEmpty() || inFlight.size() == MAX_IN_FLIGHT_BATCHES) {
       return Long.MAX_VALUE;
     }
-    return inFlight.isEmpty() ? 0 : spacing.getDelayNanos(environment.nanoTime());
+    return spacing.getDelayNanos(environment.nanoTime(), !inFlight.isEmpty());
   }
 
   void proposeOpenBatch(long clockMillis) {
@@ -130,7 +130,7 @@ final class Batcher {
     bytesSinceCheckpoint =
         open.getMark() == BatchMark.NONE ? bytesSinceCheckpoint + batch.getBytes().length : 0;
     long proposalNanos = environment.nanoTime();
-    spacing.recordProposal(proposalNanos);
+    spacing.recordProposal(proposalNanos, batch.getCommitCount());
     open.addWaiter(
         BatchWaiter.of(
             () -> spacing.recordLatency(environment.nanoTime() - proposalNanos), _ -> {}));

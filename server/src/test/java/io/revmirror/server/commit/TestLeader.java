@@ -98,6 +98,9 @@ final class TestLeader implements History, AutoCloseable {
   boolean commitNext() {
     advanceTime(Duration.ZERO);
     if (proposed.isEmpty()) {
+      advanceTime(Duration.ofMillis(1)); // Longer than the least interval between batches.
+    }
+    if (proposed.isEmpty()) {
       return false;
     }
     pipeline.onApplied(applyNext());
