@@ -27,6 +27,7 @@ final class Follower implements Role {
   private final RaftLog log;
   private final SyncNotices notices;
   private int leaderId = Member.NONE;
+  private int lastLeaderId = Member.NONE;
   private long contactNanos;
   private long leaderDeadlineNanos;
   private long lateMessageDeadlineNanos;
@@ -85,6 +86,7 @@ final class Follower implements Role {
   private void onAppendRequest(int senderId, AppendRequest request) {
     context.onLeaderFound();
     leaderId = senderId;
+    lastLeaderId = senderId;
     if (context.getNowNanos() >= lateMessageDeadlineNanos) {
       contactNanos = context.getNowNanos();
       restartTimeout();
@@ -196,11 +198,10 @@ final class Follower implements Role {
       return false;
     }
     Membership membership = context.getMembership();
-
     int rank =
         (int)
             membership.members().stream()
-                .filter(member -> member.id() < context.getNodeId())
+                .filter(member -> member.id() < context.getNodeId() && member.id() != lastLeaderId)
                 .count();
     if (log.getDeliveredIndex() < log.getCommitIndex()) {
       // As leader, this node would accept nothing until it had applied its backlog.

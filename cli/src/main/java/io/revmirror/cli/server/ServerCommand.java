@@ -9,16 +9,21 @@ import io.revmirror.protocol.runtime.SystemEnvironment;
 import io.revmirror.protocol.security.TlsConfig;
 import io.revmirror.server.NodeConfig;
 import io.revmirror.server.StoreNode;
+import io.revmirror.server.warmup.WritePathWarmUp;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 
 /** Runs a node until it fails or the process is told to terminate. */
 @Command(name = "server", description = "Run one store node in the foreground.")
 public final class ServerCommand extends NodeCommand {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ServerCommand.class);
+
   @Override
   protected void run() throws IOException {
     NodeConfig config = createNodeConfig();
@@ -39,9 +44,21 @@ public final class ServerCommand extends NodeCommand {
                   node.getService().join(),
                   environment,
                   tlsConfig)) {
+        startWarmUp(environment);
         node.getTermination().join();
       }
     }
+  }
+
+  private static void startWarmUp(Environment environment) {
+    var _ =
+        WritePathWarmUp.start(environment)
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null) {
+                    LOGGER.warn("The write path is not warmed up", failure);
+                  }
+                });
   }
 
   /** On a disk, an old marker would survive a reboot and make an equally old log look current. */

@@ -1,0 +1,79 @@
+package io.revmirror.server.warmup;
+
+import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.commit.Conflict;
+import io.revmirror.protocol.commit.Guard;
+import io.revmirror.protocol.commit.ReadRange;
+import io.revmirror.protocol.commit.ResolveRequest;
+import io.revmirror.protocol.commit.Write;
+import java.util.List;
+
+/** The requests of one session: an index, then typical transactions and a few resolutions. */
+final class SyntheticRequests {
+  private static final int INDEX_ID = 1;
+  private static final int ROW_COUNT = 61;
+  private static final int OWNER_COUNT = 7;
+
+  private final long sessionId;
+  private long sequence;
+
+  SyntheticRequests(long sessionId) {
+    this.sessionId = sessionId;
+  }
+
+  CommitRequest createIndexRequest() {
+    IndexSpec spec = IndexSpec.of("by_owner", "rows/", IndexField.ofJson("/owner"));
+    return createCommit(0, List.of(), List.of(), List.of(), List.of(new Write.CreateIndex(spec)));
+  }
+
+  /** Some transactions read the whole index, and so conflict with concurrent ones. */
+  Message createNextRequest(long readRevision) {
+    if (sequence % 9 == 0) {
+      return new ResolveRequest(new TransactionId(sessionId, ++sequence));
+    }
+    KeyRange range = sequence % 11 == 0 ? KeyRange.ALL : KeyRange.ofPrefix(createKey(0));
+    String value = "{\"year\":2024,\"tags\":[\"a\"],\"owner\":\"o" + sequence % OWNER_COUNT + "\"}";
+    return createCommit(
+        readRevision,
+        List.of(createKey(0), createKey(20)),
+        List.of(new ReadRange(INDEX_ID, range)),
+        sequence % 7 == 0
+            ? List.of(new Guard.IndexCountAtMost(INDEX_ID, range, ROW_COUNT))
+            : List.of(),
+        List.of(
+            new Write.Put(createKey(0), Keys.fromString(value)),
+            sequence % 2 == 0
+                ? new Write.Delete(createKey(40))
+                : new Write.Increment(createKey(40), "/year", 1)));
+  }
+
+  private byte[] createKey(int offset) {
+    return Keys.fromString("rows/" + (sequence + offset) % ROW_COUNT);
+  }
+
+  private CommitRequest createCommit(
+      long readRevision,
+      List<byte[]> readKeys,
+      List<ReadRange> readRanges,
+      List<Guard> guards,
+      List<Write> writes) {
+    sequence++;
+    return new CommitRequest(
+        new TransactionId(sessionId, sequence),
+        Math.max(0, sequence - 2 * WritePathWarmUp.REQUESTS_PER_ROUND),
+        List.of(),
+        readRevision,
+        readKeys,
+        readRanges,
+        guards,
+        writes,
+        Conflict.NO_GRANT,
+        true);
+  }
+}

@@ -1,0 +1,117 @@
+package io.revmirror.server.warmup;
+
+import io.revmirror.engine.Engine;
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.commit.OpenSession;
+import io.revmirror.protocol.commit.SessionOpened;
+import io.revmirror.protocol.runtime.Environment;
+import io.revmirror.server.commit.CommitConfig;
+import io.revmirror.server.commit.CommitPipeline;
+import io.revmirror.server.consensus.CoreLoop;
+import io.revmirror.server.index.ExtractedKeys;
+import io.revmirror.server.state.ReplicatedState;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Runs synthetic transactions through a commit pipeline on an engine of its own, without a log or
+ * sockets. Only a leader executes that code, so a new one would otherwise load and interpret it
+ * just when the backlog of the election arrives. See journal/failover.md.
+ */
+public final class WritePathWarmUp {
+  static final int REQUESTS_PER_ROUND = 4;
+
+  /** Enough for the first compiler. The optimizing one should see the real workload. */
+  private static final int ROUND_COUNT = 500;
+
+  private static final CommitConfig CONFIG = CommitConfig.DEFAULT.withConflictWindowBytes(1 << 17);
+
+  private final CompletableFuture<Long> result = new CompletableFuture<>();
+  private final Engine engine = Engine.createEmpty(1, 0);
+  private final ReplicatedState state =
+      new ReplicatedState(engine, new byte[0], CONFIG.conflictWindowBytes());
+  private final CoreLoop loop;
+  private final CommitPipeline pipeline;
+  private int roundCount;
+  private int pendingReplyCount;
+
+  private WritePathWarmUp(Environment environment) {
+    loop = new CoreLoop(environment.createEventLoop("warm-up"), result::completeExceptionally);
+    pipeline =
+        new CommitPipeline(
+            state,
+            CONFIG,
+            environment,
+            loop,
+            (_, _, _) -> CompletableFuture.allOf(),
+            batch -> loop.execute(() -> applyBatch(batch)));
+  }
+
+  /** Runs on a new event loop. The future gives the revision that the private engine reached. */
+  public static CompletableFuture<Long> start(Environment environment) {
+    WritePathWarmUp warmUp = new WritePathWarmUp(environment);
+    CompletableFuture<Long> closed = warmUp.result.whenComplete((_, _) -> warmUp.close());
+    warmUp.loop.execute(() -> warmUp.submitRequest(new OpenSession(), warmUp::createIndex));
+    return closed;
+  }
+
+  private void createIndex(Message sessionReply) {
+    SyntheticRequests requests = new SyntheticRequests(((SessionOpened) sessionReply).sessionId());
+    submitRequest(requests.createIndexRequest(), _ -> startRound(requests));
+  }
+
+  private void startRound(SyntheticRequests requests) {
+    if (roundCount++ == ROUND_COUNT) {
+      loop.execute(() -> result.complete(engine.getRevision()));
+      return;
+    }
+    pendingReplyCount = REQUESTS_PER_ROUND;
+    for (int count = 0; count < REQUESTS_PER_ROUND; count++) {
+      submitRequest(
+          requests.createNextRequest(engine.getRevision()),
+          _ -> {
+            if (--pendingReplyCount == 0) {
+              startRound(requests);
+            }
+          });
+    }
+    pipeline.tick();
+  }
+
+  private void submitRequest(Message request, Consumer<Message> onReply) {
+    pipeline.submit(
+        1,
+        request instanceof CommitRequest commit ? copyThroughCodec(commit) : request,
+        ExtractedKeys.NONE,
+        reply -> {
+          if (reply instanceof Failure failure) {
+            throw new IllegalStateException("a synthetic request failed: " + failure);
+          }
+          loop.execute(() -> onReply.accept(reply));
+        });
+  }
+
+  private static CommitRequest copyThroughCodec(CommitRequest request) {
+    ByteWriter writer = new ByteWriter();
+    request.writeTo(writer);
+    return CommitRequest.readFrom(new ByteReader(writer.toByteArray()));
+  }
+
+  private void applyBatch(ChangeBatch batch) {
+    state.apply(batch);
+    engine.apply(batch);
+    engine.publish();
+    pipeline.onApplied(batch);
+  }
+
+  private void close() {
+    loop.markStopped();
+    engine.close();
+    loop.close();
+  }
+}
