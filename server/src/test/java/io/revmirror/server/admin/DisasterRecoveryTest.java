@@ -114,6 +114,22 @@ class DisasterRecoveryTest {
   }
 
   @Test
+  void mirrorDiscardsCommitsThatVouchingLost() throws IOException {
+    admin.compact(TIMEOUT).join();
+    cluster.stopNode(1);
+    mirror.put(ROWS, "key", "lost");
+    destroyDisks(2, 3);
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      cluster.startNode(nodeId).getService().join();
+    }
+    admin.vouch(List.of()).join();
+
+    await().atMost(TIMEOUT).until(() -> mirror.getStatistics().reloadCount() > 0);
+    assertThatThrownBy(() -> mirror.read(view -> view.get(ROWS, "key")))
+        .isInstanceOf(UnavailableException.class);
+  }
+
+  @Test
   void markerOnAFormerHostDoesNotVerifyItsOldDisk() throws IOException {
     mirror.put(ROWS, "key", "old");
     cluster.stopNode(3);

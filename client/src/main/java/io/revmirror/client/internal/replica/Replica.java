@@ -154,7 +154,9 @@ public final class Replica {
     while (!pendingProbes.isEmpty()
         && pendingProbes.getFirst().reply().revision() <= current.getRevision()) {
       AnsweredProbe probe = pendingProbes.removeFirst();
-      ProbeReply actual = digestHistory.findState(probe.reply().revision());
+      // A reply below appliedRevision means that the store has lost commits, as after `vouch`.
+      ProbeReply actual =
+          digestHistory.findState(Math.max(probe.reply().revision(), probe.appliedRevision()));
       if (probe.reply().equals(actual)) {
         boolean isFirst = confirmation == null;
         confirmedNanos = probe.sentNanos();

@@ -86,11 +86,13 @@ final class Prober {
   private void sendProbeTo(RpcConnection connection) {
     long sequence = lastSentSequence;
     long sentNanos = context.getNanoTime();
+    Probe probe = probeFactory.get();
     Futures.addCallback(
-        connection.call(probeFactory.get(), ProbeReply.class, PROBE_TIMEOUT_NANOS),
+        connection.call(probe, ProbeReply.class, PROBE_TIMEOUT_NANOS),
         (reply, _) -> {
           if (reply != null && connection.getWelcome().clusterId().equals(cluster.getClusterId())) {
-            onAnswered(connection, new AnsweredProbe(sequence, sentNanos, reply));
+            onAnswered(
+                connection, new AnsweredProbe(sequence, sentNanos, probe.appliedRevision(), reply));
           }
         });
   }
