@@ -3,6 +3,7 @@ package io.revmirror.cli.server;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Grpc;
@@ -15,6 +16,7 @@ import io.netty.handler.ssl.SslProvider;
 import io.revmirror.cli.certs.CertificateAuthority;
 import io.revmirror.cli.monitoring.MonitoringServer;
 import io.revmirror.client.Mirror;
+import io.revmirror.client.MirrorState;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
@@ -297,6 +299,23 @@ class AccessControlTest {
         SslContextBuilder.forClient().trustManager(readerTls.caFile().toFile());
     assertThatThrownBy(() -> getHttpStatus(withoutCertificate, "/healthz"))
         .isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void streamsEndWhenTheCertificateExpires() throws Exception {
+    TlsConfig tls =
+        authority.issueCertificate(
+            new Identity("temporary", Role.READER, List.of()), List.of(), Duration.ofSeconds(12));
+    ManagedChannel channel = openChannel(tls);
+    try (Mirror mirror = Mirror.builder().endpoints(cluster.getEndpoints()).tls(tls).connect()) {
+      BlockingClientCall<WatchRequest, WatchResponse> watch =
+          WatchGrpc.newBlockingV2Stub(channel).watch();
+      assertThatThrownBy(() -> watch.read(1, MINUTES))
+          .hasMessage("UNAUTHENTICATED: the client certificate has expired");
+      await().atMost(TIMEOUT).until(() -> mirror.getStatistics().state() == MirrorState.STALE);
+    } finally {
+      channel.shutdownNow();
+    }
   }
 
   private static TlsConfig issueCertificate(String name, Role role, String... keyPrefixes)

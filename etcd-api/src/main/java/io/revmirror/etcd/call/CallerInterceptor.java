@@ -31,8 +31,11 @@ public final class CallerInterceptor implements ServerInterceptor {
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> handler) {
     SSLSession session = call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION);
     Identity identity;
+    long expiryMillis;
     try {
       identity = session == null ? Identity.LOOPBACK : CertificateIdentity.fromSession(session);
+      expiryMillis =
+          session == null ? Long.MAX_VALUE : CertificateIdentity.getExpiryMillis(session);
     } catch (SSLPeerUnverifiedException e) {
       return refuseCall(call, Status.UNAUTHENTICATED.withDescription(e.getMessage()));
     }
@@ -43,7 +46,8 @@ public final class CallerInterceptor implements ServerInterceptor {
     int connectionHash =
         Objects.hash(store.getNodeId(), call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
     Caller caller =
-        new Caller(identity, -1 - Integer.toUnsignedLong(connectionHash), requiresLeader);
+        new Caller(
+            identity, expiryMillis, -1 - Integer.toUnsignedLong(connectionHash), requiresLeader);
     return Contexts.interceptCall(
         Context.current().withValue(Caller.CONTEXT_KEY, caller), call, headers, handler);
   }

@@ -110,7 +110,9 @@ final class WatchStream implements StreamObserver<WatchRequest> {
   void tick() {
     loop.schedule(TICK_NANOS, () -> runGuarded(this::tick));
     leaderlessTicks = store.getTopology().leaderId() == 0 ? leaderlessTicks + 1 : 0;
-    if (caller.requiresLeader() && leaderlessTicks >= MAX_LEADERLESS_TICKS) {
+    if (System.currentTimeMillis() > caller.expiryMillis()) {
+      closeWithError(Status.UNAUTHENTICATED.withDescription("the client certificate has expired"));
+    } else if (caller.requiresLeader() && leaderlessTicks >= MAX_LEADERLESS_TICKS) {
       closeWithError(EtcdErrors.NO_LEADER);
     } else if (++tickCount % PROGRESS_INTERVAL_TICKS == 0 && isReady()) {
       watchersById.values().forEach(Watcher::notifyProgress);

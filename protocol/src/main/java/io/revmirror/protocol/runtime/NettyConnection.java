@@ -16,6 +16,7 @@ import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.security.CertificateIdentity;
 import io.revmirror.protocol.security.Identity;
+import io.revmirror.protocol.security.Role;
 import io.revmirror.protocol.wire.Frame;
 import io.revmirror.protocol.wire.FrameCodec;
 import java.io.IOException;
@@ -23,10 +24,12 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -350,8 +353,13 @@ final class NettyConnection implements Connection {
         throws SSLException {
       if (event instanceof SslHandshakeCompletionEvent handshake) {
         if (handshake.isSuccess()) {
-          SslHandler tlsHandler = context.pipeline().get(SslHandler.class);
-          openConnection(CertificateIdentity.fromSession(tlsHandler.engine().getSession()));
+          SSLSession session = context.pipeline().get(SslHandler.class).engine().getSession();
+          Identity remoteIdentity = CertificateIdentity.fromSession(session);
+          // Node certificates tend to expire together, which must not stop the cluster at once.
+          if (!remoteIdentity.hasRole(Role.NODE)) {
+            closeAtExpiry(CertificateIdentity.getExpiryMillis(session));
+          }
+          openConnection(remoteIdentity);
         } else {
           closeWithCause(handshake.cause());
         }
@@ -381,6 +389,17 @@ final class NettyConnection implements Connection {
     public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
       closeWithCause(
           error instanceof DecoderException && error.getCause() != null ? error.getCause() : error);
+    }
+
+    private void closeAtExpiry(long expiryMillis) {
+      var timer =
+          channel
+              .eventLoop()
+              .schedule(
+                  () -> closeWithCause(new SSLException("the remote certificate has expired")),
+                  expiryMillis - System.currentTimeMillis(),
+                  TimeUnit.MILLISECONDS);
+      channel.closeFuture().addListener(_ -> timer.cancel(false));
     }
 
     private void openConnection(Identity remoteIdentity) {

@@ -42,6 +42,14 @@ public final class CertificateIdentity {
     }
   }
 
+  /** Returns when the certificate of the other side expires, in milliseconds since the epoch. */
+  public static long getExpiryMillis(SSLSession session) throws SSLPeerUnverifiedException {
+    return ((X509Certificate) session.getPeerCertificates()[0])
+        .getNotAfter()
+        .toInstant()
+        .toEpochMilli();
+  }
+
   /**
    * Returns the identity in {@code certificate}, without verifying the certificate.
    *
