@@ -3,8 +3,12 @@ package io.revmirror.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.raft.message.AppendRequest;
+import io.revmirror.raft.message.RaftMessage;
+import io.revmirror.raft.message.VoteKind;
+import io.revmirror.raft.message.VoteRequest;
 import io.revmirror.raft.message.VoteResponse;
 import io.revmirror.raft.model.DiskState;
+import io.revmirror.raft.model.LogPosition;
 import io.revmirror.raft.simulation.Cluster;
 import io.revmirror.raft.simulation.DiskImage;
 import io.revmirror.raft.simulation.SimulatedNetwork;
@@ -131,6 +135,24 @@ class RejoinTest {
     node.getRaft().onMessage(response.senderId(), vote);
     cluster.runFor(20);
     assertThat(node.getRaft().isLeader()).isTrue();
+  }
+
+  @Test
+  void followerThatVotesInALostColdStartIsAdmittedAgain() {
+    // Node 3 answers the new leader, but has neither voted for it nor received its first entry.
+    network.dropPackets(packet -> packet.recipientId() == 3 && !isProbe(packet.message()));
+    cluster.transferLeadership(2);
+    RaftNode raft = node.getRaft();
+    LogPosition position = new LogPosition(raft.getStatus().lastIndex(), raft.getTerm() - 1);
+    raft.onMessage(1, new VoteRequest(raft.getTerm(), VoteKind.COLD_START, 0, position));
+    assertThat(raft.isVerified()).isFalse();
+    network.clearFilters();
+    cluster.waitForConvergence();
+    assertThat(cluster.getRaft(2).isSafeToStop(1)).isTrue();
+  }
+
+  private static boolean isProbe(RaftMessage message) {
+    return message instanceof AppendRequest request && request.entries().isEmpty();
   }
 
   @Test

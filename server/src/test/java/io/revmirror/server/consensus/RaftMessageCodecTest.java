@@ -20,6 +20,7 @@ import io.revmirror.raft.model.EntryType;
 import io.revmirror.raft.model.LogEntry;
 import io.revmirror.raft.model.LogPosition;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,25 @@ class RaftMessageCodecTest {
           .usingRecursiveComparison()
           .isEqualTo(message);
     }
+  }
+
+  /** A change needs a new {@code Hello.PEER_PROTOCOL_VERSION}, unless that one is unreleased. */
+  @Test
+  void encodingIsUnchanged() {
+    assertThat(MESSAGES)
+        .map(message -> HexFormat.of().formatHex(RaftMessageCodec.encode(message)))
+        .containsExactly(
+            "0005ac020401ad02050202010206070801fffffffffffffff70a",
+            "0005ac02040006070800",
+            "0105fffffffffffffffa010708090b010aac0204",
+            "01050000000000000006000708090b00",
+            "020502fffffffffffffffaac0204",
+            "0305fffffffffffffffa01fffffffffffffff9020201ac02",
+            "0405fffffffffffffffa07",
+            "0505fffffffffffffffa0708",
+            "0805fffffffffffffffa07",
+            "0605",
+            "0705");
   }
 
   @Test

@@ -1,0 +1,47 @@
+package io.revmirror.protocol.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.MessageType;
+import io.revmirror.protocol.cluster.Hello;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Pins the protocol versions, one frame of every message type, and the order of their enums. */
+class WireFormatTest {
+  private static final Path EXPECTED_FILE = Path.of("src/test/resources/wire-format.txt");
+  private static final Path ACTUAL_FILE = Path.of("target/wire-format.txt");
+
+  @Test
+  void encodingIsUnchanged() throws IOException {
+    List<String> lines = new ArrayList<>();
+    lines.add("PROTOCOL_VERSION " + Hello.PROTOCOL_VERSION);
+    lines.add("PEER_PROTOCOL_VERSION " + Hello.PEER_PROTOCOL_VERSION);
+    SampleValues samples = new SampleValues();
+    for (MessageType<?> type : MessageRegistry.TYPES) {
+      ByteWriter writer = new ByteWriter();
+      FrameCodec.writeFrame(writer, 1, (Message) samples.createValue(type.messageClass(), ""));
+      lines.add(
+          type.messageClass().getSimpleName()
+              + " "
+              + HexFormat.of().formatHex(writer.toByteArray()));
+    }
+    for (Class<?> enumClass : samples.getEnumClasses()) {
+      lines.add(enumClass.getSimpleName() + " " + Arrays.toString(enumClass.getEnumConstants()));
+    }
+
+    assertThat(Files.write(ACTUAL_FILE, lines))
+        .as(
+            "if the change breaks a released version, raise it in Hello; then copy %s to %s",
+            ACTUAL_FILE, EXPECTED_FILE)
+        .hasSameTextualContentAs(EXPECTED_FILE);
+  }
+}
