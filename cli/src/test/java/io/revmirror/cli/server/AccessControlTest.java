@@ -240,6 +240,37 @@ class AccessControlTest {
   }
 
   @Test
+  void sessionBelongsToTheRoleAndPrefixesThatOpenedIt() throws Exception {
+    try (StoreClient admin = connectClient(adminTls);
+        StoreClient billing = connectClient(billingTls);
+        StoreClient renewed =
+            connectClient(issueCertificate("billing-2", Role.WRITER, "invoices/"))) {
+      TransactionId adminId = admin.delete(SECRETS, "absent").transactionId();
+      TransactionId nextId = new TransactionId(adminId.sessionId(), adminId.sequence() + 1);
+      List<Write> writes = List.of(new Write.Delete(INVOICES.toRawKey("absent")));
+      CommitRequest commit =
+          new CommitRequest(
+              nextId,
+              0,
+              List.of(),
+              1,
+              List.of(),
+              List.of(),
+              List.of(),
+              writes,
+              Conflict.NO_GRANT,
+              false);
+      assertDenied(() -> sendRequest(billingTls, Hello.forClient(null, ""), commit));
+      assertDenied(() -> billing.resolveCommit(nextId));
+      assertThat(admin.delete(SECRETS, "absent").transactionId()).isEqualTo(nextId);
+
+      TransactionId billingId = billing.delete(INVOICES, "absent").transactionId();
+      assertThat(renewed.resolveCommit(billingId).committed()).isTrue();
+      assertThat(admin.resolveCommit(billingId).committed()).isTrue();
+    }
+  }
+
+  @Test
   void etcdPortAppliesTheSameRoles() throws Exception {
     ManagedChannel billingChannel = openChannel(billingTls);
     ManagedChannel readerChannel = openChannel(readerTls);

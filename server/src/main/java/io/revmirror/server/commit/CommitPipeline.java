@@ -94,22 +94,31 @@ public final class CommitPipeline {
    * Handles an {@link OpenSession}, {@link CommitRequest}, {@link ResolveRequest} or {@link
    * MirrorProgress}.
    *
-   * @param clientId the unit of fair admission, such as a connection
    * @param prepared the effect of a commit's writes on a published view, if it is known
    * @param receiver gets exactly one reply, on the core loop
    */
   public void submit(
-      long clientId, Message request, @Nullable PreparedWrites prepared, ReplyReceiver receiver) {
+      Requester requester,
+      Message request,
+      @Nullable PreparedWrites prepared,
+      ReplyReceiver receiver) {
+    if (requester.isDenied(request, sessions)) {
+      receiver.accept(
+          new Failure(
+              ErrorCode.PERMISSION_DENIED,
+              "the transaction id belongs to a session with another role or other key prefixes"));
+      return;
+    }
     long requestBytes =
         request instanceof CommitRequest commit ? RequestSizes.estimateBytes(commit) : 0;
     Operation operation =
-        Operation.of(() -> handleRequest(clientId, request, prepared, receiver), receiver);
+        Operation.of(() -> handleRequest(requester, request, prepared, receiver), receiver);
     if (request instanceof CommitRequest commit
         && requestBytes < BulkPacer.MIN_PACED_BYTES
         && retries.tryExpediteRetry(commit)) {
       scheduler.enqueueWithPriority(operation);
     } else {
-      scheduler.enqueue(clientId, requestBytes, operation);
+      scheduler.enqueue(requester.clientId(), requestBytes, operation);
     }
   }
 
@@ -173,16 +182,19 @@ public final class CommitPipeline {
   }
 
   private void handleRequest(
-      long clientId, Message request, @Nullable PreparedWrites prepared, ReplyReceiver receiver) {
+      Requester requester,
+      Message request,
+      @Nullable PreparedWrites prepared,
+      ReplyReceiver receiver) {
     switch (request) {
       case CommitRequest commit -> commitHandler.handleCommit(commit, prepared, receiver);
       case ResolveRequest resolve -> resolver.resolveOutcome(resolve.transactionId(), receiver);
       case OpenSession _ -> {
-        SessionOpened reply = new SessionOpened(sessions.openSession());
+        SessionOpened reply = new SessionOpened(sessions.openSession(requester.scopeId()));
         batcher.awaitOpenBatch(new DeferredReply(receiver, reply, false));
       }
       case MirrorProgress progress -> {
-        mirrorLag.recordProgress(clientId, progress, environment.nanoTime());
+        mirrorLag.recordProgress(requester.clientId(), progress, environment.nanoTime());
         receiver.accept(new Success());
       }
       default ->

@@ -51,12 +51,12 @@ final class PendingSessions {
   }
 
   /** Opens a session. Its id is random, so a cluster restored from a backup does not reissue it. */
-  long openSession() {
+  long openSession(long scopeId) {
     long sessionId;
     do {
       sessionId = environment.getRandom().nextLong(1, Long.MAX_VALUE);
     } while (table.findSession(sessionId) != null);
-    recordChange(SessionChange.Type.OPEN, new TransactionId(sessionId, 0));
+    recordChange(SessionChange.Type.OPEN, new TransactionId(sessionId, scopeId));
     expireSessions();
     return sessionId;
   }

@@ -7,6 +7,7 @@ import io.revmirror.protocol.Message;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.server.commit.CommitPipeline;
 import io.revmirror.server.commit.ReplyReceiver;
+import io.revmirror.server.commit.Requester;
 import io.revmirror.server.stream.History;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.PreparedWrites;
@@ -46,11 +47,14 @@ public final class Leadership {
 
   /** See {@link CommitPipeline#submit}. */
   public void submitRequest(
-      long clientId, Message request, @Nullable PreparedWrites prepared, ReplyReceiver receiver) {
+      Requester requester,
+      Message request,
+      @Nullable PreparedWrites prepared,
+      ReplyReceiver receiver) {
     if (pipeline == null) {
       receiver.accept(notLeader);
     } else {
-      pipeline.submit(clientId, request, prepared, receiver);
+      pipeline.submit(requester, request, prepared, receiver);
     }
   }
 

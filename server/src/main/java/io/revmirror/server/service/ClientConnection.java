@@ -26,6 +26,7 @@ import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.server.admin.AdminService;
 import io.revmirror.server.commit.ReplyReceiver;
 import io.revmirror.server.commit.RequestSizes;
+import io.revmirror.server.commit.Requester;
 import io.revmirror.server.consensus.RaftDriver;
 import io.revmirror.server.stream.Subscription;
 import io.revmirror.server.validation.PreparedWrites;
@@ -42,7 +43,7 @@ final class ClientConnection {
   private final StoreService store;
   private final RaftDriver driver;
   private final Connection connection;
-  private final long clientId;
+  private final Requester requester;
   private final String clientName;
   private final InFlightRequests inFlight;
   private final AccessPolicy accessPolicy;
@@ -58,7 +59,7 @@ final class ClientConnection {
       InFlightRequests inFlight) {
     this.store = store;
     this.connection = connection;
-    this.clientId = clientId;
+    this.requester = Requester.of(clientId, connection.getIdentity());
     this.clientName = truncateLabel(clientName);
     this.inFlight = inFlight;
     driver = store.getDriver();
@@ -105,7 +106,7 @@ final class ClientConnection {
   }
 
   void releaseResources() {
-    store.getClients().removeClient(clientId);
+    store.getClients().removeClient(requester.clientId());
     views.closeAllViews();
     closeSubscription();
   }
@@ -163,14 +164,15 @@ final class ClientConnection {
 
   private void submitToPipeline(
       Message request, @Nullable PreparedWrites prepared, Consumer<Message> receiver) {
-
     ReplyReceiver batchedReceiver = store.getReplyBatcher().createReceiver(connection, receiver);
     driver
         .getContext()
         .coreLoop()
         .execute(
             () ->
-                driver.getLeadership().submitRequest(clientId, request, prepared, batchedReceiver));
+                driver
+                    .getLeadership()
+                    .submitRequest(requester, request, prepared, batchedReceiver));
   }
 
   private void answerProbe(Probe probe, Consumer<Message> receiver) {

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * twice or after a fence.
  */
 public final class Session {
+  /** The scope of a session that was opened before scopes were recorded. Anyone may use it. */
+  public static final long NO_SCOPE = 0;
+
   /** The most outcomes kept above the watermark, and the most retained below it. */
   public static final int MAX_OUTCOME_COUNT = 1 << 18;
 
@@ -38,20 +41,24 @@ public final class Session {
   private final OutcomeTable outcomes = new OutcomeTable();
   private final OutcomeTable retainedOutcomes = new OutcomeTable();
   private final long id;
+  private final long scopeId;
   private final long openRevision;
   private long lastCommitRevision;
   private long watermark;
   private long lastNoOpSequence;
   private long lastActiveMillis;
 
-  Session(long id, long openRevision) {
+  Session(long id, long scopeId, long openRevision) {
     this.id = id;
+    this.scopeId = scopeId;
     this.openRevision = openRevision;
     this.lastCommitRevision = openRevision;
   }
 
-  static Session readFrom(ByteReader reader) {
-    Session session = new Session(reader.readLong(), reader.readVarLong());
+  static Session readFrom(ByteReader reader, boolean hasScope) {
+    Session session =
+        new Session(
+            reader.readLong(), hasScope ? reader.readLong() : NO_SCOPE, reader.readVarLong());
     session.lastCommitRevision = reader.readVarLong();
     session.watermark = reader.readVarLong();
     session.lastNoOpSequence = reader.readVarLong();
@@ -62,7 +69,11 @@ public final class Session {
   }
 
   void writeTo(ByteWriter writer) {
-    writer.writeLong(id).writeVarLong(openRevision).writeVarLong(lastCommitRevision);
+    writer
+        .writeLong(id)
+        .writeLong(scopeId)
+        .writeVarLong(openRevision)
+        .writeVarLong(lastCommitRevision);
     writer.writeVarLong(watermark).writeVarLong(lastNoOpSequence).writeVarLong(lastActiveMillis);
     writer.writeList(outcomes.listOutcomes(), Outcome::writeTo);
     writer.writeList(retainedOutcomes.listOutcomes(), Outcome::writeTo);
@@ -85,6 +96,11 @@ public final class Session {
   public boolean isFull() {
     return outcomes.getSize() >= MAX_OUTCOME_COUNT
         || retainedOutcomes.getSize() > MAX_OUTCOME_COUNT;
+  }
+
+  /** Returns a hash of the access rights of the client that opened the session. */
+  public long getScopeId() {
+    return scopeId;
   }
 
   public long getWatermark() {

@@ -15,6 +15,7 @@ public record SessionChange(Type type, TransactionId id, long revision) {
 
   /** The ordinal is the encoding, so constants are append-only. */
   public enum Type {
+    /** Has {@link Session#getScopeId} in place of a sequence. */
     OPEN,
     EXPIRE,
     /** Raises the watermark to the sequence and discards the outcomes up to it. */

@@ -16,7 +16,8 @@ public final class SessionTable {
   /** How long an idle session or a retained outcome is kept, on the cluster clock. */
   public static final long RETENTION_MILLIS = Duration.ofHours(24).toMillis();
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION_WITHOUT_SCOPES = 1;
 
   private final LinkedHashMap<Long, Session> sessions = new LinkedHashMap<>();
   private long clockMillis;
@@ -28,12 +29,13 @@ public final class SessionTable {
     }
     ByteReader reader = new ByteReader(encoded);
     int version = reader.readByte();
-    if (version != FORMAT_VERSION) {
+    if (version != FORMAT_VERSION && version != FORMAT_VERSION_WITHOUT_SCOPES) {
       throw new MalformedDataException(
           "session table has format version " + version + ", expected " + FORMAT_VERSION);
     }
     clockMillis = reader.readVarLong();
-    for (Session session : reader.readList(Session::readFrom)) {
+    for (Session session :
+        reader.readList(input -> Session.readFrom(input, version == FORMAT_VERSION))) {
       sessions.put(session.getId(), session);
     }
     reader.requireEnd();
@@ -78,7 +80,7 @@ public final class SessionTable {
     long sequence = change.id().sequence();
     switch (change.type()) {
       case OPEN -> {
-        sessions.put(sessionId, new Session(sessionId, change.revision()));
+        sessions.put(sessionId, new Session(sessionId, /* scopeId= */ sequence, change.revision()));
         markActive(sessionId);
       }
       case EXPIRE -> sessions.remove(sessionId);

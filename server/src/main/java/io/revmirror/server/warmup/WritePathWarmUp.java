@@ -10,13 +10,17 @@ import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.OpenSession;
 import io.revmirror.protocol.commit.SessionOpened;
 import io.revmirror.protocol.runtime.Environment;
+import io.revmirror.protocol.security.Identity;
 import io.revmirror.server.commit.CommitConfig;
 import io.revmirror.server.commit.CommitPipeline;
+import io.revmirror.server.commit.Requester;
 import io.revmirror.server.consensus.CoreLoop;
-import io.revmirror.server.index.ExtractedKeys;
 import io.revmirror.server.state.ReplicatedState;
+import io.revmirror.server.validation.PreparedWrites;
+import io.revmirror.server.validation.WritePreparer;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs synthetic transactions through a commit pipeline on an engine of its own, without a log or
@@ -29,12 +33,14 @@ public final class WritePathWarmUp {
   /** Enough for the first compiler. The optimizing one should see the real workload. */
   private static final int ROUND_COUNT = 500;
 
+  private static final Requester REQUESTER = Requester.of(1, Identity.LOOPBACK);
   private static final CommitConfig CONFIG = CommitConfig.DEFAULT.withConflictWindowBytes(1 << 17);
 
   private final CompletableFuture<Long> result = new CompletableFuture<>();
   private final Engine engine = Engine.createEmpty(1, 0);
   private final ReplicatedState state =
       new ReplicatedState(engine, new byte[0], CONFIG.conflictWindowBytes());
+  private final WritePreparer preparer = new WritePreparer(CONFIG.maxCommitBytes());
   private final CoreLoop loop;
   private final CommitPipeline pipeline;
   private int roundCount;
@@ -85,9 +91,9 @@ public final class WritePathWarmUp {
 
   private void submitRequest(Message request, Consumer<Message> onReply) {
     pipeline.submit(
-        1,
-        request instanceof CommitRequest commit ? copyThroughCodec(commit) : request,
-        ExtractedKeys.NONE,
+        REQUESTER,
+        request,
+        request instanceof CommitRequest commit ? decodeAndPrepare(commit) : null,
         reply -> {
           if (reply instanceof Failure failure) {
             throw new IllegalStateException("a synthetic request failed: " + failure);
@@ -96,10 +102,12 @@ public final class WritePathWarmUp {
         });
   }
 
-  private static CommitRequest copyThroughCodec(CommitRequest request) {
+  /** Does what a client loop does with a request. */
+  private @Nullable PreparedWrites decodeAndPrepare(CommitRequest request) {
     ByteWriter writer = new ByteWriter();
     request.writeTo(writer);
-    return CommitRequest.readFrom(new ByteReader(writer.toByteArray()));
+    CommitRequest decoded = CommitRequest.readFrom(new ByteReader(writer.toByteArray()));
+    return preparer.prepareWrites(engine, decoded.writes(), CONFIG.maxCommitBytes());
   }
 
   private void applyBatch(ChangeBatch batch) {

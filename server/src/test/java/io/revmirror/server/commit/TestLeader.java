@@ -13,6 +13,7 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.ResolveRequest;
+import io.revmirror.protocol.security.Identity;
 import io.revmirror.server.state.BatchMark;
 import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.stream.History;
@@ -66,7 +67,7 @@ final class TestLeader implements History, AutoCloseable {
   CompletableFuture<Message> submit(long clientId, Message request) {
     CompletableFuture<Message> reply = new CompletableFuture<>();
     pipeline.submit(
-        clientId,
+        Requester.of(clientId, Identity.LOOPBACK),
         request,
         request instanceof CommitRequest commit ? prepareWrites(commit) : null,
         message -> assertThat(reply.complete(message)).as("first reply").isTrue());
