@@ -1,6 +1,5 @@
 package io.revmirror.protocol.stream;
 
-import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.codec.ByteReader;
@@ -17,7 +16,7 @@ import java.util.List;
  */
 public record CompressedBatchFrame(List<ChangeBatch> batches, int rawBytes, byte[] compressedBytes)
     implements Message {
-  private static final int COMPRESSION_LEVEL = 1;
+
   private static final int MAX_VARINT_BYTES = 5;
 
   /** Bounds what a small frame can make its receiver allocate. */
@@ -36,7 +35,9 @@ public record CompressedBatchFrame(List<ChangeBatch> batches, int rawBytes, byte
     ByteWriter writer = new ByteWriter().writeVarInt(batches.size());
     batches.forEach(batch -> writer.writeBytes(batch.getBytes()));
     return new CompressedBatchFrame(
-        batches, writer.getSize(), Zstd.compress(writer.toByteArray(), COMPRESSION_LEVEL));
+        batches,
+        writer.getSize(),
+        ZstdContexts.getForCurrentThread().compressor().compress(writer.toByteArray()));
   }
 
   public static CompressedBatchFrame readFrom(ByteReader reader) {
@@ -47,7 +48,9 @@ public record CompressedBatchFrame(List<ChangeBatch> batches, int rawBytes, byte
     }
     byte[] compressed = reader.readRaw(reader.getRemaining());
     try {
-      ByteReader content = new ByteReader(Zstd.decompress(compressed, rawBytes));
+      ByteReader content =
+          new ByteReader(
+              ZstdContexts.getForCurrentThread().decompressor().decompress(compressed, rawBytes));
       List<ChangeBatch> batches = content.readList(item -> ChangeBatch.decode(item.readBytes()));
       content.requireEnd();
       return new CompressedBatchFrame(batches, rawBytes, compressed);

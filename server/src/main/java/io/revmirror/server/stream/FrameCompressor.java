@@ -6,20 +6,29 @@ import io.revmirror.protocol.stream.BatchFrame;
 import io.revmirror.protocol.stream.CompressedBatchFrame;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /** Compresses each batch once for all subscribers of one loop. Confined to that loop. */
 final class FrameCompressor {
-  /** A smaller batch fits one packet anyway. */
-  private static final int MIN_COMPRESSED_BYTES = 1 << 10;
+  /**
+   * Compression delays a commit, so a batch is sent raw while all its copies are smaller than this.
+   */
+  private static final int MIN_COMPRESSED_TOTAL_BYTES = 24 << 10;
 
   private static final int MAX_CACHED_BYTES = 2 << 20;
 
   private final LinkedHashMap<ChangeBatch, Message> framesByBatch = new LinkedHashMap<>();
+  private final IntSupplier subscriberCount;
   private long cachedBytes;
+
+  FrameCompressor(IntSupplier subscriberCount) {
+    this.subscriberCount = subscriberCount;
+  }
 
   Message getFrame(ChangeBatch batch) {
     int batchBytes = batch.getBytes().length;
-    if (batchBytes < MIN_COMPRESSED_BYTES || !CompressedBatchFrame.canHold(List.of(batch))) {
+    if ((long) batchBytes * subscriberCount.getAsInt() < MIN_COMPRESSED_TOTAL_BYTES
+        || !CompressedBatchFrame.canHold(List.of(batch))) {
       return new BatchFrame(batch);
     }
     Message frame = framesByBatch.get(batch);

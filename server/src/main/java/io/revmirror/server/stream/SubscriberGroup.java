@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  */
 final class SubscriberGroup {
   private static final long COALESCING_NANOS_PER_SUBSCRIBER = MILLISECONDS.toNanos(1);
-  private static final long MAX_COALESCING_NANOS = MILLISECONDS.toNanos(8);
+  private static final long MAX_COALESCING_NANOS = MILLISECONDS.toNanos(20);
 
   /** Coalescing a batch this large saves little, and the next commit would wait behind it. */
   private static final int MIN_UNCOALESCED_BYTES = 32 << 10;
@@ -28,7 +28,7 @@ final class SubscriberGroup {
   private final List<Subscription> subscriptions = new CopyOnWriteArrayList<>();
   private final AtomicBoolean isScheduled = new AtomicBoolean();
 
-  private final FrameCompressor compressor = new FrameCompressor();
+  private final FrameCompressor compressor = new FrameCompressor(subscriptions::size);
   private boolean isCoalescing;
   private boolean hasCoalescedBatches;
   private long scannedRevision;

@@ -23,8 +23,10 @@ class CompressedStreamTest extends StorageTestBase {
   @Test
   void deliversStoredAndNewBatchesCompressed() throws IOException {
     TestNode node = startNode(300);
+    for (int count = 0; count < 15; count++) {
+      node.subscribe(node.createConnection(), 300);
+    }
     TestConnection connection = subscribeCompressed(node, history.getHistoryHash(2));
-
     node.commitThrough(310);
     scheduler.runForMillis(10);
 
