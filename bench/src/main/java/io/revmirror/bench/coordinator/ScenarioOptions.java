@@ -10,8 +10,8 @@ import picocli.CommandLine.Option;
 
 /** The options that all scenarios with a fleet share. */
 public final class ScenarioOptions {
-  private static final int MIN_WARM_UP_SECONDS = 5;
-  private static final int MAX_WARM_UP_SECONDS = 60;
+  private static final int MIN_WARM_UP_SECONDS = 10;
+  private static final int MAX_WARM_UP_SECONDS = 120;
 
   @Option(names = "--mirrors", paramLabel = "M", description = "Mirror processes under load.")
   int mirrorCount = 3;
@@ -32,7 +32,7 @@ public final class ScenarioOptions {
       names = "--warm-up-seconds",
       paramLabel = "S",
       description =
-          "Unmeasured load before the first phase. Default: the mirror count, from 5 to 60.")
+          "Unmeasured load before the first phase. Default: twice the mirror count, from 10 to 120.")
   @Nullable Integer warmUpSeconds;
 
   @Option(names = "--seed", description = "Seed of the data and of the load.")
@@ -86,7 +86,7 @@ public final class ScenarioOptions {
   int getWarmUpSeconds() {
     return warmUpSeconds != null
         ? warmUpSeconds
-        : Math.clamp(mirrorCount, MIN_WARM_UP_SECONDS, MAX_WARM_UP_SECONDS);
+        : Math.clamp(2L * mirrorCount, MIN_WARM_UP_SECONDS, MAX_WARM_UP_SECONDS);
   }
 
   void validateRanges() {
