@@ -5,18 +5,23 @@ import io.revmirror.systemtests.faults.history.Outcome;
 import io.revmirror.systemtests.faults.history.RowState;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The events of one cluster, with lookups by type and by receipt. */
 public final class History {
-  private final List<Event> events;
+  private final Map<Class<?>, List<Event>> eventsByClass;
 
   private final Map<String, RowState> finalRows = new HashMap<>();
 
   public History(List<Event> events) {
-    this.events = events;
+    eventsByClass =
+        events.stream()
+            .collect(
+                Collectors.groupingBy(Event::getClass, LinkedHashMap::new, Collectors.toList()));
     for (Event.FinalRows part : getEvents(Event.FinalRows.class)) {
       part.rows().forEach(row -> finalRows.put(row.key(), row));
     }
@@ -49,8 +54,13 @@ public final class History {
         .toList();
   }
 
+  /** Events of the same class keep their order. */
   public <T extends Event> List<T> getEvents(Class<T> type) {
-    return events.stream().filter(type::isInstance).map(type::cast).toList();
+    return eventsByClass.entrySet().stream()
+        .filter(entry -> type.isAssignableFrom(entry.getKey()))
+        .flatMap(entry -> entry.getValue().stream())
+        .map(type::cast)
+        .toList();
   }
 
   Map<String, RowState> getFinalRows() {
