@@ -70,13 +70,7 @@ public final class CommitPipeline {
     this.config = config;
     this.environment = environment;
     this.pending = new PendingState(state.getEngine());
-    this.batcher =
-        new Batcher(
-            state,
-            pending,
-            config,
-            environment,
-            proposer.andThen(batch -> mirrorLag.recordBatch(batch, environment.nanoTime())));
+    this.batcher = new Batcher(state, pending, config, environment, proposer);
     this.sessions = new PendingSessions(state.copySessions(), pending, batcher, environment);
     this.pacer = new BulkPacer(mirrorLag, environment.nanoTime());
     IndexBackfill backfill = new IndexBackfill(pending, batcher, config.maxCommitBytes());
@@ -145,6 +139,7 @@ public final class CommitPipeline {
   public void onApplied(ChangeBatch batch) {
     if (!scheduler.isClosed()) {
 
+      mirrorLag.recordBatch(batch, environment.nanoTime());
       batcher.completeBatch(batch);
       scheduler.scheduleTask();
     }

@@ -12,7 +12,8 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>A mirror lags if it is saturated, or if the oldest large batch that it lacks is older than the
  * shortest delay that it has recently shown, plus a target. Distance alone is therefore not lag.
- * All times are the leader's, and count from a batch's proposal.
+ * All times are the leader's, and count from a batch's commit, which leaves out the jitter of
+ * replication. A mirror that is ahead of the leader lacks no batch.
  */
 final class MirrorLagMonitor {
   private static final long TARGET_QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
