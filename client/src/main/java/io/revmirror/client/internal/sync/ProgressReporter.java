@@ -14,7 +14,7 @@ final class ProgressReporter {
   private static final long REPLY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** Latency rises abruptly as the loop nears full use, before any lag would show. */
-  private static final int SATURATED_PERCENT = 70;
+  private static final int SATURATED_PERCENT = 50;
 
   private final ClientContext context;
   private final ClusterConnections cluster;
