@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Answers are exact, because hashes only select a chain and whole positions are compared. A row
  * is hashed by its key and an index member by its first field. A key, or an index range within one
  * value of the first field, therefore costs one table lookup unless something with its hash
- * changed. All other ranges of a space share one pass over its changes since the read revision.
+ * changed. All other ranges of a space share one pass over its changes since the read revision,
+ * which a {@link PrefixFilter} spares most key ranges.
  *
  * <p>Each search returns the newest matching change after the read revision, which must be at least
  * {@link #getFloorRevision()}. Not thread-safe.
@@ -25,10 +26,14 @@ import org.jspecify.annotations.Nullable;
 public final class ConflictWindow {
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
+  private static final int CAPACITY_BYTES_PER_PREFIX_SLOT = 512;
+
   private final ChangeRing ring;
+  private final PrefixFilter rowPrefixes;
 
   ConflictWindow(long capacityBytes, long floorRevision) {
     ring = new ChangeRing(capacityBytes, floorRevision);
+    rowPrefixes = new PrefixFilter((int) (capacityBytes / CAPACITY_BYTES_PER_PREFIX_SLOT));
   }
 
   /** Returns the lowest read revision that this window can validate. */
@@ -48,7 +53,7 @@ public final class ConflictWindow {
     while (cursor.nextCommit()) {
       while (cursor.nextChange()) {
         switch (cursor.getType()) {
-          case PUT_ROW, DELETE_ROW -> recordChange(cursor, cursor.getKeyLength());
+          case PUT_ROW, DELETE_ROW -> recordRowChange(cursor);
           case ADD_INDEX_MEMBER, REMOVE_INDEX_MEMBER -> recordMemberChange(cursor, catalog);
           case PUT_INDEX -> catalog = catalog.withIndex(cursor.getIndexDefinition());
           case DROP_INDEX -> catalog = catalog.withoutIndex(cursor.getIndexId());
@@ -67,7 +72,12 @@ public final class ConflictWindow {
   }
 
   public @Nullable RecentChange findRowChange(RangeSet keys, long readRevision) {
-    return ring.findInSpace(Keys.ROW_SPACE, readRevision, keys::contains);
+    for (KeyRange range : keys.getRanges()) {
+      if (rowPrefixes.mayHaveChanged(range, readRevision)) {
+        return ring.findInSpace(Keys.ROW_SPACE, readRevision, keys::contains);
+      }
+    }
+    return null;
   }
 
   public @Nullable RecentChange findMemberChange(
@@ -88,6 +98,12 @@ public final class ConflictWindow {
       newest = RecentChange.selectLater(newest, change);
     }
     return newest;
+  }
+
+  private void recordRowChange(ChangeCursor cursor) {
+    recordChange(cursor, cursor.getKeyLength());
+    rowPrefixes.recordChange(
+        cursor.getBuffer(), cursor.getKeyOffset(), cursor.getKeyLength(), cursor.getRevision());
   }
 
   private void recordMemberChange(ChangeCursor cursor, IndexCatalog catalog) {
