@@ -60,13 +60,13 @@ public final class SystemEnvironment implements Environment {
 
   @Override
   public EventLoop createEventLoop(String name) {
-    return addLoop(new NettyEventLoop(createThreadFactory(name), /* isPolling= */ false));
+    return addLoop(new NettyEventLoop(createLowLatencyThreadFactory(name), /* isPolling= */ false));
   }
 
   @Override
   public EventLoop createPollingEventLoop(String name) {
     boolean isPolling = Runtime.getRuntime().availableProcessors() >= MIN_POLLING_PROCESSOR_COUNT;
-    return addLoop(new NettyEventLoop(createThreadFactory(name), isPolling));
+    return addLoop(new NettyEventLoop(createLowLatencyThreadFactory(name), isPolling));
   }
 
   private EventLoop addLoop(NettyEventLoop loop) {
@@ -77,7 +77,15 @@ public final class SystemEnvironment implements Environment {
 
   @Override
   public WorkerPool createWorkerPool(String name, int threadCount) {
-    ThreadWorkerPool pool = new ThreadWorkerPool(threadCount, createThreadFactory(name));
+    return addPool(new ThreadWorkerPool(threadCount, createThreadFactory(name)));
+  }
+
+  @Override
+  public WorkerPool createLowLatencyWorker(String name) {
+    return addPool(new ThreadWorkerPool(1, createLowLatencyThreadFactory(name)));
+  }
+
+  private WorkerPool addPool(ThreadWorkerPool pool) {
     pools.removeIf(other -> other.getExecutor().isTerminated());
     pools.add(pool);
     return pool;
@@ -104,6 +112,16 @@ public final class SystemEnvironment implements Environment {
 
   private ThreadFactory createThreadFactory(String name) {
     return new DefaultThreadFactory(name, true, Thread.NORM_PRIORITY, threadGroup);
+  }
+
+  private ThreadFactory createLowLatencyThreadFactory(String name) {
+    ThreadFactory factory = createThreadFactory(name);
+    return task ->
+        factory.newThread(
+            () -> {
+              SchedulerSlice.requestShortSlice();
+              task.run();
+            });
   }
 
   private void awaitTermination(ExecutorService executor) {

@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 final class SegmentPrewriter implements SegmentSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentPrewriter.class);
   private static final int FIRST_SEGMENT_BYTES = 256 << 10;
+  private static final byte[] ZEROS = new byte[BackgroundIo.SYNC_INTERVAL_BYTES];
 
   private final DataDirectory directory;
   private final BackgroundIo background;
@@ -65,7 +66,7 @@ final class SegmentPrewriter implements SegmentSource {
         directory.sync();
         return 0;
       }
-      file.write(size, new byte[length]);
+      file.write(size, ZEROS, 0, length);
       file.sync();
       return length;
     }

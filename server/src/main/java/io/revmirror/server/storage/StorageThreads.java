@@ -20,7 +20,7 @@ record StorageThreads(
   static StorageThreads start(Environment environment) {
     return new StorageThreads(
         environment.createEventLoop("storage"),
-        environment.createWorkerPool("log-writer", 1),
+        environment.createLowLatencyWorker("log-writer"),
         environment.createWorkerPool("storage-reader", READER_COUNT),
         environment.createWorkerPool("storage-background", CheckpointStore.LOAD_PARALLELISM));
   }
