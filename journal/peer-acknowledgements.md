@@ -16,6 +16,8 @@ read-modify-write for each such latency.
 A `SyncNotice` carries the sender's incarnation, and counts only if the receiver's membership names it. Learners and recovering
 nodes send none. The leader's notification remains as a fallback, at most once in a 10 ms tick, for a follower that hears no peers.
 
+By itself it took the median from 10.9 to 9.6 ms and p99 from 46 to 36 ms ([method](latency-breakdown.md)). It was not timed alone on one machine.
+
 ## The leader is no longer the first to know
 
 Validation, resolution and etcd writes work on the leader's pending state, which includes every proposal, and wait for a

@@ -51,8 +51,8 @@ One thread hands a 400-byte request to a loop and waits for the echo. CPU time o
 Epoll was cheaper in all nine pairs. Netty's NIO loop calls `Selector.wakeup` again after each
 wake-up, so one wake-up is two `eventfd` writes, two reads and two `epoll_wait` calls; epoll needs
 one write and one wait. `Unsafe` and BoringSSL showed no gain, so neither is required.
-The product still uses NIO; the trial of epoll on virtual machines is in
-[write-path latency](write-path-latency.md).
+Release 0.1.0 kept NIO after [an inconclusive trial](write-path-latency.md). Epoll came with
+[batch spacing and polling](latency-breakdown.md), which need its timers and its cheap wake-ups.
 
 Wrong turn: the first `fleet` runs of the epoll variant loaded the unpatched library directory.
 Their `write` counts equalled NIO's, which gave that away; they are not reported.

@@ -1,5 +1,7 @@
 # Transaction latency on separate machines
 
+This covers release 0.1.0. [The next round](latency-breakdown.md) took up its open points.
+
 ## Problem
 
 The first run at full size (5affb12: five 8-core nodes, sixty 2-core mirrors, TLS, 20 million records,

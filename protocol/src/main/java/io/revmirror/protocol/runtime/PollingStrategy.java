@@ -10,7 +10,7 @@ import java.util.function.LongSupplier;
 /**
  * Polls before a loop sleeps, but only while its events are frequent. A sleeping loop costs each
  * sender a system call, and on a virtual machine it resumes late and with cold caches. Polling
- * yields the processor to any other runnable thread. See journal/wake-ups.md.
+ * yields the processor to any other runnable thread. See journal/latency-breakdown.md.
  */
 final class PollingStrategy implements SelectStrategy {
   private static final long MAX_POLL_NANOS = MICROSECONDS.toNanos(1500);
