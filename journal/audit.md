@@ -22,10 +22,28 @@ lists the promises, records what client processes send and receive under faults,
 | etcd-api.md | Reads are linearizable, comparisons are atomic, and "no leader" means not applied | P7, P3, P9 |
 | consensus.md | An old or empty disk does not vote; the cluster resumes by itself after all nodes restart | P1, P9, progress |
 | snapshot-transfer.md | A restart from a cache and a reload give the store's state | P4, P5 |
+| operations.md | Transferring the leadership and adding, promoting, removing and replacing members keep P1-P9, and clients find new members | P1-P9 and progress, with `--operations` |
+| consensus.md | A node's former host counts for nothing when it returns | P1, P9, with `--operations` |
+| operations.md | A backup has all rows and indexes at one revision, with every earlier commit; a restore keeps row revisions and continues above the old cluster | Backups, with `--operations` |
+| concepts.md | No commit puts two rows into a unique entry, whichever API sends it | Unique indexes, with `--unique-percent` |
+| security.md, etcd-api.md | Roles and prefixes limit reads, writes and index changes | Access control, with `--operations --tls` |
 
-Not audited here: membership changes, backup and restore, corrupt or full disks, unique and compound indexes, access
-control, import and export. The simulation or module tests cover them. Mirrors have cache directories and peer addresses,
-but the test does not count how many loads used them.
+The recorded histories do not cover these promises:
+
+| Promise | Covered by |
+|---|---|
+| A corrupt disk is recovered; a failed write or sync stops the node | `SimulationTest`, `DamageRecoveryTest`, `DiskFailureTest` |
+| Conflicts and unique violations are never false | `CommitModelTest`, `DeferredCommitModelTest` |
+| Compound, typed and multi-valued indexes | `QueryModelTest`, `CommitModelTest` |
+| `vouch`; running mirrors follow a restored cluster | `DisasterRecoveryTest` |
+| Growth to more voters waits for safe configurations | `GrowthRuleTest` |
+| Certificate verification and expiry; ownership of transaction ids | `MutualTlsTest`, `AccessControlTest` |
+| Import, export and the `watch` command | `ImportExportTest`, `WatchCommandTest` |
+| The rest of the etcd API | `EtcdDifferentialTest` |
+| Data of 0.1.0 opens | `CompatibilityTest` |
+
+Mirrors have cache directories and peer addresses, but the test does not count how many loads used them. A backup is
+restored on one node, not five.
 
 ## Decisions
 
@@ -121,6 +139,23 @@ The last run committed 4,742,709 transactions, and 7,000 new simulation seeds pa
 moved, so the second change is not proven to have removed the cause; the step rate on a saturated leader was never measured.
 The power losses were not repeated after these two changes, which affect only scheduling.
 
+## Operator's actions, unique indexes and access control
+
+These are options, so that the existing seeds keep their faults and operations.
+
+A member that is added later has one endpoint in the log, which all peers dial, so they would have shared a proxy and a
+partition could not have told them apart. Restarting every node with its own override after each replacement would have
+tested another procedure than the documented one. Each node now has a hosts file that resolves `localhost` to an address of
+its own, where its proxies listen. That also exposed product finding 3.
+
+| Seed | Cores | Rate | Faults | Saved | Result |
+|---|---|---|---|---|---|
+| 1 | 2 | 100 | 2 of 6 | not kept | Failed: test defect 5, then product finding 3 |
+| 1 | 2 | 100 | 6 | 11,047 | Passed |
+| 2 | 4 | 300 | 40, with 4 replacements, 9 restores and 1 former host | 47,227 | Passed: 1,193 unique, 54 backup and 630 access checks |
+
+A JUnit version passed, but took 177 s on two cores, so it was removed in b445cd9. `bin/test` covers only the new checks, in `HistoryTest`.
+
 ## Findings in the product
 
 1. **Saved ids expired (P2).** Of 12,196 attempts without a definite outcome, 1,332 resolved to `OUTCOME_EXPIRED`
@@ -132,6 +167,11 @@ The power losses were not repeated after these two changes, which affect only sc
    through six terms in 6 s and later six in 10 s, with no fault active. No answer was wrong. The inferred cause: a
    cold leader stalls for longer than the election timeout, and the back-off was reset as soon as any leader was heard.
    Timeouts now double, up to four times their base, while each leader lasts less than 4.5 s.
+3. **A client never reached an added node that led.** In the first run with a replacement, a client got `NO_QUORUM` for 80 s
+   from a healthy cluster. Node 6 called itself `127.0.0.1`, and its peers called it `localhost`. The client dialed the peers'
+   spelling, adopted the leader's own, closed that connection, and so fell back to the peers'. An IP address beside a DNS name
+   would do the same. The client now keeps a connection to a member whatever its spelling (038b9be), and the same seed passed.
+4. **Key-range reads limited the leader to about 13,000 transactions a second.** See [audit-rate.md](audit-rate.md).
 
 ## Defects of the test
 
@@ -141,6 +181,7 @@ The power losses were not repeated after these two changes, which affect only sc
 | 2 | `ReportedBugTest` expected a second reload and saw none | Nodes keep the history after a snapshot for 10 s after it was loaded, so the mirror could resume. | The mirror first applies one more commit. The assertion is unchanged. |
 | 3 | A client made no progress for 90 s | Two faults of all nodes, with their restarts, took 108 s in a row. | The timeout is still 90 s, but is suspended during such a fault, which has its own timeout. The seed was run again. A second model accepted the change, and noted that it is looser: the suspension also covers an isolated leader and lasts until all nodes are ready, so a longer stall that ends by itself can pass. |
 | 4 | A node exited with "Address already in use" | The VMs' ephemeral ports start at 16384, inside the range from which test clusters took their ports. | Test clusters take other ports. The same seeds were run again. |
+| 5 | A forbidden index query ended the run with `INDEX_NOT_FOUND` | The new check expected `PERMISSION_DENIED`, but a node does not list indexes that the caller cannot read. | That query must fail with exactly this code, which security.md now states. The same seed was run again. |
 
 ## Second reading of other changed tests
 
@@ -155,3 +196,16 @@ The power losses were not repeated after these two changes, which affect only sc
 | `CommitModelTest` | Lets each grant expire before the next request | The assertions are unchanged, but the workload is narrower: no write is deferred by a grant. The simulation and the fault test check that path for missed conflicts, but not for false ones. |
 | `RetryGrantTest` | Does not advance the clock during a retry | As strict: one grant at a time, and each retry must commit. |
 | `ArchitectureTest` | None | The product was corrected instead. |
+
+A later reading, by a model that wrote none of these changes:
+
+| Test | Change | Verdict |
+|---|---|---|
+| The benchmark's `HistoryChecker` | Accepts every undone change from the etcd peer | Wider than its reason. The peer compares the revisions of rows and index keys, so it misses only an absent row that was inserted and deleted. Only that is accepted now. |
+| `CommitModelTest` | Lets each grant expire | Needed by its model, but it left a gap: with a false conflict planted on deferred writes, it passed. The new `DeferredCommitModelTest` fails on that fault. |
+| `ReportedBugTest` | A memory spread below 1 MiB instead of equality | Justified: equality depended on which loader threads ran. The bound is larger than the whole copy, so it is weak evidence; the expiry of the abandoned snapshot is the real check. |
+| The progress timeout | Suspended during a fault of all nodes | Justified: no client can progress without a majority, and a stall that lasts still fails. An isolated leader leaves a majority, but also cuts off a mirror that another fault may be waiting for. Unchanged. |
+| `ColdStartTest` | Another schedule for a vote from a restarted node | As strict: it fails without the incarnation check in `Candidate.isValid`. |
+| `TestLeader` | Advances its clock by 1 ms when nothing is proposed | As strict: no assertion, seed or request changed. |
+| `DisasterRecoveryTest` | A former host must not help to elect a leader, instead of stopping | As strict: it checks the outcome, and now has a commit that would be lost. |
+| `DurableCommits`, `VerifiedQuorums` | Also check followers | Stricter. |

@@ -21,6 +21,16 @@ Every run is listed.
 | Acknowledge before sync | `--faults 3 --types REBOOT_ALL_NODES` | **Missed**, as expected: the page cache outlives a killed process. |
 | | `SimulationTest`, seeds 0 to 99 | Caught: 33 seeds failed, against none without the diff. One reported P1, 4 a rejected request, and 28 no progress. |
 
+The checks of the operator's actions were tried with `--mirrors 2 --no-clock-steps` at rates of 100 to 300. The first two
+faults below shared one run, and the last two shared one build.
+
+| Planted fault | Options | Result |
+|---|---|---|
+| Allow two rows in a unique entry | `--tls --unique-percent 20 --faults 6 --types BACK_UP_AND_RESTORE,SEND_FORBIDDEN_REQUESTS` | Caught: 1,719 of 2,408 checks failed. |
+| Check the prefix of the first write only | The same | Caught: 30 of 270 access checks failed, as did P1 and P4. |
+| Back up an existing checkpoint | `--faults 3 --types BACK_UP_AND_RESTORE` | Caught, as a defect: the restored store lacked the owner index. |
+| Accept any incarnation | `--faults 2 --types FORMER_HOST_JOINS_MINORITY` | Caught: 196 P1, 1,949 P4 and 6 P9 violations. |
+
 ## What the misses taught
 
 Wrong guess: isolating a leader together with a mirror would expose a probe without a quorum. It did not in that run. The
@@ -70,4 +80,33 @@ A missing sync can be seen only by the simulation, or by recording against machi
      target.write(fileOffset, buffer.getBuffer(), 0, buffer.getSize());
 -    target.sync();
      index.addGroup(group, segmentNumber, fileOffset, buffer.getSize(), capacityBytes);
+--- a/server/src/main/java/io/revmirror/server/service/AccessPolicy.java
++++ b/server/src/main/java/io/revmirror/server/service/AccessPolicy.java
+@@ -94,3 +94,3 @@ final class AccessPolicy {
+       }
+-      if (!identity.canReadKey(key)) {
++      if (write == commit.writes().getFirst() && !identity.canReadKey(key)) {
+         return createPrefixDenial(identity);
+--- a/server/src/main/java/io/revmirror/server/validation/IndexCounts.java
++++ b/server/src/main/java/io/revmirror/server/validation/IndexCounts.java
+@@ -40,3 +40,3 @@ final class IndexCounts {
+           && change.delta() > 0
+-          && countMembers(change.index().id(), KeyRange.ofPrefix(change.indexKey())) > 1) {
++          && countMembers(change.index().id(), KeyRange.ofPrefix(change.indexKey())) > 2) {
+         throw new CommitException(
+--- a/client/src/main/java/io/revmirror/client/admin/AdminClient.java
++++ b/client/src/main/java/io/revmirror/client/admin/AdminClient.java
+@@ -225,2 +225,5 @@ public final class AdminClient implements AutoCloseable {
+   public CompletableFuture<SnapshotManifest> backup(Path backupFile, Duration timeout) {
++    if (System.setProperty("hasCheckpoint", "") != null) {
++      return getStatus().thenCompose(status -> downloadSnapshot(status, 0, backupFile));
++    }
+     return runAfterCheckpoint(
+--- a/raft/src/main/java/io/revmirror/raft/model/Membership.java
++++ b/raft/src/main/java/io/revmirror/raft/model/Membership.java
+@@ -72,3 +72,3 @@ public record Membership(
+     Long recorded = incarnationsById.get(id);
+-    return recorded != null && recorded == incarnation;
++    return recorded != null;
+   }
 ```
