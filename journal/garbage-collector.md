@@ -28,7 +28,7 @@ Then seventeen 8-vCPU VMs each ran one node and two mirrors at 8,000 a second, w
 
 ## Decision
 
-G1. It had the lower p99 on 14 of the 17 VMs, and it alone kept up at the higher rate. We expected its pauses to decide against it. They take 3 to 7 ms
+G1. It had the lower p99 on 12 of the 17 VMs, and it alone kept up at the higher rate. We expected its pauses to decide against it. They take 3 to 7 ms
 on those VMs, about once a second at 6,000 transactions a second, which is under 1% of the time. ZGC pays for barriers on every load, and gets no huge
 pages unless the administrator enables them for shared memory.
 
