@@ -29,7 +29,7 @@ public final class BackgroundIo {
   /** One step of a job. */
   @FunctionalInterface
   public interface Step {
-    /** Returns the bytes to charge against the rate limit, or 0 if the job is complete. */
+    /** Returns the nanoseconds from its start to that of the next step, or 0 if it was the last. */
     long runStep() throws IOException;
   }
 
@@ -77,9 +77,19 @@ public final class BackgroundIo {
 
   /** Repeats {@code step} until it returns 0 or throws. */
   public CompletableFuture<Void> runJob(Step step) {
+    return runJob(workers, step);
+  }
+
+  /** Like {@link #runJob(Step)}, on {@code executor} instead of the shared workers. */
+  public CompletableFuture<Void> runJob(Executor executor, Step step) {
     CompletableFuture<Void> result = new CompletableFuture<>();
-    submitStep(step, result);
+    submitStep(guardExecutor(executor), step, result);
     return result;
+  }
+
+  /** Returns the positive interval that the rate limit requires for writing {@code byteCount}. */
+  public long getWriteNanos(int byteCount) {
+    return Math.max(1, SECONDS.toNanos(byteCount) / bytesPerSecond);
   }
 
   /** Removes {@code path} from the directory durably, then frees its space in steps. */
@@ -98,20 +108,18 @@ public final class BackgroundIo {
     return termination;
   }
 
-  private void submitStep(Step step, CompletableFuture<Void> result) {
+  private void submitStep(Executor executor, Step step, CompletableFuture<Void> result) {
     long startNanos = environment.nanoTime();
     DiskTasks.handleResult(
-        submitTask(step::runStep),
+        DiskTasks.submitTask(executor, step::runStep),
         timerLoop,
-        chargedBytes -> {
-          if (chargedBytes == 0) {
+        intervalNanos -> {
+          if (intervalNanos == 0) {
             result.complete(null);
             return;
           }
-          long delayNanos =
-              SECONDS.toNanos(chargedBytes) / bytesPerSecond
-                  - (environment.nanoTime() - startNanos);
-          timerLoop.schedule(Math.max(0, delayNanos), () -> submitStep(step, result));
+          long delayNanos = intervalNanos - (environment.nanoTime() - startNanos);
+          timerLoop.schedule(Math.max(0, delayNanos), () -> submitStep(executor, step, result));
         },
         result::completeExceptionally);
   }
@@ -121,7 +129,7 @@ public final class BackgroundIo {
       if (file.getSize() > DELETION_STEP_BYTES) {
         file.truncate(file.getSize() - DELETION_STEP_BYTES);
         file.sync();
-        return DELETION_STEP_BYTES / 4;
+        return getWriteNanos(DELETION_STEP_BYTES / 4);
       }
     }
     directory.getDisk().delete(path);

@@ -68,7 +68,7 @@ final class SegmentPrewriter implements SegmentSource {
       }
       file.write(size, ZEROS, 0, length);
       file.sync();
-      return length;
+      return background.getWriteNanos(length);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.revmirror.server.snapshot;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.engine.EngineView;
@@ -11,12 +12,16 @@ import io.revmirror.server.disk.BackgroundIo;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes checkpoints from pinned views, one at a time and in the background.
+ * Writes checkpoints from pinned views, one at a time and in the background. All nodes write at
+ * once, so each spreads its write over a third of the time since the previous request, within
+ * bounds.
  *
  * <p>A request that arrives during a write waits, and replaces the one that was waiting, so all
  * nodes end with the same checkpoint. While one waits, or after a failure, writing is not paced: a
@@ -27,24 +32,48 @@ public final class CheckpointWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointWriter.class);
   private static final long RETRY_DELAY_NANOS = SECONDS.toNanos(5);
 
-  private record Request(
-      EngineView view, CheckpointAttachment attachment, CompletableFuture<Void> result) {}
+  private static final int INTERVAL_TO_DURATION_RATIO = 3;
 
+  /** A longer write means more history for a loading mirror, and a longer wait for a backup. */
+  private static final long MAX_PACED_DURATION_NANOS = SECONDS.toNanos(30);
+
+  private static final long MAX_CHUNK_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+
+  /** The keys and values for each chunk, where rows are small and have one index. */
+  private static final int ESTIMATED_DATA_BYTES_PER_CHUNK = 768 << 10;
+
+  private record Request(
+      EngineView view,
+      CheckpointAttachment attachment,
+      long chunkIntervalNanos,
+      CompletableFuture<Void> result) {}
+
+  private final LongSupplier nanoClock;
   private final CheckpointStore store;
   private final BackgroundIo background;
+  private final Executor writerThread;
   private final EventLoop coreLoop;
   private final Runnable onRetry;
+  private long lastRequestNanos;
   private @Nullable Request activeRequest;
   private volatile @Nullable Request waitingRequest;
   private volatile boolean hasLastWriteFailed;
 
   /** Creates a writer that runs {@code onRetry} some time after a failure, to get a new request. */
   public CheckpointWriter(
-      CheckpointStore store, BackgroundIo background, EventLoop coreLoop, Runnable onRetry) {
+      LongSupplier nanoClock,
+      CheckpointStore store,
+      BackgroundIo background,
+      Executor writerThread,
+      EventLoop coreLoop,
+      Runnable onRetry) {
+    this.nanoClock = nanoClock;
     this.store = store;
     this.background = background;
+    this.writerThread = writerThread;
     this.coreLoop = coreLoop;
     this.onRetry = onRetry;
+    lastRequestNanos = nanoClock.getAsLong();
   }
 
   /** Writes and closes {@code view}. The future completes once it, or a later one, is durable. */
@@ -56,9 +85,24 @@ public final class CheckpointWriter {
     }
     CompletableFuture<Void> result =
         replaced != null ? replaced.result() : new CompletableFuture<>();
-    waitingRequest = new Request(view, new CheckpointAttachment(metadata, stateAttachment), result);
+    waitingRequest =
+        new Request(
+            view,
+            new CheckpointAttachment(metadata, stateAttachment),
+            computeChunkIntervalNanos(view),
+            result);
+    lastRequestNanos = nanoClock.getAsLong();
     startWaitingRequest();
     return result;
+  }
+
+  private long computeChunkIntervalNanos(EngineView view) {
+    long durationNanos =
+        Math.min(
+            (nanoClock.getAsLong() - lastRequestNanos) / INTERVAL_TO_DURATION_RATIO,
+            MAX_PACED_DURATION_NANOS);
+    long chunkCount = 1 + view.getDataBytes() / ESTIMATED_DATA_BYTES_PER_CHUNK;
+    return Math.min(durationNanos / chunkCount, MAX_CHUNK_INTERVAL_NANOS);
   }
 
   private void startWaitingRequest() {
@@ -83,7 +127,7 @@ public final class CheckpointWriter {
         .thenCompose(
             source ->
                 background
-                    .runJob(() -> writeNextChunk(request, source, file))
+                    .runJob(writerThread, () -> writeNextChunk(request, source, file))
                     .whenComplete((_, _) -> source.close()))
         .exceptionallyCompose(
             error ->
@@ -103,7 +147,9 @@ public final class CheckpointWriter {
       file.close();
       return 0;
     }
-    return waitingRequest != null || hasLastWriteFailed ? 1 : chunkBytes;
+    return waitingRequest != null || hasLastWriteFailed
+        ? 1
+        : Math.max(request.chunkIntervalNanos(), background.getWriteNanos(chunkBytes));
   }
 
   private void finishRequest(Request request, @Nullable Throwable error) {

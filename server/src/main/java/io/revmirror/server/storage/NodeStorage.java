@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * the core loop, never block, and return futures that complete on that loop.
  */
 public final class NodeStorage {
-  /** The pace of each of checkpoint writing and segment prewriting. */
+  /** The highest rate of each of checkpoint writing and segment prewriting. */
   private static final long BACKGROUND_BYTES_PER_SECOND = 64L << 20;
 
   private static final long RETENTION_INTERVAL_NANOS = SECONDS.toNanos(1);
@@ -106,7 +106,14 @@ public final class NodeStorage {
             log, leases, budget, threads.readers(), threads.loop(), config.feedBufferBytes());
     startFeed(feed, log.getIndex(), files.checkpoint());
     Runnable requestCheckpoint = () -> runOnCoreLoop(listener::onCheckpointNeeded);
-    checkpointWriter = new CheckpointWriter(checkpoints, background, coreLoop, requestCheckpoint);
+    checkpointWriter =
+        new CheckpointWriter(
+            environment::nanoTime,
+            checkpoints,
+            background,
+            threads.checkpointWriter(),
+            coreLoop,
+            requestCheckpoint);
     snapshotService =
         new SnapshotService(
             environment,

@@ -11,10 +11,15 @@ import io.revmirror.server.snapshot.CheckpointStore;
  * @param loop timers and the snapshot service
  * @param logWriter the one thread that writes and syncs the log
  * @param readers reads of the log and of chunks
- * @param background checkpoints, prewriting, deletion and loading
+ * @param checkpointWriter the one thread that encodes and writes checkpoints
+ * @param background prewriting, deletion and loading
  */
 record StorageThreads(
-    EventLoop loop, WorkerPool logWriter, WorkerPool readers, WorkerPool background) {
+    EventLoop loop,
+    WorkerPool logWriter,
+    WorkerPool readers,
+    WorkerPool checkpointWriter,
+    WorkerPool background) {
   private static final int READER_COUNT = 3;
 
   static StorageThreads start(Environment environment) {
@@ -22,6 +27,7 @@ record StorageThreads(
         environment.createEventLoop("storage"),
         environment.createLowLatencyWorker("log-writer"),
         environment.createWorkerPool("storage-reader", READER_COUNT),
+        environment.createWorkerPool("checkpoint-writer", 1),
         environment.createWorkerPool("storage-background", CheckpointStore.LOAD_PARALLELISM));
   }
 
@@ -29,6 +35,7 @@ record StorageThreads(
     loop.close();
     logWriter.close();
     readers.close();
+    checkpointWriter.close();
     background.close();
   }
 }

@@ -1,0 +1,43 @@
+package io.revmirror.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Each checkpoint has ten chunks, which the write rate limit alone spreads over 165 ms. */
+class CheckpointPacingTest extends StorageTestBase {
+  CheckpointPacingTest() {
+    super(100_000);
+  }
+
+  @Test
+  void spreadsAWriteAfterALongIntervalButNotAfterAShortOne() throws IOException {
+    TestNode node = startNode(110);
+    scheduler.runForMillis(10_000);
+
+    CompletableFuture<Void> first = node.startCheckpoint(false);
+    scheduler.runForMillis(400);
+    assertThat(first).isNotDone();
+    scheduler.runForMillis(150);
+    assertThat(first).isCompleted();
+
+    CompletableFuture<Void> second = node.startCheckpoint(false);
+    scheduler.runForMillis(200);
+    assertThat(second).isCompleted();
+  }
+
+  @Test
+  void waitingRequestEndsThePacing() throws IOException {
+    TestNode node = startNode(110);
+    scheduler.runForMillis(10_000);
+
+    CompletableFuture<Void> first = node.startCheckpoint(false);
+    CompletableFuture<Void> second = node.startCheckpoint(false);
+    scheduler.runForMillis(10);
+
+    assertThat(first).isCompleted();
+    scheduler.runUntilDone(second);
+  }
+}
