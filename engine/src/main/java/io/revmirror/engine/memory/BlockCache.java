@@ -2,39 +2,61 @@ package io.revmirror.engine.memory;
 
 import static io.revmirror.engine.memory.NativeMemory.NULL;
 
+import java.util.Arrays;
+
 /**
  * Recently freed small blocks, in one stack for each exact size. Path copying frees and allocates
  * the same sizes at a high rate, and reusing a block from here touches none of its neighbors.
+ *
+ * <p>A block has usually left the processor's cache when it is reused. So the stacks are arrays and
+ * not lists linked through the blocks, which lets the misses of several blocks overlap.
  */
 final class BlockCache {
   static final int SIZE_LIMIT_BYTES = 2048;
 
-  private final long[] stacks = new long[SIZE_LIMIT_BYTES / Long.BYTES];
-  private int evictedSizeBytes;
+  private static final int SIZE_CLASS_COUNT = SIZE_LIMIT_BYTES / Long.BYTES;
+  private static final int PREFETCH_GROUP_SIZE = 8;
+
+  private final long[][] stacks = new long[SIZE_CLASS_COUNT][0];
+  private final int[] blockCounts = new int[SIZE_CLASS_COUNT];
+  private int evictedSizeClass;
   private long totalBytes;
 
   void addBlock(long block, int sizeBytes) {
-    NativeMemory.putLong(block, stacks[sizeBytes / Long.BYTES]);
-    stacks[sizeBytes / Long.BYTES] = block;
+    int sizeClass = sizeBytes / Long.BYTES;
+    int index = blockCounts[sizeClass];
+    if (index == stacks[sizeClass].length) {
+      stacks[sizeClass] = Arrays.copyOf(stacks[sizeClass], 2 * index + PREFETCH_GROUP_SIZE);
+    }
+    stacks[sizeClass][index] = block;
+    blockCounts[sizeClass]++;
     totalBytes += sizeBytes;
   }
 
   /** Returns a block of exactly {@code sizeBytes}, or NULL. */
   long takeBlock(int sizeBytes) {
-    long block = sizeBytes < SIZE_LIMIT_BYTES ? stacks[sizeBytes / Long.BYTES] : NULL;
-    if (block != NULL) {
-      stacks[sizeBytes / Long.BYTES] = NativeMemory.getLong(block);
-      totalBytes -= sizeBytes;
+    int sizeClass = sizeBytes / Long.BYTES;
+    if (sizeClass >= SIZE_CLASS_COUNT || blockCounts[sizeClass] == 0) {
+      return NULL;
     }
-    return block;
+    long[] stack = stacks[sizeClass];
+    int blockCount = blockCounts[sizeClass]--;
+    if (blockCount % PREFETCH_GROUP_SIZE == 0) {
+      for (int index = blockCount - PREFETCH_GROUP_SIZE; index < blockCount; index++) {
+
+        NativeMemory.prefetchLine(stack[index] - BlockAllocator.HEADER_BYTES);
+      }
+    }
+    totalBytes -= sizeBytes;
+    return stack[blockCount - 1];
   }
 
   /** Takes a block from a non-empty cache, emptying one size after another. */
   long evictBlock() {
-    while (stacks[evictedSizeBytes / Long.BYTES] == NULL) {
-      evictedSizeBytes = (evictedSizeBytes + Long.BYTES) % SIZE_LIMIT_BYTES;
+    while (blockCounts[evictedSizeClass] == 0) {
+      evictedSizeClass = (evictedSizeClass + 1) % SIZE_CLASS_COUNT;
     }
-    return takeBlock(evictedSizeBytes);
+    return takeBlock(evictedSizeClass * Long.BYTES);
   }
 
   long getTotalBytes() {

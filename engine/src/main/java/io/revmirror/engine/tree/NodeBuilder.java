@@ -92,7 +92,7 @@ final class NodeBuilder {
 
   /** Allocates the node and resets this builder. */
   long buildNode(int height, long firstEpoch) {
-    long node = allocator.allocateBlock(getSizeBytes());
+    long node = TreeNode.allocateNode(allocator, getSizeBytes());
     int keysOffset = TreeNode.getEntryOffset(entryCount + 1);
     TreeNode.setHeader(node, firstEpoch, height, entryCount);
     firstRanks[entryCount] = memberCount;

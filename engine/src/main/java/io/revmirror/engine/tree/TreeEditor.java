@@ -179,7 +179,7 @@ public final class TreeEditor {
       return branch;
     }
     int sizeBytes = TreeNode.getSizeBytes(branch);
-    long copy = allocator.allocateBlock(sizeBytes);
+    long copy = TreeNode.allocateNode(allocator, sizeBytes);
     NativeMemory.copyBytes(branch, copy, sizeBytes);
     TreeNode.setFirstEpoch(copy, reclaimer.getUnpublishedEpoch());
     reclaimer.retireBlock(GarbageKind.TREE_NODE, branch);

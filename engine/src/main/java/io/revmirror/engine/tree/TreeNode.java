@@ -6,11 +6,12 @@ import static io.revmirror.engine.memory.NativeMemory.getLong;
 import static io.revmirror.engine.memory.NativeMemory.putInt;
 import static io.revmirror.engine.memory.NativeMemory.putLong;
 
+import io.revmirror.engine.memory.BlockAllocator;
 import io.revmirror.engine.memory.NativeMemory;
 import java.util.function.LongConsumer;
 
 /**
- * The layout of a tree node, which is allocated at its exact size and immutable once published.
+ * The layout of a tree node, which is immutable once published.
  *
  * <pre>
  * node  = firstEpoch:64 height:32 entryCount:32 entry[entryCount + 1] keyBytes payload
@@ -53,6 +54,12 @@ public final class TreeNode {
     for (int entry = 0; entry < childCount; entry++) {
       action.accept(getChild(node, entry));
     }
+  }
+
+  /** Rounds the block up to whole cache lines, so that a recently freed one is likely to fit. */
+  static long allocateNode(BlockAllocator allocator, int sizeBytes) {
+    int lineCount = Math.ceilDiv(BlockAllocator.HEADER_BYTES + sizeBytes, CACHE_LINE_BYTES);
+    return allocator.allocateBlock(lineCount * CACHE_LINE_BYTES - BlockAllocator.HEADER_BYTES);
   }
 
   static long getFirstEpoch(long node) {
