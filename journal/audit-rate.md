@@ -18,7 +18,7 @@ Each figure is from one run.
 | libfaketime | `nanoTime` takes 40 ns instead of 31 on one thread, and 126 instead of 36 on two. | `--no-clock-steps` near capacity |
 | The hot group | It gets 2% of the rate, and its transactions hold some of a process's 256 slots while they wait. Not measured by itself. | `--key-space-scale` |
 | Clients without the optimizing compiler | With it, each new mirror compiles on 0.7 cores for 10 to 20 s. Its gain was not measured by itself. | `--optimize-clients`, off by default |
-| The checker | 100 s on one core and 10 GB resident for 1 million commits and 0.7 million refusals | Events are grouped by class once: a median of 1.3 s instead of 1.35 for 145,552 events, in nine noisy timings each. Transparent huge pages gained nothing clear. |
+| The checker | 100 s on one core and 10 GB resident for 1 million commits and 0.7 million refusals | Events are grouped by class once: a median of 1.14 s instead of 1.46 for 145,552 events in six warm timings each, and no gain in the three cold ones. Transparent huge pages gained nothing clear. |
 
 ## The product was the limit
 
