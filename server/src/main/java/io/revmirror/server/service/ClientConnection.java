@@ -24,7 +24,6 @@ import io.revmirror.protocol.snapshot.SnapshotRequest;
 import io.revmirror.protocol.stream.StreamDemand;
 import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.server.admin.AdminService;
-import io.revmirror.server.commit.ReplyReceiver;
 import io.revmirror.server.commit.RequestSizes;
 import io.revmirror.server.commit.Requester;
 import io.revmirror.server.consensus.RaftDriver;
@@ -42,6 +41,7 @@ final class ClientConnection {
 
   private final StoreService store;
   private final RaftDriver driver;
+  private final CommitDispatcher dispatcher;
   private final Connection connection;
   private final Requester requester;
   private final String clientName;
@@ -63,6 +63,7 @@ final class ClientConnection {
     this.clientName = truncateLabel(clientName);
     this.inFlight = inFlight;
     driver = store.getDriver();
+    dispatcher = store.getCommitDispatcher();
     accessPolicy = new AccessPolicy(connection.getIdentity(), store::getCatalog);
     views = new ConnectionViews(store, connection);
   }
@@ -152,7 +153,7 @@ final class ClientConnection {
             .beginRequest(requestId, requestBytes, commit.allowsDelayedReply())
             .andThen(reply -> store.recordCommit(reply, startNanos));
     if (isAdmitted) {
-      store.prepareCommit(
+      dispatcher.prepareCommit(
           commit, requestBytes, prepared -> submitToPipeline(commit, prepared, receiver));
     } else {
       receiver.accept(
@@ -164,15 +165,7 @@ final class ClientConnection {
 
   private void submitToPipeline(
       Message request, @Nullable PreparedWrites prepared, Consumer<Message> receiver) {
-    ReplyReceiver batchedReceiver = store.getReplyBatcher().createReceiver(connection, receiver);
-    driver
-        .getContext()
-        .coreLoop()
-        .execute(
-            () ->
-                driver
-                    .getLeadership()
-                    .submitRequest(requester, request, prepared, batchedReceiver));
+    dispatcher.submitRequest(connection, requester, request, prepared, receiver);
   }
 
   private void answerProbe(Probe probe, Consumer<Message> receiver) {

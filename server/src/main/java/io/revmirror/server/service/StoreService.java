@@ -7,7 +7,6 @@ import io.revmirror.protocol.Message;
 import io.revmirror.protocol.admin.CommitLatency;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.cluster.Topology;
-import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.server.admin.AdminService;
@@ -17,13 +16,10 @@ import io.revmirror.server.commit.ProcedureResult;
 import io.revmirror.server.consensus.RaftDriver;
 import io.revmirror.server.stream.ChangeFeed;
 import io.revmirror.server.validation.CommitException;
-import io.revmirror.server.validation.PreparedWrites;
-import io.revmirror.server.validation.WritePreparer;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,13 +33,8 @@ import org.jspecify.annotations.Nullable;
  * complete once the node has stopped.
  */
 public final class StoreService {
-  /** A larger request would delay the other connections of its client loop. */
-  private static final int MAX_INLINE_PREPARATION_BYTES = 16 << 10;
-
   private final RaftDriver driver;
-  private final WritePreparer preparer;
-  private final Executor preparationWorker;
-  private final ReplyBatcher replyBatcher;
+  private final CommitDispatcher commitDispatcher;
   private final AdminService admin;
   private final ClientRegistry clients;
   private final LeaderForwarder forwarder;
@@ -56,11 +47,9 @@ public final class StoreService {
       EventLoop forwardingLoop,
       Executor preparationWorker) {
     this.driver = driver;
-    preparer = new WritePreparer(driver.getContext().config().commit().maxCommitBytes());
-    this.preparationWorker = preparationWorker;
-    replyBatcher = new ReplyBatcher(driver.getContext().coreLoop().getUnguardedLoop());
     this.admin = admin;
     this.clients = clients;
+    commitDispatcher = new CommitDispatcher(driver, preparationWorker);
     forwarder = new LeaderForwarder(driver, forwardingLoop);
   }
 
@@ -208,17 +197,6 @@ public final class StoreService {
     admin.setLatencySupplier(latencySupplier);
   }
 
-  /** Passes the prepared writes of {@code commit} to {@code receiver}, inline or on a worker. */
-  void prepareCommit(
-      CommitRequest commit, long requestBytes, Consumer<@Nullable PreparedWrites> receiver) {
-    Executor executor =
-        requestBytes < MAX_INLINE_PREPARATION_BYTES ? Runnable::run : preparationWorker;
-    executor.execute(
-        () ->
-            receiver.accept(
-                preparer.prepareWrites(driver.getEngine(), commit.writes(), requestBytes)));
-  }
-
   void recordCommit(Message reply, long startNanos) {
     commitObserver.onCommitAnswered(reply, driver.getContext().getNanoTime() - startNanos);
   }
@@ -237,8 +215,8 @@ public final class StoreService {
     return driver;
   }
 
-  ReplyBatcher getReplyBatcher() {
-    return replyBatcher;
+  CommitDispatcher getCommitDispatcher() {
+    return commitDispatcher;
   }
 
   AdminService getAdmin() {
