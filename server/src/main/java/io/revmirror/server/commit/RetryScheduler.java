@@ -8,7 +8,6 @@ import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.ReadRange;
-import io.revmirror.protocol.runtime.Cancellable;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.server.index.MemberChange;
@@ -18,7 +17,6 @@ import io.revmirror.server.validation.PendingState;
 import io.revmirror.server.validation.RowChange;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -50,16 +48,12 @@ final class RetryScheduler {
   /** The waiters whose turn has not begun. */
   private final Map<Long, RetryWaiter> waitersByArrivalIndex = new LinkedHashMap<>();
 
-  private final Map<Long, Reservation> grantsByToken = new HashMap<>();
-  private final Map<Long, Cancellable> expiriesByToken = new HashMap<>();
-  private final GrantDurations durations = new GrantDurations();
+  private final GrantTable grants;
   private final PendingState pending;
   private final Batcher batcher;
   private final Environment environment;
-  private final EventLoop coreLoop;
   private final Consumer<Operation> priorityLane;
   private final long startNanos;
-  private long lastToken;
   private long arrivalCount;
 
   /**
@@ -74,7 +68,7 @@ final class RetryScheduler {
     this.pending = pending;
     this.batcher = batcher;
     this.environment = environment;
-    this.coreLoop = coreLoop;
+    this.grants = new GrantTable(coreLoop, this::endTurn);
     this.priorityLane = priorityLane;
     this.startNanos = environment.nanoTime();
   }
@@ -88,7 +82,7 @@ final class RetryScheduler {
     ReadRange queuedClaim = Collections.max(claims, Comparator.comparingInt(this::getQueueLength));
     RetryQueue queue = queues.get(queuedClaim);
     boolean hasWaitedBefore = request.grantToken() != Conflict.NO_GRANT;
-    if (waitersByArrivalIndex.size() + grantsByToken.size() >= MAX_WAITER_COUNT
+    if (waitersByArrivalIndex.size() + grants.getSize() >= MAX_WAITER_COUNT
         || (queue != null && queue.isFull() && !hasWaitedBefore)) {
       receiver.accept(createOverloadFailure(change));
       return;
@@ -109,15 +103,7 @@ final class RetryScheduler {
    * then lasts until it is redeemed.
    */
   boolean tryExpediteRetry(CommitRequest request) {
-    return cancelExpiry(request.grantToken());
-  }
-
-  private boolean cancelExpiry(long token) {
-    Cancellable expiry = expiriesByToken.remove(token);
-    if (expiry != null) {
-      expiry.cancel();
-    }
-    return expiry != null;
+    return grants.cancelExpiry(request.grantToken());
   }
 
   /**
@@ -127,8 +113,7 @@ final class RetryScheduler {
     if (request.grantToken() == Conflict.NO_GRANT) {
       return false;
     }
-    durations.recordAttempt(
-        request.transactionId().sessionId(), getElapsedNanos() - request.grantToken());
+    grants.recordRetry(request, getElapsedNanos());
     return endTurn(request.grantToken());
   }
 
@@ -163,9 +148,7 @@ final class RetryScheduler {
 
   /** Refuses every waiting transaction and deferred write. */
   void close(Failure refusal) {
-    expiriesByToken.values().forEach(Cancellable::cancel);
-    expiriesByToken.clear();
-    grantsByToken.clear();
+    grants.clear();
     waitersByArrivalIndex.values().forEach(waiter -> waiter.receiver().accept(refusal));
     for (RetryQueue queue : queues.values()) {
       queue.drainDeferredWrites().forEach(write -> write.refuse(refusal));
@@ -207,25 +190,18 @@ final class RetryScheduler {
         revision, BatchWaiter.of(() -> sendGrant(reservation, revision), waiter.receiver()));
   }
 
-  /** The token is the time of the grant, so that even a late retry tells how long it took. */
   private void sendGrant(Reservation reservation, long revision) {
     RetryWaiter waiter = reservation.waiter();
-    long token = Math.max(lastToken + 1, getElapsedNanos());
-    lastToken = token;
-    Cancellable expiry =
-        coreLoop.schedule(durations.getGrantNanos(waiter.sessionId()), () -> endTurn(token));
-    grantsByToken.put(token, reservation);
-    expiriesByToken.put(token, expiry);
+    long token = grants.addGrant(reservation, getElapsedNanos());
     RecentChange change = waiter.change();
     waiter.receiver().accept(new Conflict(change.space(), change.position(), revision, token));
   }
 
   private boolean endTurn(long token) {
-    Reservation holder = grantsByToken.remove(token);
+    Reservation holder = grants.removeGrant(token);
     if (holder == null) {
       return false;
     }
-    cancelExpiry(token);
     for (RetryQueue queue : holder.queues()) {
       queue.drainDeferredWrites().forEach(priorityLane);
     }
