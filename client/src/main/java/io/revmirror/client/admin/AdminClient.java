@@ -12,8 +12,6 @@ import io.revmirror.protocol.Success;
 import io.revmirror.protocol.admin.AddMemberRequest;
 import io.revmirror.protocol.admin.AdminRequest;
 import io.revmirror.protocol.admin.CheckpointRequest;
-import io.revmirror.protocol.admin.FollowerProgress;
-import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.admin.RemoveMemberRequest;
 import io.revmirror.protocol.admin.SafeToStopRequest;
 import io.revmirror.protocol.admin.TransferLeadershipRequest;
@@ -34,7 +32,6 @@ import io.revmirror.protocol.snapshot.SnapshotDownload;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -97,17 +94,7 @@ public final class AdminClient implements AutoCloseable {
   /** Waits until there is a leader and every member is ready. */
   public CompletableFuture<ClusterStatus> waitUntilReady(Duration timeout) {
     return caller.retryUntil(
-        caller.getDeadlineNanos(timeout),
-        () ->
-            getStatus()
-                .thenApply(
-                    status -> {
-                      requireLeader(status);
-                      if (!status.nodes().stream().allMatch(NodeReport::isReady)) {
-                        throw Failures.fromCode(ErrorCode.NOT_READY, status.describeUnreadyNodes());
-                      }
-                      return status;
-                    }));
+        caller.getDeadlineNanos(timeout), () -> getStatus().thenApply(StatusChecks::requireReady));
   }
 
   /**
@@ -119,7 +106,7 @@ public final class AdminClient implements AutoCloseable {
         new CheckpointRequest(true),
         timeout,
         (status, revision) ->
-            CompletableFuture.completedFuture(requireCompacted(status, revision)));
+            CompletableFuture.completedFuture(StatusChecks.requireCompacted(status, revision)));
   }
 
   /**
@@ -163,7 +150,7 @@ public final class AdminClient implements AutoCloseable {
       return caller
           .retryUntil(
               caller.getDeadlineNanos(timeout),
-              () -> findLeader().thenApply(AdminClient::selectSuccessor))
+              () -> findLeader().thenApply(StatusChecks::selectSuccessor))
           .thenCompose(successorId -> transferLeadership(successorId, timeout));
     }
     return callLeader(new TransferLeadershipRequest(nodeId), Success.class, timeout)
@@ -239,7 +226,7 @@ public final class AdminClient implements AutoCloseable {
   }
 
   private CompletableFuture<NodeReport> findLeader() {
-    return getStatus().thenApply(AdminClient::requireLeader);
+    return getStatus().thenApply(StatusChecks::requireLeader);
   }
 
   /**
@@ -283,7 +270,8 @@ public final class AdminClient implements AutoCloseable {
   private CompletableFuture<SnapshotManifest> downloadSnapshot(
       ClusterStatus status, long minRevision, Path backupFile) {
     Hello hello =
-        NodeCaller.createHello(requireNonNull(requireLeader(status).status()).clusterId());
+        NodeCaller.createHello(
+            requireNonNull(StatusChecks.requireLeader(status).status()).clusterId());
     DownloadOptions options =
         new DownloadOptions(
             status.getReachableNodes().stream().map(NodeReport::endpoint).toList(),
@@ -300,47 +288,5 @@ public final class AdminClient implements AutoCloseable {
                 manifest ->
                     new FileSink(environment.getDisk(), backupFile.toAbsolutePath(), manifest))
             .getResult());
-  }
-
-  private static NodeReport requireLeader(ClusterStatus status) {
-    return status
-        .findLeader()
-        .orElseThrow(
-            () ->
-                Failures.fromCode(
-                    ErrorCode.NO_QUORUM,
-                    "the cluster has no leader; " + status.describeUnreadyNodes()));
-  }
-
-  private static long requireCompacted(ClusterStatus status, long revision) {
-    for (NodeReport node : status.nodes()) {
-      NodeStatus nodeStatus = node.status();
-      if (nodeStatus != null
-          && nodeStatus.topology().leaderId() != 0
-          && nodeStatus.replica().oldestRevision() < revision) {
-        throw Failures.fromCode(
-            ErrorCode.NOT_READY,
-            "node " + node.id() + " has not yet compacted its history up to revision " + revision);
-      }
-    }
-    requireLeader(status);
-    return revision;
-  }
-
-  private static int selectSuccessor(NodeReport leader) {
-    NodeStatus status = requireNonNull(leader.status());
-    List<Integer> voterIds =
-        status.topology().members().stream().filter(Member::voter).map(Member::id).toList();
-    return status.followers().stream()
-        .filter(
-            follower ->
-                follower.active() && follower.verified() && voterIds.contains(follower.nodeId()))
-        .min(Comparator.comparingLong(FollowerProgress::lagEntries))
-        .orElseThrow(
-            () ->
-                Failures.fromCode(
-                    voterIds.size() == 1 ? ErrorCode.PRECONDITION_FAILED : ErrorCode.NOT_READY,
-                    "no other voter is reachable and verified"))
-        .nodeId();
   }
 }
