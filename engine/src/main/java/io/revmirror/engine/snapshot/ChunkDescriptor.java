@@ -3,8 +3,7 @@ package io.revmirror.engine.snapshot;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.codec.MalformedDataException;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
+import io.revmirror.engine.codec.Sha256;
 import java.util.Arrays;
 
 /**
@@ -49,15 +48,7 @@ public record ChunkDescriptor(
 
   /** Returns whether {@code chunk} has the described size and hash. */
   public boolean matchesChunk(byte[] chunk) {
-    return chunk.length == compressedBytes && Arrays.equals(sha256, computeSha256(chunk));
-  }
-
-  static byte[] computeSha256(byte[] bytes) {
-    try {
-      return MessageDigest.getInstance("SHA-256").digest(bytes);
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every Java platform provides SHA-256", e);
-    }
+    return chunk.length == compressedBytes && Arrays.equals(sha256, Sha256.computeHash(chunk));
   }
 
   @Override

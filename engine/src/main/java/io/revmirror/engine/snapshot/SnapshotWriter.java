@@ -2,6 +2,7 @@ package io.revmirror.engine.snapshot;
 
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.codec.Sha256;
 import io.revmirror.engine.memory.ResourceGuard;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.snapshot.ChunkCodec.Compressor;
@@ -116,7 +117,7 @@ public final class SnapshotWriter implements AutoCloseable {
       ByteWriter raw = compressor.beginChunk();
       exporterGuard.runGuarded(() -> writeEntries(raw));
       byte[] chunk = compressor.compressChunk();
-      byte[] sha256 = ChunkDescriptor.computeSha256(chunk);
+      byte[] sha256 = Sha256.computeHash(chunk);
       descriptorsByIndex.put(
           index, new ChunkDescriptor(space, entryCount, raw.getSize(), chunk.length, sha256));
       idleCompressors.add(compressor);

@@ -8,6 +8,7 @@ import io.revmirror.engine.Engine;
 import io.revmirror.engine.KeyShape;
 import io.revmirror.engine.RandomHistory;
 import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.engine.codec.Sha256;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -115,7 +116,7 @@ class SnapshotFuzzTest {
     SnapshotManifest manifest = original.manifest();
     List<ChunkDescriptor> descriptors = new ArrayList<>(manifest.chunks());
     ChunkDescriptor old = descriptors.get(index);
-    byte[] sha256 = ChunkDescriptor.computeSha256(chunk);
+    byte[] sha256 = Sha256.computeHash(chunk);
     descriptors.set(
         index, new ChunkDescriptor(old.space(), old.entryCount(), rawBytes, chunk.length, sha256));
     List<byte[]> chunks = new ArrayList<>(original.chunks());

@@ -1,14 +1,13 @@
 package io.revmirror.server.commit;
 
 import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.codec.Sha256;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.ResolveRequest;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.server.state.Session;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,11 +43,7 @@ public record Requester(long clientId, long scopeId, boolean hasKeyPrefixes) {
   private static long computeScopeId(Identity identity) {
     ByteWriter writer = new ByteWriter().writeString(identity.role().name());
     identity.keyPrefixes().stream().sorted().distinct().forEach(writer::writeString);
-    try {
-      byte[] hash = MessageDigest.getInstance("SHA-256").digest(writer.toByteArray());
-      return (ByteBuffer.wrap(hash).getLong() >>> 1) | 1;
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every Java platform provides SHA-256", e);
-    }
+    byte[] hash = Sha256.computeHash(writer.toByteArray());
+    return (ByteBuffer.wrap(hash).getLong() >>> 1) | 1;
   }
 }
