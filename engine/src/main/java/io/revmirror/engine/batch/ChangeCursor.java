@@ -168,10 +168,6 @@ public final class ChangeCursor {
     return Arrays.copyOfRange(buffer, keyOffset, keyOffset + keyLength);
   }
 
-  public byte[] copyIndexKey() {
-    return Arrays.copyOfRange(buffer, getPositionOffset(), keyOffset);
-  }
-
   /** Returns the row written by a PUT_ROW change. */
   public StoredRow copyRow() {
     byte[] value = Arrays.copyOfRange(buffer, valueOffset, valueOffset + valueLength);

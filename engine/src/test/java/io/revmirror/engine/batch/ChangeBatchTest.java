@@ -36,7 +36,10 @@ final class ChangeBatchTest {
     assertThat(cursor.copyRow()).isEqualTo(new StoredRow(KEY, VALUE, 4, 11, 2));
     assertThat(cursor.nextChange()).isTrue();
     assertThat(cursor.getIndexId()).isEqualTo(3);
-    assertThat(cursor.copyIndexKey()).isEqualTo(INDEX_KEY);
+    assertThat(
+            Arrays.copyOfRange(
+                cursor.getBuffer(), cursor.getPositionOffset(), cursor.getKeyOffset()))
+        .isEqualTo(INDEX_KEY);
     assertThat(cursor.copyKey()).isEqualTo(KEY);
     assertThat(cursor.nextChange()).isFalse();
 

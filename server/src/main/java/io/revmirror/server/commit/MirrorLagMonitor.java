@@ -41,14 +41,14 @@ final class MirrorLagMonitor {
     boolean hasTimelyReport;
   }
 
-  private final TreeMap<Long, Long> proposalNanosByRevision = new TreeMap<>();
+  private final TreeMap<Long, Long> commitNanosByRevision = new TreeMap<>();
   private final Map<Long, MirrorState> mirrorsByClientId = new HashMap<>();
 
   void recordBatch(ChangeBatch batch, long nowNanos) {
     if (batch.getBytes().length >= MirrorProgress.MIN_BATCH_BYTES) {
-      proposalNanosByRevision.putIfAbsent(batch.getRevision(), nowNanos);
-      if (proposalNanosByRevision.size() > MAX_BATCH_COUNT) {
-        proposalNanosByRevision.pollFirstEntry();
+      commitNanosByRevision.putIfAbsent(batch.getRevision(), nowNanos);
+      if (commitNanosByRevision.size() > MAX_BATCH_COUNT) {
+        commitNanosByRevision.pollFirstEntry();
       }
     }
   }
@@ -56,11 +56,11 @@ final class MirrorLagMonitor {
   void recordProgress(long clientId, MirrorProgress progress, long nowNanos) {
     MirrorState mirror = mirrorsByClientId.computeIfAbsent(clientId, _ -> new MirrorState());
     mirror.lastReportNanos = nowNanos;
-    Long proposalNanos = proposalNanosByRevision.get(progress.revision());
-    if (proposalNanos != null) {
-      mirror.baseDelayNanos = Math.min(mirror.baseDelayNanos, nowNanos - proposalNanos);
+    Long commitNanos = commitNanosByRevision.get(progress.revision());
+    if (commitNanos != null) {
+      mirror.baseDelayNanos = Math.min(mirror.baseDelayNanos, nowNanos - commitNanos);
     }
-    Map.Entry<Long, Long> missing = proposalNanosByRevision.higherEntry(progress.revision());
+    Map.Entry<Long, Long> missing = commitNanosByRevision.higherEntry(progress.revision());
     boolean isQueueing =
         missing != null
             && nowNanos - missing.getValue() > mirror.baseDelayNanos + TARGET_QUEUEING_NANOS;

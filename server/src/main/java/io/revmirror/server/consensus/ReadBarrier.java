@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Delays a read until the replica holds every commit that was acknowledged before the read began.
  *
  * <p>A read first waits for a commit index that a majority confirmed after its arrival (ReadIndex),
- * and then for this node to apply that index. No clock takes part in that argument. Each caller
+ * and then for this node to publish that index. No clock takes part in that argument. Each caller
  * bounds its outstanding reads, and a timeout bounds how long each stays queued.
  */
 public final class ReadBarrier {
@@ -54,14 +54,14 @@ public final class ReadBarrier {
     return context.getNanoTime() - currentUntilNanos < 0;
   }
 
-  void completeReads(RaftOutput.@Nullable ReadIndex confirmation, long appliedIndex) {
+  void completeReads(RaftOutput.@Nullable ReadIndex confirmation, long publishedIndex) {
     while (confirmation != null
         && !unconfirmedReads.isEmpty()
         && unconfirmedReads.getFirst().id() <= confirmation.readId()) {
       confirmedReads.addLast(
           new ConfirmedRead(unconfirmedReads.removeFirst(), confirmation.index()));
     }
-    while (!confirmedReads.isEmpty() && confirmedReads.getFirst().index() <= appliedIndex) {
+    while (!confirmedReads.isEmpty() && confirmedReads.getFirst().index() <= publishedIndex) {
       confirmedReads.removeFirst().read().onCurrent().run();
     }
   }

@@ -61,14 +61,14 @@ final class RowOverlay implements RowReader {
     return writes.put(write.hashedKey(), write) == null;
   }
 
-  /** Drops the writes that the base includes once it is at {@code appliedRevision}. */
-  void discardThrough(long appliedRevision) {
-    while (!sortedQueue.isEmpty() && sortedQueue.getFirst().revision() <= appliedRevision) {
+  /** Drops the writes that the base includes once it is at {@code baseRevision}. */
+  void discardThrough(long baseRevision) {
+    while (!sortedQueue.isEmpty() && sortedQueue.getFirst().revision() <= baseRevision) {
       RowWrite write = sortedQueue.removeFirst();
       sortedWrites.remove(write.key(), write);
       writes.remove(write.hashedKey(), write);
     }
-    while (!unsortedQueue.isEmpty() && unsortedQueue.getFirst().revision() <= appliedRevision) {
+    while (!unsortedQueue.isEmpty() && unsortedQueue.getFirst().revision() <= baseRevision) {
       RowWrite write = unsortedQueue.removeFirst();
       writes.remove(write.hashedKey(), write);
     }
