@@ -14,6 +14,9 @@ import java.util.function.Consumer;
  * block the writer. All other methods belong to the writer.
  */
 public interface Engine extends AutoCloseable {
+  /** The revision of a store without commits. */
+  long INITIAL_REVISION = 1;
+
   /** Returns an engine without rows or indexes, published at {@code revision}. */
   static Engine createEmpty(long revision, long historyHash) {
     return OffHeapEngine.createEmpty(revision, historyHash);

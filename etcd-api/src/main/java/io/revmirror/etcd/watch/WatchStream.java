@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.revmirror.engine.Engine;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Limits;
 import io.revmirror.etcd.api.WatchCreateRequest;
@@ -16,7 +17,6 @@ import io.revmirror.etcd.call.EtcdErrors;
 import io.revmirror.etcd.call.EtcdMessages;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.server.service.StoreService;
-import io.revmirror.server.stream.ChangeFeed;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -206,7 +206,7 @@ final class WatchStream implements StreamObserver<WatchRequest> {
     long compactRevision =
         Math.max(
             store.getCompactRevision(),
-            oldestRevision == ChangeFeed.INITIAL_REVISION ? oldestRevision : oldestRevision + 1);
+            oldestRevision == Engine.INITIAL_REVISION ? oldestRevision : oldestRevision + 1);
     if (startRevision < compactRevision) {
       cancelWatcher(watchId, compactRevision);
     }

@@ -3,6 +3,7 @@ package io.revmirror.etcd.watch;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeCursor;
@@ -20,7 +21,6 @@ import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.server.service.StoreService;
 import io.revmirror.server.stream.BatchSubscriber;
-import io.revmirror.server.stream.ChangeFeed;
 import io.revmirror.server.stream.Subscription;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,7 +55,7 @@ final class Watcher implements BatchSubscriber {
     range = EtcdMessages.toKeyRange(request.getKey(), request.getRangeEnd());
     includesPuts = !request.getFiltersList().contains(WatchCreateRequest.FilterType.NOPUT);
     includesDeletes = !request.getFiltersList().contains(WatchCreateRequest.FilterType.NODELETE);
-    deliveredRevision = Math.max(request.getStartRevision(), ChangeFeed.INITIAL_REVISION + 1) - 1;
+    deliveredRevision = Math.max(request.getStartRevision(), Engine.INITIAL_REVISION + 1) - 1;
     subscription = store.getFeed().watch(loop, deliveredRevision, this);
   }
 

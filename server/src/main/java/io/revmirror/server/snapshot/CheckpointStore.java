@@ -9,7 +9,6 @@ import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.raft.model.SnapshotMetadata;
 import io.revmirror.server.disk.BackgroundIo;
 import io.revmirror.server.disk.DataDirectory;
-import io.revmirror.server.stream.ChangeFeed;
 import io.revmirror.server.stream.Leases;
 import java.io.Closeable;
 import java.io.IOException;
@@ -179,7 +178,7 @@ public final class CheckpointStore implements Closeable {
   private CompletableFuture<LoadedCheckpoint> loadOrFallBack(
       Optional<Checkpoint> newest, Executor workers) {
     if (newest.isEmpty()) {
-      Engine engine = Engine.createEmpty(ChangeFeed.INITIAL_REVISION, 0);
+      Engine engine = Engine.createEmpty(Engine.INITIAL_REVISION, 0);
       return CompletableFuture.completedFuture(
           new LoadedCheckpoint(SnapshotMetadata.EMPTY, engine, new byte[0]));
     }

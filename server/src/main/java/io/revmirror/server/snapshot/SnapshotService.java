@@ -2,6 +2,7 @@ package io.revmirror.server.snapshot;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.revmirror.engine.Engine;
 import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.snapshot.SnapshotManifest;
@@ -23,7 +24,6 @@ import io.revmirror.protocol.snapshot.ManifestReply;
 import io.revmirror.protocol.snapshot.ManifestRequest;
 import io.revmirror.protocol.snapshot.SnapshotRequest;
 import io.revmirror.server.stream.BandwidthBudget;
-import io.revmirror.server.stream.ChangeFeed;
 import io.revmirror.server.stream.Leases;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -132,7 +132,7 @@ public final class SnapshotService {
   private SnapshotManifest createEmptyManifest() {
     return new SnapshotManifest(
         store.getClusterId(),
-        ChangeFeed.INITIAL_REVISION,
+        Engine.INITIAL_REVISION,
         0,
         0,
         IndexCatalog.EMPTY,

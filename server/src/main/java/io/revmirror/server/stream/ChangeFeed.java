@@ -1,5 +1,6 @@
 package io.revmirror.server.stream;
 
+import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
@@ -24,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * the newest are also in memory. Methods that change the feed belong to the core loop.
  */
 public final class ChangeFeed implements History {
-  /** The revision of an empty store, from which a new mirror subscribes. */
-  public static final long INITIAL_REVISION = 1;
-
   private record Head(long revision, long historyHash) {}
 
   private final DurableLog log;
@@ -36,7 +34,7 @@ public final class ChangeFeed implements History {
   private final EventLoop timerLoop;
   private final RecentBatches recentBatches;
   private final List<SubscriberGroup> groups = new CopyOnWriteArrayList<>();
-  private volatile Head head = new Head(INITIAL_REVISION, 0);
+  private volatile Head head = new Head(Engine.INITIAL_REVISION, 0);
   private volatile long storedRevision;
   private volatile long compactedRevision;
   private volatile long checkpointRevision;
@@ -186,7 +184,7 @@ public final class ChangeFeed implements History {
     if (!request.isReplica()) {
       return revision < getOldestRevision() ? createCompactedFailure(revision) : null;
     }
-    if (revision == INITIAL_REVISION && checkpointRevision > INITIAL_REVISION) {
+    if (revision == Engine.INITIAL_REVISION && checkpointRevision > Engine.INITIAL_REVISION) {
       return new Failure(
           ErrorCode.COMPACTED,
           "the snapshot of revision " + checkpointRevision + " loads faster than the history");

@@ -37,7 +37,7 @@ public final class WritePathWarmUp {
   private static final CommitConfig CONFIG = CommitConfig.DEFAULT.withConflictWindowBytes(1 << 17);
 
   private final CompletableFuture<Long> result = new CompletableFuture<>();
-  private final Engine engine = Engine.createEmpty(1, 0);
+  private final Engine engine = Engine.createEmpty(Engine.INITIAL_REVISION, 0);
   private final ReplicatedState state =
       new ReplicatedState(engine, new byte[0], CONFIG.conflictWindowBytes());
   private final WritePreparer preparer = new WritePreparer(CONFIG.maxCommitBytes());

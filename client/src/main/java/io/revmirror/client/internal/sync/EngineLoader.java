@@ -66,7 +66,7 @@ final class EngineLoader {
             : cache.readEngine(clusterId);
     initialLoad =
         cached.thenApplyAsync(
-            engine -> engine.orElseGet(() -> Engine.createEmpty(StreamFollower.EMPTY_REVISION, 0)),
+            engine -> engine.orElseGet(() -> Engine.createEmpty(Engine.INITIAL_REVISION, 0)),
             context.getLoop());
     return initialLoad;
   }

@@ -124,7 +124,7 @@ public final class MirrorSync implements Replica.Observer, StreamFollower.Observ
   /** Returns a test of whether loading or catching up has advanced since this call. Thread-safe. */
   public BooleanSupplier trackProgress() {
     long startNanos = context.getNanoTime();
-    long startRevision = Math.max(replica.getRevision(), StreamFollower.EMPTY_REVISION);
+    long startRevision = Math.max(replica.getRevision(), Engine.INITIAL_REVISION);
     return () -> replica.getRevision() > startRevision || loader.hasProgressSince(startNanos);
   }
 
@@ -214,8 +214,7 @@ public final class MirrorSync implements Replica.Observer, StreamFollower.Observ
   }
 
   private void onClose() {
-    Engine engine =
-        replica.getRevision() > StreamFollower.EMPTY_REVISION ? replica.getEngine() : null;
+    Engine engine = replica.getRevision() > Engine.INITIAL_REVISION ? replica.getEngine() : null;
     replica.stopServing();
     context.deferCloseUntil(
         loader

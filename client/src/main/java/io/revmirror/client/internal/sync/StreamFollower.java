@@ -38,9 +38,6 @@ import org.slf4j.LoggerFactory;
  * it ends the subscription. Loop-confined.
  */
 final class StreamFollower implements RpcListener {
-  /** The revision of a store without commits. */
-  static final long EMPTY_REVISION = 1;
-
   private static final long SUBSCRIBE_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
   /** How long a dial may take before another node is tried as well. */
@@ -286,7 +283,7 @@ final class StreamFollower implements RpcListener {
 
     disconnect();
     historyRefusal = failure;
-    if (replica.getRevision() > EMPTY_REVISION) {
+    if (replica.getRevision() > Engine.INITIAL_REVISION) {
       connectIfNeeded();
     } else {
       onAllNodesTried();
