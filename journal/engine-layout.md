@@ -29,7 +29,7 @@ Costs of the rejected options in this table are estimates; they were not built.
 | Snapshots of trees | Path copying with member counts in branches. A root is a snapshot, and a count is two descents at any revision | Revision stamps on members: 16 bytes each, and counts only for the newest revision |
 | Snapshots of rows | A list of versions behind one shared hash table, so a current read is two misses | A persistent hash trie: a miss for each level |
 | Table growth | Extendible hashing: one 32 KiB segment splits at a time | Doubling stalls for seconds; migrating between two tables makes readers probe both |
-| Allocator | Segregated fit with coalescing, 4 bytes a block. Nodes have their exact size, so half-full leaves waste nothing | Slabs: memory stays with a size class when values change size |
+| Allocator | Segregated fit with coalescing, 4 bytes a block. Nodes have their own size (later [rounded to cache lines](apply-cost.md)), so half-full leaves waste little | Slabs: memory stays with a size class when values change size |
 | Source of memory | `aligned_alloc` and `madvise`, in regions doubling from 128 KiB to 32 MiB | `Arena` zeroes a region in small pages before `madvise` can run |
 | Reader registration | A padded slot for each open view, with a count of accesses in progress | Thread-local slots do not suit virtual threads or closing from another thread. Validating after the read can crash on freed memory |
 | Reclamation | Epochs, and tree nodes record their first epoch | Plain epochs: a 30 s checkpoint at 25,000 txn/s would retain about 1.5 GB of copied paths |
