@@ -68,7 +68,7 @@ public final class StoreNode implements AutoCloseable {
             .mapToObj(index -> environment.createEventLoop(threadPrefix + "-client-" + index))
             .toList();
     adminWorker = environment.createWorkerPool(threadPrefix + "-admin", 1);
-    preparationWorker = environment.createLowLatencyWorker(threadPrefix + "-prepare");
+    preparationWorker = environment.createWorkerPool(threadPrefix + "-prepare", 1);
     acceptor = new ConnectionAcceptor(config.nodeId());
   }
 

@@ -28,13 +28,6 @@ public interface Environment extends AutoCloseable {
   /** Creates a pool of daemon threads. With one thread, tasks run in submission order. */
   WorkerPool createWorkerPool(String name, int threadCount);
 
-  /**
-   * Creates a pool of one thread that commits wait for, which the scheduler should run promptly.
-   */
-  default WorkerPool createLowLatencyWorker(String name) {
-    return createWorkerPool(name, 1);
-  }
-
   Network getNetwork();
 
   Disk getDisk();

@@ -60,13 +60,13 @@ public final class SystemEnvironment implements Environment {
 
   @Override
   public EventLoop createEventLoop(String name) {
-    return addLoop(new NettyEventLoop(createLowLatencyThreadFactory(name), /* isPolling= */ false));
+    return addLoop(new NettyEventLoop(createThreadFactory(name), /* isPolling= */ false));
   }
 
   @Override
   public EventLoop createPollingEventLoop(String name) {
     boolean isPolling = Runtime.getRuntime().availableProcessors() >= MIN_POLLING_PROCESSOR_COUNT;
-    return addLoop(new NettyEventLoop(createLowLatencyThreadFactory(name), isPolling));
+    return addLoop(new NettyEventLoop(createThreadFactory(name), isPolling));
   }
 
   private EventLoop addLoop(NettyEventLoop loop) {
@@ -77,15 +77,7 @@ public final class SystemEnvironment implements Environment {
 
   @Override
   public WorkerPool createWorkerPool(String name, int threadCount) {
-    return addPool(new ThreadWorkerPool(threadCount, createThreadFactory(name)));
-  }
-
-  @Override
-  public WorkerPool createLowLatencyWorker(String name) {
-    return addPool(new ThreadWorkerPool(1, createLowLatencyThreadFactory(name)));
-  }
-
-  private WorkerPool addPool(ThreadWorkerPool pool) {
+    ThreadWorkerPool pool = new ThreadWorkerPool(threadCount, createThreadFactory(name));
     pools.removeIf(other -> other.getExecutor().isTerminated());
     pools.add(pool);
     return pool;
@@ -112,16 +104,6 @@ public final class SystemEnvironment implements Environment {
 
   private ThreadFactory createThreadFactory(String name) {
     return new DefaultThreadFactory(name, true, Thread.NORM_PRIORITY, threadGroup);
-  }
-
-  private ThreadFactory createLowLatencyThreadFactory(String name) {
-    ThreadFactory factory = createThreadFactory(name);
-    return task ->
-        factory.newThread(
-            () -> {
-              SchedulerSlice.requestShortSlice();
-              task.run();
-            });
   }
 
   private void awaitTermination(ExecutorService executor) {

@@ -63,7 +63,7 @@ public final class Replica {
     this.drainScheduler = drainScheduler;
     digestMonitor = new DigestMonitor(context.getNodeId());
     engineWorker =
-        context.environment().createLowLatencyWorker("node-" + context.getNodeId() + "-engine");
+        context.environment().createWorkerPool("node-" + context.getNodeId() + "-engine", 1);
     engineWriter = createEngineWriter(checkpoint.engine());
     state = restoreState(checkpoint);
   }

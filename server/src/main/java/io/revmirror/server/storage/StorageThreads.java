@@ -25,7 +25,7 @@ record StorageThreads(
   static StorageThreads start(Environment environment) {
     return new StorageThreads(
         environment.createEventLoop("storage"),
-        environment.createLowLatencyWorker("log-writer"),
+        environment.createWorkerPool("log-writer", 1),
         environment.createWorkerPool("storage-reader", READER_COUNT),
         environment.createWorkerPool("checkpoint-writer", 1),
         environment.createWorkerPool("storage-background", CheckpointStore.LOAD_PARALLELISM));
