@@ -48,7 +48,7 @@ final class ResolveCall extends LeaderCall<CommitOutcome> {
       abort(
           new OutcomeUnknownException(
               failure.getCode(), transactionId, String.valueOf(failure.getMessage())));
-    } else if (!isLeaderFailure(failure)) {
+    } else if (!isLeaderFailure(failure) && failure.getCode() != ErrorCode.OVERLOADED) {
       abort(Failures.fromRpc(failure));
     }
   }
