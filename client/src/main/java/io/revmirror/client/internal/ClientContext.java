@@ -73,15 +73,24 @@ public final class ClientContext {
     return isClosed;
   }
 
-  /** Passes a future to {@code operation} on the loop, or fails it if the client is closed. */
+  /**
+   * Passes a future to {@code operation} on the loop, and returns one that completes with it, or
+   * fails if the client is closed. They must be distinct: any thread that joins a future may run
+   * its callbacks, and those of {@code operation} belong to the loop.
+   */
   public synchronized <T extends @Nullable Object> CompletableFuture<T> callOnLoop(
       Consumer<CompletableFuture<T>> operation) {
     if (isClosed) {
       return CompletableFuture.failedFuture(Failures.createClosedFailure());
     }
-    CompletableFuture<T> future = new CompletableFuture<>();
-    loop.execute(() -> operation.accept(future));
-    return future;
+    CompletableFuture<T> result = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          CompletableFuture<T> confined = new CompletableFuture<>();
+          Futures.forwardOutcome(confined, result);
+          operation.accept(confined);
+        });
+    return result;
   }
 
   /** Like {@code thenApplyAsync}, except that a failure also leaves the event loop. */

@@ -46,6 +46,20 @@ public final class Futures {
         });
   }
 
+  /** Completes {@code target} with the result or the failure of {@code source}. */
+  static <T extends @Nullable Object> void forwardOutcome(
+      CompletableFuture<T> source, CompletableFuture<T> target) {
+    addCallback(
+        source,
+        (_, failure) -> {
+          if (failure == null) {
+            target.complete(source.resultNow());
+          } else {
+            target.completeExceptionally(failure);
+          }
+        });
+  }
+
   /** Waits for {@code future}, and throws its failure with the stack trace of the caller. */
   public static <T extends @Nullable Object> T joinFuture(CompletableFuture<T> future) {
     try {
