@@ -124,3 +124,16 @@ admit a new node, so the protocol between nodes has a new version; that for clie
 
 What remains is not detectable by anyone. If a majority of ids moves in one cold start, and all their former hosts return
 together, those hosts see exactly what they would see after a crash of all processes. That is a majority of old disks.
+`GrowthRule` also cannot see the configuration on a former host: that of a sole founder would elect itself.
+
+### Failures after the fix
+
+Seeds 0 to 49,999 of both simulations found two.
+
+| Seed | Symptom | Cause and fix |
+|---|---|---|
+| 22730, random faults | State diverged | The voters had shrunk to node 3 and grown to 3 and 4. A suspended process of node 3 returned with a configuration from before node 4, and elected the removed node 2 in a cold start. That is outside the assumption about configurations, but node 2 could see that the incarnation was superseded. Such a voter now counts as damaged, and a damaged majority waits for an operator. |
+| 40254, faults during elections | A commit without a verified majority | A follower acknowledged index 50 while recovering and 44 once verified; the leader kept the maximum. The entries were synced, so nothing was lost. The leader now resets the match index at verification. |
+
+Ten faults were planted in this change and in [the sync notices](peer-acknowledgements.md). Scenarios caught nine, and the default
+simulation seeds four. The tenth, a leader that misses that a follower is recovering again, has a scenario now.

@@ -81,3 +81,9 @@ its own writes, roles, row history, restore, and a mirror's reaction to a replac
 ## The long run
 
 Seeds 0 to 100,799 ran at commit `756997f` on twelve 8-core virtual machines. None failed.
+
+## Why the storage tests keep their own network
+
+`TestNetwork` and `TestScheduler` in the server's tests resemble the simulator's classes, and were not merged with them. Those
+tests need what the simulator lacks: one thread paused by name, an uplink with a byte rate, corrupted chunks, and no random
+latency. Sharing would add those to the simulator and move its 1,200 lines into a test library below `server`, to save about 350.

@@ -36,7 +36,7 @@ final class Ballot {
     return hasMatchingGrant(id, response -> true);
   }
 
-  boolean hasGrantWithDisk(int id, DiskState diskState) {
+  private boolean hasGrantWithDisk(int id, DiskState diskState) {
     return hasMatchingGrant(id, response -> response.diskState() == diskState);
   }
 
@@ -47,6 +47,12 @@ final class Ballot {
   /** Returns whether a majority of verified voters granted, none of them superseded. */
   boolean hasVerifiedMajority(Membership membership) {
     return membership.hasMajority(id -> hasVerifiedGrant(id, membership));
+  }
+
+  /** Returns whether {@code id} granted with a damaged disk, or as a superseded incarnation. */
+  boolean hasGrantWithLostData(int id, Membership membership) {
+    return hasGrantWithDisk(id, DiskState.DAMAGED)
+        || (hasGrantWithDisk(id, DiskState.VERIFIED) && !hasVerifiedGrant(id, membership));
   }
 
   private boolean hasVerifiedGrant(int id, Membership membership) {

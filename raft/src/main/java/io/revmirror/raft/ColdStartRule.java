@@ -1,6 +1,5 @@
 package io.revmirror.raft;
 
-import io.revmirror.raft.model.DiskState;
 import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
 import java.util.List;
@@ -45,7 +44,7 @@ final class ColdStartRule {
       }
     }
     boolean majorityDamaged =
-        membership.hasMajority(id -> ballot.hasGrantWithDisk(id, DiskState.DAMAGED));
+        membership.hasMajority(id -> ballot.hasGrantWithLostData(id, membership));
     return membership.hasMajority(ballot::hasGrant) && (vouched || !majorityDamaged);
   }
 

@@ -54,6 +54,7 @@ final class FollowerProgress {
         && response.verified()
         && context.getMembership().hasIncarnation(id, incarnation)) {
       verified = true;
+      matchIndex = 0; // What it acknowledged while recovering does not count.
       changeRound = leader.getRound();
     }
     connected = true;

@@ -51,6 +51,21 @@ class FormerHostTest {
   }
 
   @Test
+  void formerHostCountsTowardADamagedMajority() {
+    startOnNewHost();
+    cluster.waitForConvergence();
+    network.isolateNode(2);
+    cluster.commitCommand();
+    cluster.getNode(1).replaceDisk(new DiskImage());
+    cluster.runFor(10);
+    cluster.getNode(1).start();
+    startOnFormerHost();
+    network.clearFilters();
+    cluster.runFor(10_000);
+    assertThat(cluster.findLeader()).isEmpty();
+  }
+
+  @Test
   void delayedResponseDoesNotReinstateTheFormerHost() {
     network.holdPackets(
         packet -> packet.message() instanceof AppendResponse response && !response.verified());
