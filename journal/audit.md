@@ -138,6 +138,7 @@ checked that change. Seeds 369-382 (780 faults) then ran after each of two produ
 The last run committed 4,742,709 transactions, and 7,000 new simulation seeds passed on the same commit. The waits barely
 moved, so the second change is not proven to have removed the cause; the step rate on a saturated leader was never measured.
 The power losses were not repeated after these two changes, which affect only scheduling.
+The cause was found later: see [Index builds that crawled](bulk-pacing.md#index-builds-that-crawled).
 
 ## Operator's actions, unique indexes and access control
 

@@ -76,3 +76,68 @@ The largest mirror process grew from 249 to 261 MB; whether that is the product 
 suspended nine tenths of the time, and 100,000 new rows, added 60 to 100 MB to each node.
 
 A backfill of 20 million rows was not run here.
+
+## Index builds that crawled
+
+The [audit](audit.md) saw builds of 50,000 rows take over 90 s, and two guesses at the cause had not helped. This time the leader
+logged every large operation, in two runs of `bin/fault-test --seed 369 --faults 60` on 8 cores at commit 9392316.
+
+| Build | Seconds | Steps | Other large commits meanwhile | Median gap between steps | Operations at the floor rate |
+|---|---|---|---|---|---|
+| 67,000 rows | 14.4 | 190 | 28 | 65 ms | 86% |
+| 50,000 rows | 10.0 | 142 | 7 | 65 ms | 94% |
+| 56,000 rows | 35.3 | 157 | 1,039 | 129 ms | 36% |
+| 30,000 rows | 30.7 | 83 | 627 | 424 ms | 59% |
+
+A step took 1 to 2 ms, so neither the leader nor the commit latency was the limit. Three things multiplied:
+
+1. On a saturated machine mirrors lag whatever the job does, so the pacer sat at its floor of 1 MiB/s.
+2. A step was charged 64 KiB, although it sends only index members. That is the 65 ms.
+3. The build was one client among all bulk writers, and got an eighth of the turns. A writer's turn added 312 rows, often ahead
+   of the cursor, and the build's turn indexed 384. With two writers, a build need never end.
+
+A step now costs 64 bytes a row, less than any write, and a build gets as many bytes as all large commits together. The floor is
+2 MiB/s. `IndexBackfillTest` has the case. With the same seed at 692bb96, which also has other changes, 16 builds of up to 114,000 rows
+took 0.2 to 4.3 s. The one that ran at the floor indexed 28,000 rows a second. No bulk job ended with an unknown outcome, against 10 and 11 before.
+
+Rejected by reasoning: a floor in proportion to the transactions' bytes would double the load of mirrors that already lag, and a floor
+of 4 MiB/s is more than a follower with 75 mirrors can send to each.
+
+## One window instead of the cap and the gap
+
+The cap of one commit in flight, the gap after it, their expiry and the yielding to small requests all kept the core loop idle.
+Once [applying and parsing had left that loop](core-loop.md), they only tied a job to one commit for each two commit latencies.
+They are replaced by `BulkWindow`: 512 KiB between acceptance and publication on the leader, with no timer. The pacer is the only controller.
+
+What a transaction now waits for is its own mirror's loop, which also applies the bulk rows. These are 6 s phases of `bench bulk --mirrors 2 --read-rate 1000`
+against one node, all on 8 cores of a shared machine, with the settings switched between the phases of two runs. The rows are overwrites
+that change their index entry. Cells are thousands of rows a second and transaction p99 in ms; with no job p99 was 6 ms.
+
+| A mirror lags at: busy, queueing | Commit size | Phases |
+|---|---|---|
+| 70%, 6 ms (before) | 64 KiB | 110, 36; 81, 53; 119, 47 (the first two include inserts) |
+| 70%, 2 ms | 64 KiB | 133, 20 |
+| 70%, 2 ms | 24 KiB | 130, 17 |
+| 60%, 6 ms | 64 KiB | 96, 42; 113, 16 |
+| 60%, 4 ms | 64 KiB | 99, 55; 106, 28 |
+| **50%, 6 ms (chosen)** | 64 KiB | 101, 10; 84, 14; 83, 16 |
+| 50%, 2 ms | 24 KiB | 93, 9 |
+| 50%, 2 ms, and one late report is enough | 24 KiB | 79, 8 |
+| 35%, 2 ms | 24 KiB | 52, 9 |
+
+A target of 2 ms is better on loopback, but is below the jitter of the test VMs' network, where it would pin every job at the floor.
+For the same reason lag counts from a batch's commit. Counting from its proposal (70b8d23, and the first run above) was taken back.
+
+With three nodes the 8 cores were saturated: inserts ran at 56,000 to 76,000 rows a second with a p99 of 232 to 595 ms, at the old 70%.
+Checkpoints then took half a core on each node.
+
+One phase each of the other jobs, at 55%:
+
+| Job | Rows a second | Transaction p99 |
+|---|---|---|
+| Backfill | 201,000 | 18 ms |
+| Delete | 98,000 | 12 ms |
+| Commits close to 2 MiB | 69,000 | 58 ms; propagation, which includes a mirror's applying of the commit, 45 ms |
+
+**T10's rate is still missed.** Every replica applies a bulk row in 4.5 µs (an overwrite) to 8 µs (a random insert) on one thread, and
+200,000 rows a second in half of a mirror's loop needs 2.5 µs. The next step is to edit the row tree and the index trees on separate threads.

@@ -35,3 +35,4 @@ of the background threads' time but gained no throughput, and it would lengthen 
 
 The target is not reached on this machine: the fastest eighth of any run was 166,000 rows/s. Half of the core loop's time is
 now the engine. The next step would be to apply batches on another thread while the core loop validates against a published view.
+That step, and the replacement of the extraction above, are in [core-loop.md](core-loop.md).

@@ -59,3 +59,13 @@ a range that spans entries, and keeping an applied member change in the pending 
 
 The test failed again when retry grants were added: a grant defers later writes, and the model assumes the order of submission.
 It now lets each conflict's grant expire before it submits more. Its assertions and seeds are unchanged, and it still catches the three faults.
+
+## Key ranges under overload
+
+The weak case above became the limit of the fault test at 27,000 offered transactions a second, 17% of which read a key prefix.
+The pass costs the write rate times the read's age, so a standing queue sustained itself: the leader saved 11,000 to 13,000 a second
+and spent 46% of its core loop in that pass.
+
+`PrefixFilter` keeps the newest revision under each `/`-terminated prefix in a hashed table, and the pass runs only if every prefix
+that encloses the range may have changed. Recording prefixes of every length would need no separator, but about 25 table writes
+for each row on every node. A range inside one segment, such as `devices/a` to `devices/b`, still makes the pass.

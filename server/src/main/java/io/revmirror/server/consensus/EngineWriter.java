@@ -5,8 +5,11 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.disk.DiskTasks;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,19 +46,26 @@ final class EngineWriter {
 
   private final Engine engine;
   private final Executor worker;
-  private final CoreLoop coreLoop;
+  private final Executor coreLoop;
   private final Listener listener;
+  private final Consumer<Throwable> failureHandler;
   private final ArrayDeque<Step> steps = new ArrayDeque<>();
   private long queuedBytes;
   private int barrierCount;
   private boolean isWriting;
   private boolean isClosed;
 
-  EngineWriter(Engine engine, Executor worker, CoreLoop coreLoop, Listener listener) {
+  EngineWriter(
+      Engine engine,
+      Executor worker,
+      Executor coreLoop,
+      Listener listener,
+      Consumer<Throwable> failureHandler) {
     this.engine = engine;
     this.worker = worker;
     this.coreLoop = coreLoop;
     this.listener = listener;
+    this.failureHandler = failureHandler;
   }
 
   /** Queues the next log entry. The caller stops adding while {@link #isBacklogged}. */
@@ -125,16 +135,19 @@ final class EngineWriter {
 
   /** Runs on the worker. */
   private long[] writeGroup(List<Entry> group) {
-    long[] digests = new long[group.size()];
-    for (int index = 0; index < digests.length; index++) {
-      ChangeBatch batch = group.get(index).batch();
-      if (batch != null) {
-        engine.apply(batch);
-      }
-      digests[index] = engine.getWriterView().getDigest();
-    }
+    Deque<Long> stateDigests = new ArrayDeque<>(List.of(engine.getWriterView().getDigest()));
+    engine.applyBatches(
+        group.stream().map(Entry::batch).filter(Objects::nonNull).toList(),
+        view -> stateDigests.add(view.getDigest()));
     engine.publish();
-    return digests;
+    long[] entryDigests = new long[group.size()];
+    for (int index = 0; index < entryDigests.length; index++) {
+      if (group.get(index).batch() != null) {
+        stateDigests.removeFirst();
+      }
+      entryDigests[index] = stateDigests.getFirst();
+    }
+    return entryDigests;
   }
 
   private void completeGroup(long[] digests) {
@@ -147,7 +160,7 @@ final class EngineWriter {
 
   private void handleFailure(Throwable failure) {
     if (!isClosed) {
-      coreLoop.stopNode(failure);
+      failureHandler.accept(failure);
     }
   }
 }

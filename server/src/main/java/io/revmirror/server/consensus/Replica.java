@@ -207,7 +207,8 @@ public final class Replica {
   }
 
   private EngineWriter createEngineWriter(Engine engine) {
-    return new EngineWriter(engine, engineWorker, context.coreLoop(), this::onPublished);
+    return new EngineWriter(
+        engine, engineWorker, context.coreLoop(), this::onPublished, context.coreLoop()::stopNode);
   }
 
   private boolean canRelease(RevisionWaiter waiter) {
