@@ -2,6 +2,7 @@ package io.revmirror.raft.simulation;
 
 import io.revmirror.raft.model.EntryType;
 import io.revmirror.raft.model.LogEntry;
+import io.revmirror.raft.model.LogPosition;
 import io.revmirror.raft.model.Membership;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,7 @@ final class FaultBudget implements Invariant {
   private final List<Membership> memberships = new ArrayList<>();
 
   private long committedIndex = 1;
+  private LogPosition appliedPosition = LogPosition.ZERO;
 
   FaultBudget(Cluster cluster, Membership initial) {
     this.cluster = cluster;
@@ -25,6 +27,11 @@ final class FaultBudget implements Invariant {
 
   Membership getCommittedMembership() {
     return memberships.getFirst();
+  }
+
+  /** Returns the last entry that any node has applied. */
+  LogPosition getAppliedPosition() {
+    return appliedPosition;
   }
 
   void addProposal(Membership membership) {
@@ -45,6 +52,9 @@ final class FaultBudget implements Invariant {
 
   @Override
   public void checkApplied(SimulatedNode node, LogEntry entry) {
+    if (entry.index() > appliedPosition.index()) {
+      appliedPosition = entry.getPosition();
+    }
     if (entry.type() == EntryType.MEMBERSHIP && entry.index() > committedIndex) {
       committedIndex = entry.index();
       Membership committed = Membership.decode(entry.payload());

@@ -1,6 +1,7 @@
 package io.revmirror.raft.simulation;
 
 import io.revmirror.raft.RaftNode;
+import io.revmirror.raft.model.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,6 +19,8 @@ public final class SimulatedNode {
   private boolean dataLost;
   private final List<FormerHost> formerHosts = new ArrayList<>();
   private boolean markerStale;
+  private long maxTermAtMove;
+  private LogPosition appliedPositionAtMove = LogPosition.ZERO;
 
   SimulatedNode(Cluster cluster, int id) {
     this.cluster = cluster;
@@ -54,9 +57,16 @@ public final class SimulatedNode {
   void updateDataLoss() {
     if (!getRaft().isVerified()) {
       markerStale &= storage.marker != null;
-    } else if (!markerStale && !storage.disk.hardState.damaged()) {
+    } else if (!markerStale && hasReachedMove() && !storage.disk.hardState.damaged()) {
       dataLost = false;
     }
+  }
+
+  /**
+   * Returns false if a suspended process has merely completed an admission from before the move.
+   */
+  private boolean hasReachedMove() {
+    return getRaft().getTerm() >= maxTermAtMove && storage.disk.contains(appliedPositionAtMove);
   }
 
   public void start() {
@@ -118,6 +128,8 @@ public final class SimulatedNode {
 
   private void switchHost(SimulatedStorage newStorage, SimulatedDriver newDriver) {
     formerHosts.add(new FormerHost(storage, driver));
+    maxTermAtMove = Math.max(maxTermAtMove, storage.disk.hardState.term());
+    appliedPositionAtMove = cluster.faultBudget.getAppliedPosition();
     storage = newStorage;
     driver = newDriver;
     dataLost = true;
