@@ -1,6 +1,7 @@
 package io.revmirror.protocol.runtime;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -24,7 +25,6 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -129,15 +129,13 @@ final class NettyConnection implements Connection {
   }
 
   void startHelloTimer() {
-    Cancellable timer =
-        loop.schedule(
-            SECONDS.toNanos(HELLO_TIMEOUT_SECONDS),
-            () -> {
-              if (!receivedFrame) {
-                closeWithCause(new IOException("no Hello within " + HELLO_TIMEOUT_SECONDS + " s"));
-              }
-            });
-    channel.closeFuture().addListener(closed -> timer.cancel());
+    scheduleWhileOpen(
+        SECONDS.toNanos(HELLO_TIMEOUT_SECONDS),
+        () -> {
+          if (!receivedFrame) {
+            closeWithCause(new IOException("no Hello within " + HELLO_TIMEOUT_SECONDS + " s"));
+          }
+        });
   }
 
   @Override
@@ -233,6 +231,11 @@ final class NettyConnection implements Connection {
     if (!result.isSuccess()) {
       closeWithCause(result.cause());
     }
+  }
+
+  private void scheduleWhileOpen(long delayNanos, Runnable task) {
+    Cancellable timer = loop.schedule(delayNanos, task);
+    channel.closeFuture().addListener(_ -> timer.cancel());
   }
 
   /** Applies what other threads have requested: queued frames, the read flag and a close. */
@@ -392,14 +395,9 @@ final class NettyConnection implements Connection {
     }
 
     private void closeAtExpiry(long expiryMillis) {
-      var timer =
-          channel
-              .eventLoop()
-              .schedule(
-                  () -> closeWithCause(new SSLException("the remote certificate has expired")),
-                  expiryMillis - System.currentTimeMillis(),
-                  TimeUnit.MILLISECONDS);
-      channel.closeFuture().addListener(_ -> timer.cancel(false));
+      scheduleWhileOpen(
+          MILLISECONDS.toNanos(expiryMillis - System.currentTimeMillis()),
+          () -> closeWithCause(new SSLException("the remote certificate has expired")));
     }
 
     private void openConnection(Identity remoteIdentity) {

@@ -170,6 +170,14 @@ final class StreamFollower implements RpcListener {
     }
   }
 
+  @Override
+  public void onClose(RpcConnection connection) {
+    if (source != null && source.connection().equals(connection)) {
+      abandonSource(source, "the connection closed");
+      connectIfNeeded();
+    }
+  }
+
   private void receiveBatch(RpcConnection connection, ChangeBatch batch) {
     // An earlier batch of the same frame may have ended the subscription.
     if (source == null || !source.connection().equals(connection)) {
@@ -178,14 +186,6 @@ final class StreamFollower implements RpcListener {
     source.monitor().onFrame();
     resetTriedNodes();
     burst.addBatch(batch);
-  }
-
-  @Override
-  public void onClose(RpcConnection connection) {
-    if (source != null && source.connection().equals(connection)) {
-      abandonSource(source, "the connection closed");
-      connectIfNeeded();
-    }
   }
 
   private void onTick() {
