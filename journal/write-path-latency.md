@@ -1,6 +1,6 @@
 # Transaction latency on separate machines
 
-This covers release 0.1.0. [The next round](latency-breakdown.md) took up its open points.
+This covers release 0.1.0. [latency-breakdown.md](latency-breakdown.md) takes up its open points.
 
 ## Problem
 
