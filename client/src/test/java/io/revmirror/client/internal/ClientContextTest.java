@@ -16,10 +16,11 @@ class ClientContextTest {
     ClientContext context =
         new ClientContext(
             /* config= */ null, SystemEnvironment.create(null), /* ownsEnvironment= */ true);
+    CompletableFuture<Boolean> hasStarted = new CompletableFuture<>();
     CompletableFuture<Boolean> ranOnLoop = new CompletableFuture<>();
 
-    context
-        .<String>callOnLoop(
+    CompletableFuture<String> result =
+        context.callOnLoop(
             future -> {
               // Callbacks run in reverse order, so the delay leaves the first one to any helping
               // thread.
@@ -27,8 +28,10 @@ class ClientContextTest {
                   future, (_, _) -> ranOnLoop.complete(context.getLoop().isInEventLoop()));
               Futures.addCallback(future, (_, _) -> LockSupport.parkNanos(DELAY_NANOS));
               context.getLoop().schedule(DELAY_NANOS, () -> future.complete("result"));
-            })
-        .join();
+              hasStarted.complete(true);
+            });
+    hasStarted.join();
+    result.join();
 
     assertThat(ranOnLoop.join()).isTrue();
     context.close();
