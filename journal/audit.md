@@ -173,6 +173,11 @@ A JUnit version passed, but took 177 s on two cores, so it was removed in b445cd
    spelling, adopted the leader's own, closed that connection, and so fell back to the peers'. An IP address beside a DNS name
    would do the same. The client now keeps a connection to a member whatever its spelling (038b9be), and the same seed passed.
 4. **Key-range reads limited the leader to about 13,000 transactions a second.** See [audit-rate.md](audit-rate.md).
+5. **A `StoreClient` stopped committing for good.** Seed 1109 (60 faults at 6,000 a second, commit 0699756) failed the progress
+   check; 16 other seeds passed. A thread that joins a `CompletableFuture` helps to run its other callbacks, so an application
+   thread changed a set that `ReadRouter` confines to the event loop, and every later tick threw. The bug was in 0.1.0.
+   `ClientContext.callOnLoop` now returns a separate future. The client had logged 2,672 errors by then, so any logged error
+   now fails a run.
 
 ## Defects of the test
 

@@ -119,6 +119,7 @@ public final class Fleet implements Closeable {
 
   /** Checks everything recorded so far, after {@link #stopLoad} or {@link #killWorkers}. */
   public void checkHistory(Verdict verdict) throws IOException {
+    LogErrors.findDefects(settings.directory()).forEach(inspector.getHistory()::appendEvent);
     inspector.completeHistory().checkPromises(verdict);
   }
 
