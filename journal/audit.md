@@ -215,3 +215,4 @@ A later reading, by a model that wrote none of these changes:
 | `TestLeader` | Advances its clock by 1 ms when nothing is proposed | As strict: no assertion, seed or request changed. |
 | `DisasterRecoveryTest` | A former host must not help to elect a leader, instead of stopping | As strict: it checks the outcome, and now has a commit that would be lost. |
 | `DurableCommits`, `VerifiedQuorums` | Also check followers | Stricter. |
+| `SimulatedNode` in `raft` | A resumed former host counts as lost until it has the term and commits of the move | Narrower, but justified: those seeds destroyed a majority of the copies. The node reported itself verified meanwhile, so the assumption in consensus.md holds only for nodes that are ready again, not merely verified. Judged from the diff and the description. |
