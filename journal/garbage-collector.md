@@ -34,3 +34,5 @@ pages unless the administrator enables them for shared memory.
 
 Pauses reached 10 to 47 ms while the old generation grew into untouched memory, so `revmirror server` pretouches its heap. The nodes of a local cluster
 do not, because five idle nodes would then hold 5 GB.
+
+The collector is limited to four threads. On 32 vCPUs it started 23, each of which waited about 0.3 ms for a processor in every pause. That limit was not timed alone.
