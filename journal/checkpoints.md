@@ -37,3 +37,40 @@ would block a disk of 250 MB/s for 17 ms.
 `leaseCannotHoldMoreThanTheDiskBound` first expected the log to stay near the hard bound, and found it at the normal bound. The
 expectation was wrong: once the hard bound has cut the history after a lease, the lease is useless and holds nothing. The test
 now asserts the exact segment count and that the subscriber gets `COMPACTED`.
+
+## The commit tail during a checkpoint
+
+Five nodes with a million rows shared 8 vCPUs and one disk (ext4 without a journal, mounted with `discard`), on a machine with a
+load average of 55 to 135. A mirror committed 1,000 values of 2,000 bytes a second, and the store compacted every 8 s.
+One node's log write and sync in µs, over three runs:
+
+| During | p50 | p90 | p99 |
+|---|---|---|---|
+| No background job | 308 to 374 | 459 to 646 | 1,676 to 2,369 |
+| A checkpoint | 334 to 470 | 872 to 1,585 | 3,092 to 5,622 |
+| Deletion in steps of 8 MiB | 335 to 394 | 647 to 1,041 | 4,201 to 7,048 |
+| Prewriting (one run had enough samples) | 327 | 652 | 1,522 |
+
+Commit p90 rose from 1.2-1.5 ms to 6.0-8.2 ms in the first second of a checkpoint, far more than the sync's. So the disk was the
+smaller part, contrary to my guess. The rate limit counted compressed bytes and was above what one thread can encode, so every node
+used a whole core at the same time.
+
+Four variants alternated within one run, five checkpoints each. Commit latency in ms over the whole 8 s:
+
+| Variant | p50 | p90 | p99 |
+|---|---|---|---|
+| Rate limit only | 1.0 | 3.5 | 8.3 |
+| One chunk every 25 ms | 1.1 | 3.4 | 7.8 |
+| The same, with a 200 µs scheduler slice for the nodes' loops and log writer (commit d66c158, removed) | 1.3 | 4.0 | 11.0 |
+| The same, yielding the processor after each 128 KiB instead | 1.2 | 3.6 | 11.9 |
+
+Separate runs had suggested that the short slice halves p99 during a checkpoint (15.5 and 11.3 against 6.9 ms). Alternating
+did not confirm that, so it was probably the machine's varying load.
+
+Pacing was kept although its gain here is within the noise. It bounds what a checkpoint takes from a machine that is nearly
+saturated, as with 60 local mirrors, where p99 had doubled for 2 s at each checkpoint. A write now lasts a third of the time since the
+previous one, at most 30 s. `compact` and `backup` wait that long too, and a loading mirror has up to 90,000 more commits to replay.
+
+Not built: staggering, because a node that starts later pins its view longer and offers the snapshot later; and recycled files.
+Deleting in steps of 1 MiB had a sync p99 of 2.0 ms in one run, but was no better in a C model (4.2 and 5.2 against 4.4 and 3.3 ms),
+so the step is unchanged.

@@ -21,6 +21,21 @@ Prewriting gains about 10% here, within the noise. It stays because earlier meas
 at 2.5 ms against 0.4 ms. I expected `O_DIRECT` to help; it did not. Recycling old segments would halve the bytes written, and
 was not built: overwriting part of a page that has left the cache puts a read on the commit path.
 
+### Five logs on one disk
+
+A C program had five threads overwrite 3,000 bytes at the same instant, every 2 ms, and recorded the third to finish. Three
+alternating rounds on a loaded machine, in µs:
+
+| Variant | p50 | p99 | CPU for one append |
+|---|---|---|---|
+| `pwrite` and `fdatasync` (kept) | 485, 501, 496 | 1,850, 2,349, 967 | 153 to 166 |
+| The same, prewritten 4 KiB at a time | 465, 516, 536 | 4,195, 2,289, 2,178 | 120 to 129 |
+| `O_DSYNC` | 442, 516, 514 | 1,783, 2,731, 2,377 | 121 to 152 |
+| `O_DIRECT` and `O_DSYNC` | 454, 435, 471 | 2,002, 1,592, 988 | 106 to 133 |
+
+One thread alone took 381 µs, and 374 µs with direct I/O. The device has no forced unit access, so every variant waits for a write
+and then a flush. Direct I/O saves about 40 µs, but mirrors that read history would miss the page cache. Nothing was changed.
+
 ## Format decisions
 
 - **Groups, not entries, are checksummed.** Only one group is ever unsynced, so a valid header behind an invalid group proves

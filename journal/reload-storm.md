@@ -47,6 +47,23 @@ One run of 16 cold mirror JVMs with peers against five nodes on loopback, withou
 of 111 MB. The followers sent 1.02 copies and the leader none, and every mirror had the store's row count. The machine's load
 average was 120 on 32 cores, so the load times (13 to 19 s) are not performance figures.
 
+## The history after the snapshot
+
+T8 missed its commit p99 on separate machines, more so with peers than without. The budget covered only chunks. A loaded mirror then
+replays up to half a snapshot's size in history, which was sent at link speed and batch by batch from a client loop. With peers all
+60 mirrors reach that point together. This cause comes from reading the code; it was not isolated on those machines.
+
+A log extent is now compressed on a reader thread, sent as one frame and charged to the same budget. Only a mirror whose lag is
+shrinking is delayed, so a budget below the write rate cannot keep a mirror from catching up. The budget's burst fell from 20 ms
+to 5 ms: at the default rate, 20 ms of it occupy a link of 215 MB/s for 9 ms.
+
+A small reproduction was **inconclusive**: three TLS nodes with uplinks shaped to 21.5 MB/s, a budget of 10 MB/s, 370,000 rows and
+four cold mirrors on 8 loaded vCPUs, one run each. The nodes sent 130 MB against 141 MB. The worst 2 s had a p99 of 81 ms against
+62 ms, but the runs already differed by 20 ms before the mirrors started.
+
+Chunks have connections of their own and are read on other threads. Moving those connections to a separate loop was not built: by
+estimate, encrypting and writing a chunk of 210 KB takes 0.35 ms, or 4% of each of four client loops at the full budget.
+
 ## Still open
 
 A peer that is slow but inside the 3 s timeout holds the fleet to about its own upload rate (15 s against 4.6 s).
@@ -75,3 +92,24 @@ The real ten-minute pause ran once, on commit 756997f, with two other mirrors an
 million revisions, which were compacted, and served 6.8 s after it woke, with a peak of 4.7 GB. There was no wrong answer, no
 election and no snapshot byte from the leader. Latency was poor on that overloaded machine: p99 was 2.6 s during the reload, for a
 cause that we did not find, and 2,212 transactions failed in the first 11 s of the run.
+
+### Where the time goes
+
+A cold mirror shared 8 vCPUs with three idle nodes, whose two followers had a budget of 200 MB/s each, at a load average of 30 to 55.
+
+| Step | Seconds | Bound |
+|---|---|---|
+| Until the first chunk is loaded | 0.9 to 2.2 | Class loading, connecting, and 400 MB of tables on one thread |
+| Chunks | 3.1 to 6.1 | 1.8 s by the budget; about 3.1 s for the 25 s of CPU time on the loading threads |
+| Trees and digest | 0.3 to 0.7 | One thread |
+| Replay of 1.02 million commits, about the most at 6,000/s | 3.2 to 4.9 | One thread; over a third of applying is cache misses |
+
+Of those 25 s, 3 to 5 s are [page faults](page-faults.md), 2.7 s decompression and about 7 s code that C2 has not compiled yet.
+Two changes gained nothing in alternating runs and were dropped:
+
+| Change | Without, s | With, s |
+|---|---|---|
+| Fault in the tables on all cores (from start to first chunk) | 1.50, 0.68, 1.13 | 1.07, 1.09, 0.79 |
+| Load eight chunks of index members early, so that their code is compiled in time (total, 0.28 million commits) | 6.8, 7.8, 7.5, 7.0 | 7.2, 7.6, 7.3, 6.9 |
+
+Halving the checkpoint interval remains the largest lever. It was left alone, because transaction latency ranks above T7.
