@@ -1,7 +1,5 @@
 package io.revmirror.server.consensus;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
@@ -15,10 +13,7 @@ import io.revmirror.server.snapshot.LoadedCheckpoint;
 import io.revmirror.server.state.BatchMark;
 import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.storage.NodeStorage;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,9 +27,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Replica {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
-  private static final long WAIT_TIMEOUT_NANOS = SECONDS.toNanos(2);
-
-  private record RevisionWaiter(long revision, long deadlineNanos, Runnable callback) {}
 
   private final NodeContext context;
   private final RaftNode raft;
@@ -43,8 +35,7 @@ public final class Replica {
   private final WorkerPool engineWorker;
   private final Runnable drainScheduler;
   private final RowHistory rowHistory = new RowHistory();
-  private final Queue<RevisionWaiter> revisionWaiters =
-      new PriorityQueue<>(Comparator.comparingLong(RevisionWaiter::revision));
+  private final RevisionWaiters revisionWaiters;
   private volatile ReplicatedState state;
   private EngineWriter engineWriter;
   private long appliedIndex;
@@ -61,6 +52,8 @@ public final class Replica {
     this.raft = raft;
     this.storage = storage;
     this.drainScheduler = drainScheduler;
+    revisionWaiters =
+        new RevisionWaiters(() -> getState().getEngine().getRevision(), context::getNanoTime);
     digestMonitor = new DigestMonitor(context.getNodeId());
     engineWorker =
         context.environment().createWorkerPool("node-" + context.getNodeId() + "-engine", 1);
@@ -91,8 +84,7 @@ public final class Replica {
 
   /** Runs {@code callback} once {@code revision} is published, or after a timeout. */
   public void waitForRevision(long revision, Runnable callback) {
-    revisionWaiters.add(
-        new RevisionWaiter(revision, context.getNanoTime() + WAIT_TIMEOUT_NANOS, callback));
+    revisionWaiters.addWaiter(revision, callback);
     releaseWaiters();
   }
 
@@ -160,7 +152,7 @@ public final class Replica {
 
   private void applyBatch(ChangeBatch batch, Consumer<ChangeBatch> onApplied) {
     BatchMark mark = state.apply(batch);
-    storage.getFeed().publish(batch);
+    storage.getFeed().appendBatch(batch);
     engineWriter.addEntry(batch);
     onApplied.accept(batch);
     if (mark != BatchMark.NONE) {
@@ -198,9 +190,7 @@ public final class Replica {
   }
 
   private void releaseWaiters() {
-    while (!revisionWaiters.isEmpty() && canRelease(revisionWaiters.element())) {
-      revisionWaiters.remove().callback().run();
-    }
+    revisionWaiters.releaseWaiters();
     if (!revisionWaiters.isEmpty()) {
       engineWriter.flush();
     }
@@ -209,11 +199,6 @@ public final class Replica {
   private EngineWriter createEngineWriter(Engine engine) {
     return new EngineWriter(
         engine, engineWorker, context.coreLoop(), this::onPublished, context.coreLoop()::stopNode);
-  }
-
-  private boolean canRelease(RevisionWaiter waiter) {
-    return waiter.revision() <= state.getEngine().getRevision()
-        || context.getNanoTime() - waiter.deadlineNanos() >= 0;
   }
 
   private ReplicatedState restoreState(LoadedCheckpoint checkpoint) {

@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The applied batches of this node, for subscribers and for scans.
  *
- * <p>The core loop publishes a batch once and never waits for a subscriber; subscribers pull on
- * their own loops. Every batch after {@code storedRevision} is in the log or on its way there, and
- * the newest are also in memory. Methods that change the feed belong to the core loop.
+ * <p>The core loop appends a batch once and never waits for a subscriber; subscribers pull on their
+ * own loops. Every batch after {@code storedRevision} is in the log or on its way there, and the
+ * newest are also in memory. Methods that change the feed belong to the core loop.
  */
 public final class ChangeFeed implements History {
   private record Head(long revision, long historyHash) {}
@@ -67,8 +67,8 @@ public final class ChangeFeed implements History {
     startAt(revision, historyHash, revision);
   }
 
-  /** Publishes an applied batch whose log write has been submitted. */
-  public void publish(ChangeBatch batch) {
+  /** Appends an applied batch whose log write has been submitted. */
+  public void appendBatch(ChangeBatch batch) {
     if (batch.hasCommits()) {
       recentBatches.addBatch(batch);
       advanceHead(batch.getRevision(), batch.getHistoryHash());

@@ -10,10 +10,10 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * The subscriptions of one loop. However many batches are published, it has one queued task.
+ * The subscriptions of one loop. However many batches are appended, it has one queued task.
  *
  * <p>A delivery costs a system call here and a thread wake-up in the mirror, whatever its size. So
- * after a delivery to all subscribers, batches coalesce for a few milliseconds, except for the
+ * after a delivery to all subscribers, batches coalesce for a short interval, except for the
  * subscribers that wait for them. The first batch after an idle interval goes to all at once.
  */
 final class SubscriberGroup {

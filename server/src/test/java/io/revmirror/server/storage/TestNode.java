@@ -133,7 +133,7 @@ final class TestNode implements StorageListener, AutoCloseable {
     for (ChangeBatch batch : history.getBatches(getRevision(), revision)) {
       engine.apply(batch);
       engine.publish();
-      storage.getFeed().publish(batch);
+      storage.getFeed().appendBatch(batch);
     }
   }
 
