@@ -15,7 +15,7 @@ show orders of magnitude only. Options without a figure were rejected by reasoni
 |---|---|
 | Simulate below Netty (embedded channels) | Covers framing, but every seed would pay for pipelines and pooled buffers. |
 | gRPC | Its threads and timers cannot be simulated, and it is a large dependency for the client. |
-| `Environment` with message-level connections | Chosen. The simulation still encodes and decodes every frame; only `NettyConnection` and its helpers are outside it, and they have socket tests. |
+| `Environment` with message-level connections | Chosen. The simulation still encodes and decodes every frame; only `NettyConnection` and its supporting classes are outside it, and they have socket tests. |
 
 ## Sending
 
