@@ -97,8 +97,9 @@ A step took 1 to 2 ms, so neither the leader nor the commit latency was the limi
    of the cursor, and the build's turn indexed 384. With two writers, a build need never end.
 
 A step now costs 64 bytes a row, less than any write, and a build gets as many bytes as all large commits together. The floor is
-2 MiB/s. `IndexBackfillTest` has the case. With the same seed at 692bb96, which also has other changes, 16 builds of up to 114,000 rows
+2 MiB/s. `IndexBackfillTest` has the case, which fails on the old scheduler. With the same seed at 692bb96, which also has other changes, 16 builds of up to 114,000 rows
 took 0.2 to 4.3 s. The one that ran at the floor indexed 28,000 rows a second. No bulk job ended with an unknown outcome, against 10 and 11 before.
+Seed 382 then passed with 5 s outside its faults.
 
 Rejected by reasoning: a floor in proportion to the transactions' bytes would double the load of mirrors that already lag, and a floor
 of 4 MiB/s is more than a follower with 75 mirrors can send to each.
