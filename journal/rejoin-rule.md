@@ -136,5 +136,7 @@ Seeds 0 to 49,999 of both simulations found two, and two more once the fixes had
 | 40254, faults during elections | A commit without a verified majority | A follower acknowledged index 50 while recovering and 44 once verified; the leader kept the maximum. The entries were synced, so nothing was lost. The leader now resets the match index at verification. |
 | 7969 and 47218, random faults | Verified too early; a commit without a synced majority | The harness. A suspended process completed an admission from an earlier term, and was counted as having its data again. In the first seed the harness then wiped the other of two disks. A former host now counts as lost until it has the term and the commits of the time of the move. No invariant changed. |
 
+Those 50,000 seeds of both simulations then passed.
+
 Ten faults were planted in this change and in [the sync notices](peer-acknowledgements.md). Scenarios caught nine, and the default
 simulation seeds four. The tenth, a leader that misses that a follower is recovering again, has a scenario now.
