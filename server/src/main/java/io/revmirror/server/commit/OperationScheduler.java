@@ -10,12 +10,14 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when each operation runs and when the open batch is proposed. One loop task runs one
  * large operation, if the {@link BulkPacer} and the {@link BulkWindow} allow it, and then the
  * waiting small operations up to a time budget. Neither kind can therefore starve the other.
+ * Priority operations precede both, which the {@link RetryScheduler} relies on.
  */
 final class OperationScheduler {
   /** The validation time of one loop task, after which Raft messages get their turn. */
@@ -140,20 +142,26 @@ final class OperationScheduler {
 
   private void runTask() {
     long clockMillis = sessions.advanceClock();
-    if (isActive() && findLargeDelayNanos() == 0) {
+    executeSmallOperationsWhile(() -> !priorityOperations.isEmpty());
+    if (isActive() && priorityOperations.isEmpty() && findLargeDelayNanos() == 0) {
       executeLargeOperation();
     }
-    long startNanos = environment.nanoTime();
-    while (isActive()
-        && canExecuteSmall()
-        && environment.nanoTime() - startNanos < MAX_TASK_NANOS) {
-      executeSmallOperation(startNanos);
-    }
+    executeSmallOperationsWhile(() -> true);
     if (isActive() && batcher.findProposalDelayNanos() == 0) {
       batcher.proposeOpenBatch(clockMillis);
     }
     isTaskScheduled = false;
     scheduleTask();
+  }
+
+  private void executeSmallOperationsWhile(BooleanSupplier condition) {
+    long startNanos = environment.nanoTime();
+    while (isActive()
+        && condition.getAsBoolean()
+        && canExecuteSmall()
+        && environment.nanoTime() - startNanos < MAX_TASK_NANOS) {
+      executeSmallOperation(startNanos);
+    }
   }
 
   private void executeLargeOperation() {

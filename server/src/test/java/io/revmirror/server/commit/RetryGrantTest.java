@@ -85,6 +85,24 @@ class RetryGrantTest {
   }
 
   @Test
+  void largeWriteThatIsQueuedWhenAGrantExpiresCommitsAfterTheDeferredWrites() {
+    submitConflicts(1);
+    var deferredWrite = addDevice(session.beginTransaction()).submit();
+    leader.getPipeline().setPaused(true);
+    var largeWrite =
+        addDevice(session.beginTransaction())
+            .putRow("padding", "x".repeat(BulkPacer.MIN_PACED_BYTES))
+            .submit();
+
+    leader.advanceTime(Duration.ofSeconds(1));
+    leader.getPipeline().setPaused(false);
+    leader.commitAll();
+
+    long revision = ((Committed) deferredWrite.resultNow()).revision();
+    assertThat(largeWrite).isCompletedWithValue(new Committed(revision + 1));
+  }
+
+  @Test
   void grantDoesNotSkipValidation() {
     Conflict conflict = (Conflict) submitConflicts(1).getFirst().resultNow();
     addDevice(session.beginTransactionAt(staleRevision).readEntry(byOwner, "acme"))
