@@ -23,7 +23,7 @@ final class OutcomeTable {
     return size;
   }
 
-  Outcome getOutcome(int index) {
+  private Outcome getOutcome(int index) {
     int offset = index * FIELD_COUNT;
     return new Outcome(fields[offset], fields[offset + 1], fields[offset + 2]);
   }
@@ -50,16 +50,6 @@ final class OutcomeTable {
     fields[offset] = outcome.sequence();
     fields[offset + 1] = outcome.revision();
     fields[offset + 2] = outcome.clockMillis();
-  }
-
-  @Nullable Outcome removeOutcome(long sequence) {
-    int index = findIndex(sequence);
-    if (index < 0) {
-      return null;
-    }
-    Outcome outcome = getOutcome(index);
-    moveTail(index + 1, index);
-    return outcome;
   }
 
   void removeThrough(long sequence) {

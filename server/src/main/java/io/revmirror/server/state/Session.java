@@ -2,6 +2,7 @@ package io.revmirror.server.state;
 
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +40,10 @@ public final class Session {
   }
 
   private final OutcomeTable outcomes = new OutcomeTable();
-  private final OutcomeTable retainedOutcomes = new OutcomeTable();
+
+  /** A tree, because a request may list thousands of sequences in any order. */
+  private final TreeMap<Long, Outcome> retainedOutcomes = new TreeMap<>();
+
   private final long id;
   private final long scopeId;
   private final long openRevision;
@@ -64,7 +68,9 @@ public final class Session {
     session.lastNoOpSequence = reader.readVarLong();
     session.lastActiveMillis = reader.readVarLong();
     reader.readList(Outcome::readFrom).forEach(session.outcomes::putOutcome);
-    reader.readList(Outcome::readFrom).forEach(session.retainedOutcomes::putOutcome);
+    for (Outcome outcome : reader.readList(Outcome::readFrom)) {
+      session.retainedOutcomes.put(outcome.sequence(), outcome);
+    }
     return session;
   }
 
@@ -76,7 +82,7 @@ public final class Session {
         .writeVarLong(lastCommitRevision);
     writer.writeVarLong(watermark).writeVarLong(lastNoOpSequence).writeVarLong(lastActiveMillis);
     writer.writeList(outcomes.listOutcomes(), Outcome::writeTo);
-    writer.writeList(retainedOutcomes.listOutcomes(), Outcome::writeTo);
+    writer.writeList(retainedOutcomes.values(), Outcome::writeTo);
   }
 
   public long getId() {
@@ -85,17 +91,16 @@ public final class Session {
 
   public @Nullable Outcome findOutcome(long sequence) {
     Outcome outcome = outcomes.findOutcome(sequence);
-    return outcome != null ? outcome : retainedOutcomes.findOutcome(sequence);
+    return outcome != null ? outcome : retainedOutcomes.get(sequence);
   }
 
   public boolean isRetained(long sequence) {
-    return retainedOutcomes.findOutcome(sequence) != null;
+    return retainedOutcomes.containsKey(sequence);
   }
 
   /** Returns whether no outcome can be added until the client raises its watermark. */
   public boolean isFull() {
-    return outcomes.getSize() >= MAX_OUTCOME_COUNT
-        || retainedOutcomes.getSize() > MAX_OUTCOME_COUNT;
+    return outcomes.getSize() >= MAX_OUTCOME_COUNT || retainedOutcomes.size() > MAX_OUTCOME_COUNT;
   }
 
   /** Returns a hash of the access rights of the client that opened the session. */
@@ -143,29 +148,25 @@ public final class Session {
     recordOutcome(sequence, 0);
   }
 
+  /** The original stays until the watermark passes it: each removal would shift the array. */
   void retainOutcome(long sequence) {
-    Outcome outcome = outcomes.removeOutcome(sequence);
+    Outcome outcome = outcomes.findOutcome(sequence);
     long revision = outcome != null ? outcome.revision() : 0;
-    retainedOutcomes.putOutcome(new Outcome(sequence, revision, lastActiveMillis));
+    retainedOutcomes.put(sequence, new Outcome(sequence, revision, lastActiveMillis));
   }
 
   void raiseWatermark(long sequence) {
     watermark = sequence;
     outcomes.removeThrough(sequence);
-    int expiredCount = 0;
-    while (expiredCount < retainedOutcomes.getSize() && isExpired(expiredCount)) {
-      expiredCount++;
-    }
-    if (expiredCount > 0) {
-      retainedOutcomes.removeThrough(retainedOutcomes.getOutcome(expiredCount - 1).sequence());
+    while (!retainedOutcomes.isEmpty() && isExpired(retainedOutcomes.firstEntry().getValue())) {
+      retainedOutcomes.pollFirstEntry();
     }
   }
 
-  private boolean isExpired(int retainedIndex) {
-    Outcome retained = retainedOutcomes.getOutcome(retainedIndex);
+  private boolean isExpired(Outcome retained) {
     return retained.sequence() <= watermark
         && (lastActiveMillis - retained.clockMillis() > SessionTable.RETENTION_MILLIS
-            || retainedOutcomes.getSize() - retainedIndex > MAX_OUTCOME_COUNT);
+            || retainedOutcomes.size() > MAX_OUTCOME_COUNT);
   }
 
   private void recordOutcome(long sequence, long revision) {

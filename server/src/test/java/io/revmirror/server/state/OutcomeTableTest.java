@@ -20,10 +20,6 @@ class OutcomeTableTest {
         if (random.nextInt(400) == 0) {
           table.removeThrough(sequence);
           expected.headMap(sequence, true).clear();
-        } else if (random.nextInt(4) == 0) {
-          assertThat(table.removeOutcome(sequence))
-              .as("seed %d", seed)
-              .isEqualTo(expected.remove(sequence));
         } else {
           Outcome outcome = new Outcome(sequence, step, random.nextLong());
           assertThat(table.findOutcome(sequence))
