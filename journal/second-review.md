@@ -40,7 +40,7 @@ would also lock out every running 0.1.0 mirror during the upgrade. The changelog
 | Finding | Action |
 |---|---|
 | `operations.md` described only a rolling upgrade, which the two versions refuse | It links to the steps in the changelog. |
-| The changelog lacked two fixes, the new `OVERLOADED` case, and the changes to the heap, the bandwidth budget and checkpoints | Added |
+| The changelog lacked four fixes, the new `OVERLOADED` case, and the changes to the heap, the bandwidth budget and checkpoints | Added |
 | Operators were not told of the resident 1 GiB heap or the polling thread; the wire format lacked compressed frames | Added |
 | `simulation.md` reported a run on a commit before the release | Removed; [simulation.md](simulation.md) has it. |
 
