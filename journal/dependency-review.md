@@ -81,4 +81,3 @@ Maven Central's cache had no sources for Netty's epoll module, so the bytecode o
 ### Limits that remain
 
 - An etcd write transaction that names a future revision in a range waits 2 s before it runs.
-- A system call filter that kills on `sched_setattr`, instead of returning an error, ends the process.
