@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.FieldSource;
  * archive.
  */
 class CompatibilityTest {
-  static final List<String> VERSIONS = List.of("0.1.0");
+  static final List<String> VERSIONS = List.of("0.1.0", "0.2.0");
 
   @TempDir Path directory;
 
