@@ -99,7 +99,7 @@ unsynced writes. All 486,118 saved transactions and 82,000 saved bulk rows survi
 The nodes closed 7,321 client connections on a truncated message. The likely cause is that the clients ran an older build,
 whose `MirrorProgress` message lacks a field. The mirrors therefore also reconnected throughout this run.
 
-## The final audit
+## The final audit of 0.1.0
 
 Commit 118706f ran with new seeds, one on each of twelve 8-core VMs: seeds 369-378 with 60 faults at 6,000 offered
 transactions a second, and 379-380 with 30 faults at 15,000. That gave 660 faults and 3,995,952 commits, about 2,000 a
@@ -156,6 +156,98 @@ its own, where its proxies listen. That also exposed product finding 3.
 | 2 | 4 | 300 | 40, with 4 replacements, 9 restores and 1 former host | 47,227 | Passed: 1,193 unique, 54 backup and 630 access checks |
 
 A JUnit version passed, but took 177 s on two cores, so it was removed in b445cd9. `bin/test` covers only the new checks, in `HistoryTest`.
+
+## The final audit of 0.2.0
+
+A model that wrote neither the product nor the test audited commit 926eec4 with new seeds. Each seed ran once, and all passed.
+
+### Under load
+
+```sh
+R="--mirrors 8 --etcd-writers 2 --key-space-scale 20 --optimize-clients"
+bin/fault-test --seed 1001 --faults 48 --rate 7000 $R --fault-delay-seconds 10 --tls --operations --unique-percent 2  # and 1003
+bin/fault-test --seed 1002 --faults 16 --rate 24000 $R --fault-delay-seconds 20 --no-clock-steps                      # and 1004
+```
+
+Nodes, proxies and clients shared one 32-core machine. Seed 1001 also shared it with a run of the test suite.
+
+| Seed | Faults | Saved transactions | Mean saved per second | The same, in the second before a fault | Ambiguous attempts | `OVERLOADED` |
+|---|---|---|---|---|---|---|
+| 1001 | 48 | 1,613,261 | 6,056 | 6,866 | 4,019 | 423 |
+| 1003 | 48 | 1,673,155 | 6,240 | 7,022 | 6,267 | 315 |
+| 1002 | 16 | 1,965,223 | 13,091 | 15,439 | 5,335 | 160,810 |
+| 1004 | 16 | 2,648,696 | 17,589 | 19,266 | 607 | 63,024 |
+
+[Promises](#promises) maps the manual's statements to these checks.
+
+| Promise | Checks in 1001 and 1003 | Checks in 1002 and 1004 | Violations |
+|---|---|---|---|
+| P1 Durable | 7,481,520 | 10,690,144 | 0 |
+| P2 Resolvable | 20,852 | 12,044 | 0 |
+| P3 Serializable | 8,081,759 | 10,848,966 | 0 |
+| P4 One revision | 9,191,825 | 9,253,583 | 0 |
+| P5 Monotonic | 2,886,426 | 2,331,212 | 0 |
+| P6 Own commits | 2,886,716 | 2,335,360 | 0 |
+| P7 Fresh reads | 870,785 | 869,714 | 0 |
+| P8 Bounded staleness | 2,088,212 | 1,506,325 | 0 |
+| P9 No queueing | 172,592 | 592,347 | 0 |
+| Notifications | 633,981 | 886,547 | 0 |
+| Unique indexes | 16,148 | Not run | 0 |
+| Backups | 24 | Not run | 0 |
+| Access control | 450 | Not run | 0 |
+
+These four runs had 6 replacements of a member and 4 restores. They drew 29 of the 33 fault types, but not `REBOOT_ALL_NODES`,
+`PAUSE_MAJORITY`, `ISOLATE_LEADER_WITH_MIRROR` or `FORMER_HOST_JOINS_MINORITY`.
+
+### Direct tests
+
+For these statements the audit found no test, or none on real processes. Scripts tested them on the same commit: five TLS nodes
+with 100,000 rows through the command line, and three embedded nodes for the last two rows. The load was one mirror that
+incremented two counters in each commit. The scripts are not in the repository, so they guard against no regression.
+
+| Source | Promise | Result |
+|---|---|---|
+| CHANGELOG.md | The upgrade from 0.1.0 | A running 0.1.0 mirror resumed, and its counter equaled its saved commits. A new mirror was `NOT_READY` before, and served afterward. |
+| operations.md, CHANGELOG.md | A restore on five nodes, also by 0.1.0 | All 100,012 rows and their revisions were equal in both versions, and `verify` passed. A running mirror followed the first restore. |
+| guarantees.md | A corrupt disk costs no data | Four nodes in turn were killed and damaged: a flipped bit in each log segment, in the checkpoint or in every file, or truncated segments. Each rejoined and passed `verify`. All 3,351 increments were kept. |
+| security.md | Replacing the authority | No commit was refused or lost in 15 node restarts. The old certificate worked until the last step, and then failed. |
+| import-export.md | An export has one revision while commits continue | The counters, at the first and the last key, were equal in five exports. |
+| concepts.md | 16 fields, depth 64, 256 count guards, 256 indexes, a commit limit of 8 MiB | Accepted at the limit (for commits, just below it). Beyond it, refused with the documented code and no new revision. |
+| concepts.md | 100,000 reads in a transaction | Accepted; one more gave `LIMIT_EXCEEDED`. |
+| guarantees.md | 65,536 sessions, and then `OUTCOME_EXPIRED`, never a guess | At that count, the oldest id resolved after a compaction and a restart of all nodes. With one more session it expired, and its client could still commit. |
+
+### Known faults
+
+None loses data or gives a wrong result, and none was fixed.
+
+- Closing a client while it connects can make Netty log the error "Failed to submit a listener notification task", from
+  `NettyNetwork.connectChannel`. It happened 5 times with 65,536 clients.
+- A certificate of a withdrawn authority gets the retryable `NO_QUORUM` instead of `UNAUTHENTICATED`. The message does name
+  the certificate as a possible cause.
+- In seed 1001, 342 etcd calls with a valid certificate got `UNAUTHENTICATED`. Each call checks the validity period, and
+  certificates are backdated by one day, so a clock step of two days back would explain it. That is inferred: a run that
+  passes deletes its histories.
+
+### Not covered
+
+The test suite, but no recorded history, covers the second table under [Promises](#promises), and these:
+
+| Promise | Covered by |
+|---|---|
+| Outcomes are kept for 24 hours | `CommitOutcomeTest`, on simulated time |
+| A typed `put` keeps unknown members | `JsonCodecTest`, `TransactionTest` |
+| A value that an index cannot interpret, or a key or value past its limit, is rejected whole | `InvalidCommitTest`, `IndexKeyExtractorTest` |
+| Retry order on hot entries, the overload rule and bulk pacing | `RetryGrantTest`, `OverloadTest`, `BulkPacerTest` |
+| Snapshot leases, bandwidth budgets and faulty peers | `RetentionTest`, `SnapshotTransferTest`, `ReloadStormTest` |
+| A diverging node stops, and a diverging mirror reloads | `DigestMonitorTest`, `MirrorTest` |
+| Metrics and health checks | `MonitoringServerTest` |
+
+The audit has no evidence for:
+
+- Faults near capacity together with TLS, membership changes or clock steps.
+- Recorded histories with 20 million rows, 60 mirrors or more than a few minutes on one cluster.
+- Physical power losses, and disks that are really full.
+- The systemd deployment, and the etcd API's limit of 10,000 watchers.
 
 ## Findings in the product
 
@@ -216,3 +308,10 @@ A later reading, by a model that wrote none of these changes:
 | `DisasterRecoveryTest` | A former host must not help to elect a leader, instead of stopping | As strict: it checks the outcome, and now has a commit that would be lost. |
 | `DurableCommits`, `VerifiedQuorums` | Also check followers | Stricter. |
 | `SimulatedNode` in `raft` | A resumed former host counts as lost until it has the term and commits of the move | Narrower, but justified: those seeds destroyed a majority of the copies. The node reported itself verified meanwhile, so the assumption in consensus.md holds only for nodes that are ready again, not merely verified. Judged from the diff and the description. |
+
+A third reading, for the final audit of 0.2.0:
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ProxiedCluster` | A hosts file for each node leads to its proxies | As strict: each ordered pair of nodes still has its own proxy. If name resolution ever ignored that file, nodes would bypass the proxies, and no check asserts otherwise directly. In seed 1001, `ss` showed that every outbound connection of the four running nodes went to that node's own proxy address. |
+| `ForbiddenRequests` | Expects `INDEX_NOT_FOUND` for an unreadable index | As strict: the index exists throughout, and a result or another rejection fails the run. The client raises that code itself, so this shows only that the node hides the index. `AccessControlTest` sends the scan and the count with the index's id, and requires a denial. |
