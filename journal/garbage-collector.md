@@ -32,7 +32,18 @@ G1. It had the lower p99 on 12 of the 17 VMs, and it alone kept up at the higher
 on those VMs, about once a second at 6,000 transactions a second, which is under 1% of the time. ZGC pays for barriers on every load, and gets no huge
 pages unless the administrator enables them for shared memory.
 
-Pauses reached 10 to 47 ms while the old generation grew into untouched memory, so `revmirror server` pretouches its heap. The nodes of a local cluster
-do not, because five idle nodes would then hold 5 GB.
-
 The collector is limited to four threads. On 32 vCPUs it started 23, each of which waited about 0.3 ms for a processor in every pause. That limit was not timed alone.
+
+## Pretouching was a mistake
+
+Pauses reached 10 to 47 ms while the old generation grew into untouched memory, so `revmirror server` got `AlwaysPreTouch`. At full size and 25,000 transactions
+a second, the leader then changed three times in 3 s without a fault, and the first leader's heap had grown from 1 to 4 GB. No collector log was kept, but a small
+program with the same options showed a sufficient cause: G1 doubles the heap when pauses exceed a few percent of the time, and pretouches inside the pause.
+
+| Options | Longest pause of that program | Heap at the end |
+|---|---|---|
+| Pretouched | 974 ms | 3 GB or more |
+| Not pretouched, with a tenth of the survivors | 57 ms | 4 GB |
+| The same with `GCTimeRatio=1` (chosen) | 11 ms | 1 GB |
+
+The young generation is fixed, so that growth never shortened anything. A fixed, pretouched heap of 4 GB was rejected because it would not start on a small machine.
