@@ -43,8 +43,6 @@ bin/revmirror bench fleet $OPTIONS --rate 3000,4000,6000,7000,8000
 bin/revmirror bench fleet $OPTIONS --rate 1000,500,750,1000 --target etcd
 ```
 
-![Transaction p99 against load](../docs/images/local-latency.svg)
-
 | System | Rate | p99 of the three runs (ms) | Pilot's p99 (ms) |
 |---|---|---|---|
 | Revmirror | first phase: 3,000 (pilot 2,000) | 31.0 / 24.1 / 25.1 | 23.9 |
@@ -60,7 +58,7 @@ bin/revmirror bench fleet $OPTIONS --rate 1000,500,750,1000 --target etcd
 | | 2,000 | | 258 |
 | | 4,000 | | infinite; 1,508 committed a second |
 
-The plot omits the first phases, in which neither system's mirrors had warmed up.
+Neither system's mirrors had warmed up in the first phases. [A later measurement](local-capacity-2.md) has the plot.
 
 Capacity was 8,000 / 6,000 / 4,000 against etcd's 750 / 1,000 / 1,000: six times by the medians, where
 the target is ten times and 25,000. The ratio is rough. Phases lasted 10 s, no rate between 1,000 and
