@@ -113,3 +113,18 @@ Two changes gained nothing in alternating runs and were dropped:
 | Load eight chunks of index members early, so that their code is compiled in time (total, 0.28 million commits) | 6.8, 7.8, 7.5, 7.0 | 7.2, 7.6, 7.3, 6.9 |
 
 Halving the checkpoint interval remains the largest lever. It was left alone, because transaction latency ranks above T7.
+
+### On commit 547f780
+
+Five nodes and the load ran on 8 vCPUs, and the mirror on 8 others, at a load average of about 10. No run had a wrong answer.
+
+| Start | Seconds until serving | Target |
+|---|---|---|
+| `--mode cold --seconds 12`, with about 0.8, 0.95 and 1.07 million commits to replay | 11.6, 10.5, 11.5 | 10: **missed** |
+| `--mode cache --seconds 14`, one run, no snapshot bytes | 2.4 | 6: met |
+
+I expected a quieter machine to be faster, and it was not. One more cold start, without writes, took 2.3 s to the first chunk, 6.2 s for
+the chunks, 0.4 s to finish and 4.8 s to replay. Touching 4,400 MB on those 8 vCPUs took 2.8 s by itself.
+
+Two runs of `--mode paused --pause-seconds 5` measured nothing: the mirror resumed without a reload, presumably from its socket
+buffers. That case and `--compact-first` have no figure for this commit.
