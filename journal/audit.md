@@ -216,6 +216,36 @@ incremented two counters in each commit. The scripts are not in the repository, 
 | concepts.md | 100,000 reads in a transaction | Accepted; one more gave `LIMIT_EXCEEDED`. |
 | guarantees.md | 65,536 sessions, and then `OUTCOME_EXPIRED`, never a guess | At that count, the oldest id resolved after a compaction and a restart of all nodes. With one more session it expired, and its client could still commit. |
 
+### After the last change
+
+The nodes' JVM options then changed: `GCTimeRatio=1` was added, and the launcher, which the fault test does not use, lost
+`AlwaysPreTouch`. Both commands ran again on commit 547f780 with new seeds, and passed. The direct tests were not repeated.
+
+| Seed | Faults | Saved transactions | Mean saved per second | The same, in the second before a fault | Ambiguous attempts | `OVERLOADED` |
+|---|---|---|---|---|---|---|
+| 1005 | 48 | 1,787,917 | 5,861 | 6,498 | 7,677 | 2,140 |
+| 1006 | 16 | 1,810,470 | 12,727 | 14,592 | 825 | 348,298 |
+
+Both rates are below those of the earlier seeds. The faults differ, so these runs cannot show whether the options are the cause.
+
+| Promise | Checks in 1005 | Checks in 1006 | Violations |
+|---|---|---|---|
+| P1 Durable | 4,033,246 | 4,522,616 | 0 |
+| P2 Resolvable | 15,474 | 1,690 | 0 |
+| P3 Serializable | 4,337,746 | 4,232,348 | 0 |
+| P4 One revision | 4,959,111 | 4,122,590 | 0 |
+| P5 Monotonic | 1,590,982 | 1,073,883 | 0 |
+| P6 Own commits | 1,590,921 | 1,076,039 | 0 |
+| P7 Fresh reads | 472,152 | 412,585 | 0 |
+| P8 Bounded staleness | 1,158,432 | 683,496 | 0 |
+| P9 No queueing | 102,673 | 462,089 | 0 |
+| Notifications | 336,448 | 346,842 | 0 |
+| Unique indexes | 9,000 | Not run | 0 |
+| Backups | 12 | Not run | 0 |
+| Access control | 180 | Not run | 0 |
+
+None of the six seeds drew `PAUSE_MAJORITY` or `FORMER_HOST_JOINS_MINORITY`.
+
 ### Known faults
 
 None loses data or gives a wrong result, and none was fixed.
