@@ -10,6 +10,7 @@ import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcListener;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.server.consensus.CoreLoop;
+import io.revmirror.server.service.ConnectionAcceptor;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -21,7 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Learns the cluster id for a node whose data directory is empty. It asks the configured peers in
- * rounds, until at least one answers and all that answer agree.
+ * rounds, until at least one answers and all that answer agree. If none answers, as when all have
+ * been replaced since, it joins the cluster of a node that dials it.
  */
 final class ClusterIdDiscovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterIdDiscovery.class);
@@ -31,12 +33,18 @@ final class ClusterIdDiscovery {
   private final NodeConfig config;
   private final Environment environment;
   private final CoreLoop coreLoop;
+  private final ConnectionAcceptor acceptor;
   private final Consumer<UUID> onDiscovered;
   private final SortedMap<Integer, UUID> clusterIdsByPeer = new TreeMap<>();
   private boolean hasLoggedDisagreement;
 
   ClusterIdDiscovery(
-      NodeConfig config, Environment environment, CoreLoop coreLoop, Consumer<UUID> onDiscovered) {
+      NodeConfig config,
+      Environment environment,
+      CoreLoop coreLoop,
+      ConnectionAcceptor acceptor,
+      Consumer<UUID> onDiscovered) {
+    this.acceptor = acceptor;
     this.config = config;
     this.environment = environment;
     this.coreLoop = coreLoop;
@@ -76,6 +84,14 @@ final class ClusterIdDiscovery {
     List<UUID> clusterIds = clusterIdsByPeer.values().stream().distinct().toList();
     if (clusterIds.size() == 1) {
       onDiscovered.accept(clusterIds.getFirst());
+      return;
+    }
+    UUID callerClusterId = acceptor.findCallerClusterId();
+    if (clusterIds.isEmpty() && callerClusterId != null) {
+      LOGGER.info(
+          "No configured peer answers; joining cluster {}, which dialed this node",
+          callerClusterId);
+      onDiscovered.accept(callerClusterId);
       return;
     }
     if (clusterIds.size() > 1 && !hasLoggedDisagreement) {

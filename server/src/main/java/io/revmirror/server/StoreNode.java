@@ -200,7 +200,8 @@ public final class StoreNode implements AutoCloseable {
     acceptor.setStartupPhase(
         "has an empty data directory and is asking its peers for the cluster id; a new cluster must be created with `revmirror format`");
     coreLoop.execute(
-        new ClusterIdDiscovery(config, environment, coreLoop, this::joinCluster)::queryPeers);
+        new ClusterIdDiscovery(config, environment, coreLoop, acceptor, this::joinCluster)
+            ::queryPeers);
   }
 
   private void joinCluster(UUID clusterId) {

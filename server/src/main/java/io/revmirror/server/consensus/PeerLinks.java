@@ -1,5 +1,7 @@
 package io.revmirror.server.consensus;
 
+import static java.util.Objects.requireNonNull;
+
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.Message;
@@ -14,6 +16,7 @@ import io.revmirror.raft.message.RaftMessage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -26,6 +29,7 @@ final class PeerLinks implements PeerConnection.Listener {
   private final DigestMonitor digestMonitor;
   private final Runnable drainScheduler;
   private final SortedMap<Integer, List<Integer>> configuredIdsByNode = new TreeMap<>();
+  private final Map<Integer, Endpoint> announcedEndpoints = new HashMap<>();
   private final SortedMap<Integer, PeerLink> links = new TreeMap<>();
 
   PeerLinks(
@@ -47,8 +51,15 @@ final class PeerLinks implements PeerConnection.Listener {
     removedIds.forEach(peerId -> getOrCreateLink(peerId).setEndpoint(null));
   }
 
+  /** Includes connected peers that neither the log nor the configuration of this node lists yet. */
   List<Endpoint> getEndpoints() {
-    return links.values().stream().flatMap(link -> Stream.ofNullable(link.getEndpoint())).toList();
+    return links.entrySet().stream()
+        .flatMap(
+            link ->
+                Stream.of(link.getValue().getEndpoint(), announcedEndpoints.get(link.getKey()))
+                    .filter(Objects::nonNull)
+                    .limit(1))
+        .toList();
   }
 
   /** Runs on the client loop that accepted {@code connection}. */
@@ -102,7 +113,10 @@ final class PeerLinks implements PeerConnection.Listener {
         context.coreLoop().runGuarded(() -> raft.onMessage(peerId, decoded));
         drainScheduler.run();
       }
-      case PeerState state -> configuredIdsByNode.put(peerId, state.configuredIds());
+      case PeerState state -> {
+        configuredIdsByNode.put(peerId, state.configuredIds());
+        announcedEndpoints.put(peerId, state.endpoint());
+      }
       case PeerHeartbeat heartbeat -> digestMonitor.onHeartbeat(peerId, heartbeat);
       default ->
           throw new MalformedDataException(
@@ -121,7 +135,8 @@ final class PeerLinks implements PeerConnection.Listener {
 
   @Override
   public void sendHeartbeat(PeerConnection connection) {
-    connection.sendMessage(new PeerState(context.config().raft().configuredIds()));
+    Endpoint ownEndpoint = requireNonNull(context.config().members().get(context.getNodeId()));
+    connection.sendMessage(new PeerState(context.config().raft().configuredIds(), ownEndpoint));
     connection.sendMessage(digestMonitor.createHeartbeat());
   }
 

@@ -9,6 +9,7 @@ import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.runtime.ConnectionHandler;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +21,7 @@ public final class ConnectionAcceptor {
   private final int nodeId;
   private volatile String startupPhase = "is starting";
   private volatile @Nullable StoreService service;
+  private volatile @Nullable UUID callerClusterId;
 
   public ConnectionAcceptor(int nodeId) {
     this.nodeId = nodeId;
@@ -36,6 +38,11 @@ public final class ConnectionAcceptor {
   public void setStartupPhase(String phase) {
     startupPhase = phase;
     LOGGER.info("Node {} {}", nodeId, phase);
+  }
+
+  /** Returns the cluster of the last node that dialed this one during its start, or null. */
+  public @Nullable UUID findCallerClusterId() {
+    return callerClusterId;
   }
 
   public void startServing(StoreService startedService) {
@@ -118,6 +125,9 @@ public final class ConnectionAcceptor {
       }
       StoreService store = service;
       if (store == null) {
+        if (hello.kind() == Hello.Kind.PEER && connection.getIdentity().hasRole(Role.NODE)) {
+          callerClusterId = hello.clusterId();
+        }
         return new Failure(ErrorCode.NOT_READY, "node " + nodeId + " " + startupPhase);
       }
       Failure refusal = findRefusal(store, hello, connection.getIdentity());
