@@ -1,6 +1,6 @@
 # Measuring failover, reloads, hot entries and bulk jobs
 
-The results are in [docs/performance.md](../docs/performance.md). This entry has their commits, the single runs, and the
+This covers release 0.1.0; [later runs](final-measurements.md) replace most of it. It has the commits, the single runs, and the
 runs that were useless. T1 and T2 are in [local-capacity.md](local-capacity.md) and [write-path-latency.md](write-path-latency.md).
 
 | Case | Commit | Runs |
