@@ -216,7 +216,7 @@ incremented two counters in each commit. The scripts are not in the repository, 
 | concepts.md | 100,000 reads in a transaction | Accepted; one more gave `LIMIT_EXCEEDED`. |
 | guarantees.md | 65,536 sessions, and then `OUTCOME_EXPIRED`, never a guess | At that count, the oldest id resolved after a compaction and a restart of all nodes. With one more session it expired, and its client could still commit. |
 
-### After the last change
+### After a change of JVM options
 
 The nodes' JVM options then changed: `GCTimeRatio=1` was added, and the launcher, which the fault test does not use, lost
 `AlwaysPreTouch`. Both commands ran again on commit 547f780 with new seeds, and passed. The direct tests were not repeated.
@@ -244,11 +244,41 @@ Both rates are below those of the earlier seeds. The faults differ, so these run
 | Backups | 12 | Not run | 0 |
 | Access control | 180 | Not run | 0 |
 
-None of the six seeds drew `PAUSE_MAJORITY` or `FORMER_HOST_JOINS_MINORITY`.
+### After a fix to rejoining
+
+The simulation then found a fault that these runs had missed: a wiped node never rejoined if all its configured peers had been
+replaced. The fault test cannot reach that state, because it starts each node with the current members. A direct test
+on TLS processes did: on 926eec4 the node was not ready after 30 s, and on the fix, f4d17a4, it rejoined and passed `verify`.
+
+Both commands ran on f4d17a4 with new seeds and half as many faults, while other tests shared the machine, and passed.
+So did the direct tests, except the last two rows, which were not repeated.
+
+| Seed | Faults | Saved transactions | Mean saved per second | The same, in the second before a fault | Ambiguous attempts | `OVERLOADED` |
+|---|---|---|---|---|---|---|
+| 1007 | 24 | 1,034,958 | 5,818 | 6,899 | 2,713 | 507 |
+| 1008 | 8 | 1,512,760 | 11,689 | 13,418 | 1,116 | 51,010 |
+
+| Promise | Checks in 1007 | Checks in 1008 | Checks in all eight seeds | Violations |
+|---|---|---|---|---|
+| P1 Durable | 2,392,065 | 3,715,555 | 32,835,146 | 0 |
+| P2 Resolvable | 5,466 | 2,252 | 57,778 | 0 |
+| P3 Serializable | 2,545,832 | 3,558,976 | 33,605,627 | 0 |
+| P4 One revision | 2,943,564 | 3,224,641 | 33,695,314 | 0 |
+| P5 Monotonic | 924,990 | 907,427 | 9,714,920 | 0 |
+| P6 Own commits | 925,330 | 909,778 | 9,724,144 | 0 |
+| P7 Fresh reads | 277,871 | 364,777 | 3,267,884 | 0 |
+| P8 Bounded staleness | 670,837 | 561,241 | 6,668,543 | 0 |
+| P9 No queueing | 46,688 | 144,991 | 1,521,380 | 0 |
+| Notifications | 190,458 | 278,002 | 2,672,278 | 0 |
+| Unique indexes | 5,286 | Not run | 30,434 | 0 |
+| Backups | 6 | Not run | 42 | 0 |
+| Access control | 180 | Not run | 810 | 0 |
+
+None of the eight seeds drew `PAUSE_MAJORITY` or `FORMER_HOST_JOINS_MINORITY`.
 
 ### Known faults
 
-None loses data or gives a wrong result, and none was fixed.
+None is known to lose data or give a wrong result, and none was fixed.
 
 - Closing a client while it connects can make Netty log the error "Failed to submit a listener notification task", from
   `NettyNetwork.connectChannel`. It happened 5 times with 65,536 clients.
@@ -257,6 +287,8 @@ None loses data or gives a wrong result, and none was fixed.
 - In seed 1001, 342 etcd calls with a valid certificate got `UNAUTHENTICATED`. Each call checks the validity period, and
   certificates are backdated by one day, so a clock step of two days back would explain it. That is inferred: a run that
   passes deletes its histories.
+- Since f4d17a4, an empty node whose configured peers are all unreachable joins the cluster of any trusted node that dials it,
+  such as one left running from before a restore. It must then be emptied again. This is read from the code, not tested.
 
 ### Not covered
 
