@@ -276,6 +276,32 @@ So did the direct tests, except the last two rows, which were not repeated.
 
 None of the eight seeds drew `PAUSE_MAJORITY` or `FORMER_HOST_JOINS_MINORITY`.
 
+### Dense faults, simulation and power losses
+
+These ran with one seed on each 8-vCPU VM, which saves only 1,000 to 5,000 transactions a second. A third of the seeds had each of these options:
+
+```sh
+--faults 60 --rate 6000
+--faults 60 --rate 2000 --tls --operations --unique-percent 10
+--faults 24 --rate 6000 --key-space-scale 20 --optimize-clients --no-clock-steps --fault-delay-seconds 15
+```
+
+| Commit | Seeds | Faults | Saved transactions | Result |
+|---|---|---|---|---|
+| 926eec4 | 1221-1235 | 720 | 6,633,269 | All passed |
+| 547f780 | 1318-1335 | 864 | 8,093,534 | All passed |
+| f4d17a4 | 1524-1535 | 576 | 5,528,506 | All passed |
+
+Each set included `REBOOT_ALL_NODES`, `PAUSE_MAJORITY`, `ISOLATE_LEADER_WITH_MIRROR` and `FORMER_HOST_JOINS_MINORITY`. In millions, the last
+had these checks of P1 to P9: 13.5, 0.16, 13.6, 19.0, 5.9, 5.9, 1.8, 4.2 and 1.1.
+
+At 547f780, 3 of 36,000 simulation seeds made no progress: 1401216, 1402144 and 1421420. In each, a node had lost its data, and both of its configured
+peers were replaced before it caught up. It then had nobody to ask for the cluster id, or for a snapshot. f4d17a4 takes both from a node that dials it.
+With that commit the three runs log the same events until the fix acts, and pass, as do all 42,000 seeds of a range that includes the 36,000.
+
+Five TLS nodes on separate VMs at 547f780 lost their unsynced writes three times: two nodes without their markers, all five without them, and all five with them.
+The history, through the Java and etcd interfaces, had 836,022 saved transactions at a median of 6,407 a second, and no violation.
+
 ### Known faults
 
 None is known to lose data or give a wrong result, and none was fixed.
@@ -308,7 +334,7 @@ The audit has no evidence for:
 
 - Faults near capacity together with TLS, membership changes or clock steps.
 - Recorded histories with 20 million rows, 60 mirrors or more than a few minutes on one cluster.
-- Physical power losses, and disks that are really full.
+- Power losses of physical disks, and disks that are really full.
 - The systemd deployment, and the etcd API's limit of 10,000 watchers.
 
 ## Findings in the product
