@@ -3,7 +3,6 @@ package io.revmirror.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -30,12 +29,6 @@ class ContentionScenariosTest {
   }
 
   private JsonNode runScenario(String arguments) throws IOException {
-    Path resultFile = directory.resolve("result.json");
-    int exitCode =
-        BenchMain.runCommand((arguments + SMALL_RUN + " --json --output " + resultFile).split(" "));
-    JsonNode result = new ObjectMapper().readTree(resultFile.toFile());
-    assertThat(exitCode).as(result.toString()).isZero();
-    assertThat(result.get("wrong_answers").asInt()).isZero();
-    return result;
+    return ScenarioRuns.runScenario(arguments + SMALL_RUN, directory);
   }
 }

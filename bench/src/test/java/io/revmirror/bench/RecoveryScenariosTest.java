@@ -3,7 +3,6 @@ package io.revmirror.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,13 +17,8 @@ class RecoveryScenariosTest {
   @CsvSource({"failover, longest_commit_gap_ms", "reload --mode cold, all_serving_seconds"})
   void reportsItsFigureWithoutAWrongAnswer(
       String arguments, String fieldName, @TempDir Path directory) throws IOException {
-    Path resultFile = directory.resolve("result.json");
-    int exitCode =
-        BenchMain.runCommand((arguments + SMALL_RUN + " --json --output " + resultFile).split(" "));
+    JsonNode result = ScenarioRuns.runScenario(arguments + SMALL_RUN, directory);
 
-    JsonNode result = new ObjectMapper().readTree(resultFile.toFile());
-    assertThat(exitCode).as(result.toString()).isZero();
-    assertThat(result.get("wrong_answers").asInt()).isZero();
     assertThat(result.get(fieldName).asDouble()).isPositive();
   }
 }
