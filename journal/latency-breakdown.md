@@ -20,7 +20,7 @@ A round trip took 2.5 to 3.5 ms, idle or not. There 0.1.0 had a p50 of 24, 15 an
 |---|---|---|
 | One-way trips | 5 | 4 |
 | Syncs in sequence | 1 | 1 |
-| Wake-ups of a sleeping thread on its path | 11 | 6 |
+| Wake-ups of a sleeping thread on its path, counted in the code | 11 | 6 |
 | Mean wait for its batch to be proposed | About half a replication | An eighth |
 
 | Stage, mean ms | First line of the next table | Best line | Bound |

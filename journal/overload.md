@@ -24,3 +24,8 @@ Five nodes and 60 mirrors on separate 8-vCPU VMs, 20 s for each rate, one run. R
 | 20,000 | 18,720 | 34 | 0 |
 | 25,000 | 20,133 | 34 | 0 |
 | 30,000 | 20,012 | 30 | 0 |
+
+## A failure that it caused
+
+Shedding also refuses resolutions. A benchmark run on an overloaded machine ended when `resolveCommit` threw `OVERLOADED`; the client now retries it
+until its timeout. That run also had several elections without a fault, while its nodes shared their vCPUs with other jobs.

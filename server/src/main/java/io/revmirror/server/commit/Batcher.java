@@ -16,9 +16,8 @@ import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
 /**
- * Collects accepted changes into batches and proposes them. A batch is proposed at the end of the
- * loop iteration if none is in flight, and otherwise as {@link BatchSpacing} allows, so batches
- * grow with the load.
+ * Collects accepted changes into batches and proposes them. A batch is proposed as soon as {@link
+ * BatchSpacing} allows, so batches grow with the load.
  */
 final class Batcher {
   private static final int MAX_IN_FLIGHT_BATCHES = 6;
