@@ -9,4 +9,11 @@ import io.revmirror.engine.codec.ByteWriter;
 public interface Message {
   /** Writes the fields, without the frame header. May be called from any thread, repeatedly. */
   void writeTo(ByteWriter writer);
+
+  /**
+   * Writes the fields that the previous protocol version lacks. They follow those of {@link
+   * #writeTo}, and are omitted on a connection of that version, so {@code readFrom} reads them only
+   * if bytes remain.
+   */
+  default void writeExtensionTo(ByteWriter writer) {}
 }

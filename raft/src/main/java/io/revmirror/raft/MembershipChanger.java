@@ -2,6 +2,7 @@ package io.revmirror.raft;
 
 import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
+import java.util.function.IntPredicate;
 
 /**
  * Validates and appends membership changes on the leader.
@@ -48,6 +49,21 @@ final class MembershipChanger {
     return proposeMembership(context.getMembership().withoutMember(requireMember(id).id()));
   }
 
+  void upgradeCluster(IntPredicate runsCurrentVersion) {
+    Membership membership = context.getMembership();
+    if (canChangeMembership()
+        && membership.leavingId() == Member.NONE
+        && membership.members().stream()
+            .mapToInt(Member::id)
+            .allMatch(runsCurrentVersion.or(id -> id == context.getNodeId()))) {
+      leader.appendMembership(membership.withUpgraded(true));
+    }
+  }
+
+  private boolean canChangeMembership() {
+    return leader.hasCommittedInTerm() && context.log().isMembershipCommitted();
+  }
+
   private Member requireMember(int id) {
     Member member = context.getMembership().findMember(id);
     if (member == null) {
@@ -62,7 +78,7 @@ final class MembershipChanger {
       throw new RefusedException(
           RefusedException.Reason.INVALID_ARGUMENT, "the last voter cannot be removed");
     }
-    if (!leader.hasCommittedInTerm() || !context.log().isMembershipCommitted()) {
+    if (!canChangeMembership()) {
       throw new RefusedException(
           RefusedException.Reason.NOT_READY,
           "the previous membership change or the leader's first entry has not committed");

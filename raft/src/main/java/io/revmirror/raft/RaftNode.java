@@ -13,6 +13,7 @@ import io.revmirror.raft.model.Membership;
 import io.revmirror.raft.model.RecoveredState;
 import io.revmirror.raft.model.SnapshotMetadata;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -183,6 +184,16 @@ public final class RaftNode {
    */
   public long addLearner(int id, String address) {
     return new MembershipChanger(context, requireLeader()).addLearner(id, address);
+  }
+
+  /**
+   * On a leader, sets {@link Membership#isUpgraded} once {@code runsCurrentVersion} holds for every
+   * other member and a membership change is possible. Call it periodically.
+   */
+  public void upgradeCluster(IntPredicate runsCurrentVersion) {
+    if (role instanceof Leader leader && !getMembership().isUpgraded()) {
+      new MembershipChanger(context, leader).upgradeCluster(runsCurrentVersion);
+    }
   }
 
   /** Makes a learner that has caught up a voter. */

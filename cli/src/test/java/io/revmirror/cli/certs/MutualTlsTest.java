@@ -98,7 +98,7 @@ class MutualTlsTest {
   @Test
   void connectsToAMirrorWhoseCertificateNamesNoHost() throws Exception {
     TlsConfig mirror = issueWriter(authority);
-    Hello hello = new Hello(Hello.PROTOCOL_VERSION, Hello.Kind.MIRROR, null, 0, "test");
+    Hello hello = new Hello(Hello.MIRROR_PROTOCOL_VERSION, Hello.Kind.MIRROR, null, 0, "test");
     assertThat(connectTo(startServer(mirror), mirror, hello).join().isOpen()).isTrue();
   }
 

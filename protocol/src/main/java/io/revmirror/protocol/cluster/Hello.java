@@ -14,11 +14,17 @@ import org.jspecify.annotations.Nullable;
  */
 public record Hello(int version, Kind kind, @Nullable UUID clusterId, int nodeId, String clientName)
     implements Message {
-  /** The version of connections from clients and mirrors. */
-  public static final int PROTOCOL_VERSION = 1;
+  /** The version of connections from clients. A node also accepts the previous one. */
+  public static final int PROTOCOL_VERSION = 2;
 
-  /** The version of connections between store nodes. */
-  public static final int PEER_PROTOCOL_VERSION = 2;
+  /**
+   * The version of connections between store nodes. A node also accepts the previous one until the
+   * cluster has been upgraded.
+   */
+  public static final int PEER_PROTOCOL_VERSION = 3;
+
+  /** The version of connections between mirrors. */
+  public static final int MIRROR_PROTOCOL_VERSION = 1;
 
   /** The purpose of a connection. */
   public enum Kind {
@@ -36,6 +42,23 @@ public record Hello(int version, Kind kind, @Nullable UUID clusterId, int nodeId
 
   public static Hello forPeer(UUID clusterId, int nodeId) {
     return new Hello(PEER_PROTOCOL_VERSION, Kind.PEER, clusterId, nodeId, "node-" + nodeId);
+  }
+
+  /** Returns the current version of connections of this kind. */
+  public int getCurrentVersion() {
+    return switch (kind) {
+      case CLIENT -> PROTOCOL_VERSION;
+      case PEER -> PEER_PROTOCOL_VERSION;
+      case MIRROR -> MIRROR_PROTOCOL_VERSION;
+    };
+  }
+
+  public boolean hasPreviousVersion() {
+    return version == getCurrentVersion() - 1;
+  }
+
+  public Hello withPreviousVersion() {
+    return new Hello(getCurrentVersion() - 1, kind, clusterId, nodeId, clientName);
   }
 
   public static Hello readFrom(ByteReader reader) {

@@ -53,10 +53,37 @@ public final class RpcConnection {
   }
 
   /**
+   * Like {@link #connectWithoutFallback}, but connects again with the previous protocol version if
+   * the other side refuses the current one, as a node does until it has been upgraded.
+   */
+  public static CompletableFuture<RpcConnection> connect(
+      Network network,
+      EventLoop loop,
+      Endpoint endpoint,
+      Hello hello,
+      long timeoutNanos,
+      RpcListener listener) {
+    return connectWithoutFallback(network, loop, endpoint, hello, timeoutNanos, listener)
+        .exceptionallyCompose(
+            error ->
+                hello.version() == hello.getCurrentVersion()
+                        && error.getCause() instanceof RpcException failure
+                        && failure.getCode() == ErrorCode.UNSUPPORTED_VERSION
+                    ? connectWithoutFallback(
+                        network,
+                        loop,
+                        endpoint,
+                        hello.withPreviousVersion(),
+                        timeoutNanos,
+                        listener)
+                    : CompletableFuture.failedFuture(error));
+  }
+
+  /**
    * Connects and sends {@code hello}. The future completes on {@code loop} before any push is
    * delivered, or fails with an {@link RpcException}, in which case {@code listener} is not called.
    */
-  public static CompletableFuture<RpcConnection> connect(
+  public static CompletableFuture<RpcConnection> connectWithoutFallback(
       Network network,
       EventLoop loop,
       Endpoint endpoint,
@@ -111,6 +138,11 @@ public final class RpcConnection {
     return connection.getIdentity().equals(Identity.LOOPBACK);
   }
 
+  /** See {@link Connection#usesPreviousVersion()}. */
+  public boolean usesPreviousVersion() {
+    return connection.usesPreviousVersion();
+  }
+
   public boolean isOpen() {
     return !closed;
   }
@@ -149,6 +181,9 @@ public final class RpcConnection {
           ErrorCode.UNAUTHENTICATED,
           Delivery.NOT_SENT,
           "the certificate of " + endpoint + " has role " + identity.role() + ", expected NODE");
+    }
+    if (hello.hasPreviousVersion()) {
+      connection.selectPreviousVersion();
     }
     welcome = reply;
     return this;

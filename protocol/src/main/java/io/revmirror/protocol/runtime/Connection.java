@@ -48,6 +48,12 @@ public interface Connection {
    */
   void moveTo(EventLoop loop, ConnectionHandler handler);
 
+  /** Omits {@link Message#writeExtensionTo} from all later messages. */
+  void selectPreviousVersion();
+
+  /** Returns whether the other side knows only the messages of the previous protocol version. */
+  boolean usesPreviousVersion();
+
   /** Returns the identity of the other side. Valid once the connection has opened. */
   Identity getIdentity();
 

@@ -199,6 +199,16 @@ final class NettyConnection implements Connection {
   }
 
   @Override
+  public void selectPreviousVersion() {
+    outbound.omitExtensions();
+  }
+
+  @Override
+  public boolean usesPreviousVersion() {
+    return !outbound.writesExtensions();
+  }
+
+  @Override
   public Identity getIdentity() {
     return requireNonNull(identity, "the connection has not opened");
   }

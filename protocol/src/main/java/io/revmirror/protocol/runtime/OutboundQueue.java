@@ -46,6 +46,7 @@ final class OutboundQueue {
   private boolean isFlushScheduled;
   private boolean closed;
   private volatile boolean writable = true;
+  private volatile boolean writesExtensions = true;
 
   /** What the caller of {@link #appendFrame} must do next. */
   enum AppendResult {
@@ -65,7 +66,7 @@ final class OutboundQueue {
     boolean isOwnThread = Thread.currentThread() instanceof FastThreadLocalThread;
     ByteWriter writer = isOwnThread ? ENCODER.get() : new ByteWriter();
     try {
-      FrameCodec.writeFrame(writer, requestId, message);
+      FrameCodec.writeFrame(writer, requestId, message, writesExtensions);
       return appendBytes(writer.getBuffer(), writer.getSize(), isLazy);
     } finally {
       writer.truncateTo(0);
@@ -97,6 +98,14 @@ final class OutboundQueue {
   synchronized void setBudget(FrameBudget newBudget) {
     releaseBudgetAbove(0);
     budget = newBudget;
+  }
+
+  void omitExtensions() {
+    writesExtensions = false;
+  }
+
+  boolean writesExtensions() {
+    return writesExtensions;
   }
 
   boolean isWritable() {

@@ -31,7 +31,8 @@ final class PeerSources {
   private final Set<Endpoint> unreportedFailures = new LinkedHashSet<>();
 
   PeerSources(Network network, EventLoop loop, UUID clusterId, String clientName) {
-    Hello hello = new Hello(Hello.PROTOCOL_VERSION, Hello.Kind.MIRROR, clusterId, 0, clientName);
+    Hello hello =
+        new Hello(Hello.MIRROR_PROTOCOL_VERSION, Hello.Kind.MIRROR, clusterId, 0, clientName);
     connections = new SourceConnections(network, loop, hello);
   }
 

@@ -36,10 +36,19 @@ public final class FrameCodec {
    * @throws FrameTooLargeException if the body exceeds {@link #MAX_BODY_BYTES}
    */
   public static void writeFrame(ByteWriter writer, long requestId, Message message) {
+    writeFrame(writer, requestId, message, true);
+  }
+
+  /** Appends one frame, with {@link Message#writeExtensionTo} only if {@code hasExtension}. */
+  public static void writeFrame(
+      ByteWriter writer, long requestId, Message message, boolean hasExtension) {
     int frameOffset = writer.getSize();
     try {
       writer.writeInt(0).writeByte(MessageRegistry.getTypeId(message)).writeVarLong(requestId);
       message.writeTo(writer);
+      if (hasExtension) {
+        message.writeExtensionTo(writer);
+      }
       int bodyBytes = writer.getSize() - frameOffset - PREFIX_BYTES;
       if (bodyBytes > MAX_BODY_BYTES) {
         throw new FrameTooLargeException(message, bodyBytes);

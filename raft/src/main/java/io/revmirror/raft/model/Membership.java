@@ -25,16 +25,20 @@ import org.jspecify.annotations.Nullable;
  *     so that a cold start can tell a removed node from one that an old disk has not heard of.
  * @param incarnationsById the only incarnation of each node whose votes and acknowledgements may
  *     count. A node has none until a leader starts to admit it.
+ * @param isUpgraded whether every member has run the current version. Only entries after such a
+ *     membership may use formats that the previous version lacks.
  */
 public record Membership(
     List<Member> members,
     int leavingId,
     List<Integer> removedIds,
-    Map<Integer, Long> incarnationsById) {
+    Map<Integer, Long> incarnationsById,
+    boolean isUpgraded) {
   /** The membership known to a node with an empty disk. */
-  public static final Membership EMPTY = of(List.of());
+  public static final Membership EMPTY = of(List.of()).withUpgraded(false);
 
-  private static final byte FORMAT_VERSION = 2;
+  private static final byte FORMAT_VERSION = 3;
+  private static final byte FORMAT_VERSION_BEFORE_UPGRADE = 2;
   private static final byte FORMAT_VERSION_WITHOUT_INCARNATIONS = 1;
 
   public Membership {
@@ -51,7 +55,7 @@ public record Membership(
   }
 
   public static Membership of(List<Member> members) {
-    return new Membership(members, Member.NONE, List.of(), Map.of());
+    return new Membership(members, Member.NONE, List.of(), Map.of(), true);
   }
 
   public @Nullable Member findMember(int id) {
@@ -99,18 +103,18 @@ public record Membership(
   public Membership withMember(Member member) {
     List<Member> newMembers = new ArrayList<>(getMembersExcept(member.id()));
     newMembers.add(member);
-    return new Membership(newMembers, leavingId, removedIds, incarnationsById);
+    return new Membership(newMembers, leavingId, removedIds, incarnationsById, isUpgraded);
   }
 
   public Membership withoutMember(int id) {
-    return new Membership(getMembersExcept(id), id, removedIds, incarnationsById);
+    return new Membership(getMembersExcept(id), id, removedIds, incarnationsById, isUpgraded);
   }
 
   /** Returns the membership that records the removal of {@link #leavingId} as committed. */
   public Membership withRemovalCommitted() {
     List<Integer> newRemovedIds = new ArrayList<>(removedIds);
     newRemovedIds.add(leavingId);
-    return new Membership(members, Member.NONE, newRemovedIds, incarnationsById);
+    return new Membership(members, Member.NONE, newRemovedIds, incarnationsById, isUpgraded);
   }
 
   /** Returns a membership in which {@code incarnation} supersedes any other of node {@code id}. */
@@ -121,7 +125,11 @@ public record Membership(
   }
 
   public Membership withIncarnations(Map<Integer, Long> newIncarnationsById) {
-    return new Membership(members, leavingId, removedIds, newIncarnationsById);
+    return new Membership(members, leavingId, removedIds, newIncarnationsById, isUpgraded);
+  }
+
+  public Membership withUpgraded(boolean newIsUpgraded) {
+    return new Membership(members, leavingId, removedIds, incarnationsById, newIsUpgraded);
   }
 
   private List<Member> getMembersExcept(int id) {
@@ -135,7 +143,7 @@ public record Membership(
     ByteBuffer buffer =
         ByteBuffer.allocate(
             17 + maxMemberBytes + 4 * removedIds.size() + 12 * incarnationsById.size());
-    buffer.put(FORMAT_VERSION).putInt(members.size());
+    buffer.put(isUpgraded ? FORMAT_VERSION : FORMAT_VERSION_BEFORE_UPGRADE).putInt(members.size());
     for (Member member : members) {
       byte[] address = member.address().getBytes(StandardCharsets.UTF_8);
       buffer.putInt(member.id()).putInt(address.length).put(address);
@@ -157,7 +165,7 @@ public record Membership(
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     try {
       byte version = buffer.get();
-      if (version != FORMAT_VERSION && version != FORMAT_VERSION_WITHOUT_INCARNATIONS) {
+      if (version < FORMAT_VERSION_WITHOUT_INCARNATIONS || version > FORMAT_VERSION) {
         throw new IllegalArgumentException("unsupported membership format version " + version);
       }
       List<Member> members = new ArrayList<>();
@@ -176,7 +184,8 @@ public record Membership(
           members,
           leavingId,
           removedIds,
-          version == FORMAT_VERSION ? readIncarnations(buffer) : Map.of());
+          version == FORMAT_VERSION_WITHOUT_INCARNATIONS ? Map.of() : readIncarnations(buffer),
+          version == FORMAT_VERSION);
     } catch (BufferUnderflowException e) {
       throw new IllegalArgumentException(
           "membership of " + bytes.length + " bytes is truncated", e);

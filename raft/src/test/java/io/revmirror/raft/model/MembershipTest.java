@@ -15,7 +15,8 @@ class MembershipTest {
           List.of(new Member(1, "störe:7400", true), new Member(4, "", false)),
           3,
           List.of(2),
-          Map.of(1, -7L, 3, 8L));
+          Map.of(1, -7L, 3, 8L),
+          true);
 
   @Test
   void decodesWhatItEncodes() {
@@ -26,7 +27,14 @@ class MembershipTest {
   void decodesVersion1WithoutIncarnations() {
     byte[] bytes = HexFormat.of().parseHex("0100000001000000070000000161010000000000000000");
     assertThat(Membership.decode(bytes))
-        .isEqualTo(Membership.of(List.of(new Member(7, "a", true))));
+        .isEqualTo(Membership.of(List.of(new Member(7, "a", true))).withUpgraded(false));
+  }
+
+  @Test
+  void keepsVersion2UntilTheClusterIsUpgraded() {
+    byte[] bytes = membership.withUpgraded(false).encode();
+    assertThat(bytes[0]).isEqualTo((byte) 2);
+    assertThat(Membership.decode(bytes)).isEqualTo(membership.withUpgraded(false));
   }
 
   @Test

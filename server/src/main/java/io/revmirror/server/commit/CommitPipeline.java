@@ -160,6 +160,11 @@ public final class CommitPipeline {
     return hotEntries.listHottest();
   }
 
+  /** See {@link PendingState#isClusterUpgraded}. */
+  public void setClusterUpgraded(boolean upgraded) {
+    pending.setClusterUpgraded(upgraded);
+  }
+
   /** Stops or resumes proposing, as a leadership transfer requires. Requests wait in the queue. */
   public void setPaused(boolean paused) {
     scheduler.setPaused(paused);

@@ -81,6 +81,7 @@ public final class Leadership {
       openPipelineIfPublished();
     }
     if (pipeline != null) {
+      pipeline.setClusterUpgraded(raft.getMembership().isUpgraded());
       pipeline.setPaused(!raft.isAcceptingProposals());
     }
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.Hello;
@@ -39,6 +40,7 @@ final class PeerConnection implements ConnectionHandler {
   private final Listener listener;
   private @Nullable Connection connection;
   private boolean isEstablished;
+  private boolean isVersionRefused;
   private long ageTicks;
   private long silentTicks;
   private String closeCause = "the handshake did not complete";
@@ -50,14 +52,22 @@ final class PeerConnection implements ConnectionHandler {
   }
 
   static PeerConnection dial(
-      NodeContext context, int peerId, Endpoint endpoint, Listener listener) {
+      NodeContext context,
+      int peerId,
+      Endpoint endpoint,
+      boolean usesPreviousVersion,
+      Listener listener) {
     PeerConnection handler = new PeerConnection(peerId, listener, false);
     handler.connection =
         context
             .environment()
             .getNetwork()
             .connect(endpoint, context.coreLoop().getUnguardedLoop(), handler);
-    handler.connection.send(1, Hello.forPeer(context.clusterId(), context.getNodeId()));
+    Hello hello = Hello.forPeer(context.clusterId(), context.getNodeId());
+    if (usesPreviousVersion) {
+      handler.connection.selectPreviousVersion();
+    }
+    handler.connection.send(1, usesPreviousVersion ? hello.withPreviousVersion() : hello);
     return handler;
   }
 
@@ -74,6 +84,14 @@ final class PeerConnection implements ConnectionHandler {
   /** Returns whether the handshake succeeded. It stays true after the connection has closed. */
   boolean isEstablished() {
     return isEstablished;
+  }
+
+  boolean usesPreviousVersion() {
+    return requireNonNull(connection).usesPreviousVersion();
+  }
+
+  boolean isVersionRefused() {
+    return isVersionRefused;
   }
 
   String getCloseCause() {
@@ -114,6 +132,8 @@ final class PeerConnection implements ConnectionHandler {
       isEstablished = true;
       listener.sendHeartbeat(this);
     } else {
+      isVersionRefused =
+          message instanceof Failure refusal && refusal.code() == ErrorCode.UNSUPPORTED_VERSION;
       closeCause =
           switch (message) {
             case Welcome welcome -> "that endpoint belongs to node " + welcome.nodeId();

@@ -23,6 +23,7 @@ final class PeerLink {
   private @Nullable Endpoint endpoint;
   private @Nullable PeerConnection dialed;
   private @Nullable PeerConnection accepted;
+  private boolean dialsPreviousVersion;
   private int backoffTicks;
   private int ticksUntilDial;
   private String loggedDialFailure = "";
@@ -61,6 +62,7 @@ final class PeerLink {
       accepted = null;
     } else if (connection.equals(dialed)) {
       dialed = null;
+      dialsPreviousVersion = connection.isVersionRefused() && !connection.usesPreviousVersion();
       backoffTicks =
           Math.clamp(
               connection.isEstablished() ? 0 : 2L * backoffTicks,
@@ -76,14 +78,27 @@ final class PeerLink {
     return endpoint == null && dialed == null && accepted == null;
   }
 
-  void tick() {
+  /** Returns whether the peer is connected, and runs the current protocol version. */
+  boolean usesCurrentVersion() {
+    PeerConnection connection = selectConnection();
+    return connection != null && !connection.usesPreviousVersion();
+  }
+
+  void tick(boolean isClusterUpgraded) {
     if (accepted != null) {
       accepted.tick();
     }
-    if (dialed != null) {
+    // The peer may have been upgraded between its refusal and the next dial.
+    boolean isPeerUpgraded =
+        isClusterUpgraded || (accepted != null && !accepted.usesPreviousVersion());
+    if (dialed != null && dialed.usesPreviousVersion() && isPeerUpgraded) {
+      dialed.close();
+    } else if (dialed != null) {
       dialed.tick();
     } else if (endpoint != null && --ticksUntilDial <= 0) {
-      dialed = PeerConnection.dial(context, peerId, endpoint, listener);
+      dialed =
+          PeerConnection.dial(
+              context, peerId, endpoint, dialsPreviousVersion && !isPeerUpgraded, listener);
     }
   }
 

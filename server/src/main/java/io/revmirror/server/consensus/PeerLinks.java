@@ -76,6 +76,12 @@ final class PeerLinks implements PeerConnection.Listener {
     return link != null && link.selectConnection() != null;
   }
 
+  /** Returns whether {@code peerId} is connected and knows the current version's messages. */
+  boolean usesCurrentVersion(int peerId) {
+    PeerLink link = links.get(peerId);
+    return link != null && link.usesCurrentVersion();
+  }
+
   void sendMessages(List<OutboundMessage> messages) {
     // Followers that keep up get equal requests.
     Map<RaftMessage, RaftPayload> payloadsByMessage = new HashMap<>();
@@ -91,8 +97,9 @@ final class PeerLinks implements PeerConnection.Listener {
   }
 
   void tick() {
-    links.values().forEach(PeerLink::tick);
+    links.values().forEach(link -> link.tick(raft.getMembership().isUpgraded()));
     links.values().removeIf(PeerLink::isUnused);
+    raft.upgradeCluster(this::usesCurrentVersion);
   }
 
   void close() {

@@ -45,7 +45,7 @@ public final class RaftDriver {
   private final Runnable topologyListener;
 
   private boolean isDrainScheduled;
-  private Membership publishedMembership = Membership.EMPTY;
+  private volatile Membership publishedMembership = Membership.EMPTY;
   private volatile Topology topology = new Topology(0, 0, List.of());
   private volatile boolean isVerified;
 
@@ -151,6 +151,11 @@ public final class RaftDriver {
   /** Thread-safe. Returns false while the node is recovering. */
   public boolean isVerified() {
     return isVerified;
+  }
+
+  /** Thread-safe. See {@link Membership#isUpgraded}. */
+  public boolean isClusterUpgraded() {
+    return publishedMembership.isUpgraded();
   }
 
   private void tick() {

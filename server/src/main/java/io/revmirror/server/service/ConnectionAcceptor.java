@@ -50,13 +50,14 @@ public final class ConnectionAcceptor {
   }
 
   private @Nullable Failure findRefusal(StoreService store, Hello hello, Identity identity) {
-    int expectedVersion =
-        hello.kind() == Hello.Kind.PEER ? Hello.PEER_PROTOCOL_VERSION : Hello.PROTOCOL_VERSION;
-    if (hello.version() != expectedVersion) {
+    boolean acceptsPreviousVersion =
+        hello.kind() == Hello.Kind.CLIENT || !store.getDriver().isClusterUpgraded();
+    if (hello.version() != hello.getCurrentVersion()
+        && !(hello.hasPreviousVersion() && acceptsPreviousVersion)) {
       return new Failure(
           ErrorCode.UNSUPPORTED_VERSION,
           "protocol version %d is not supported; node %d uses version %d"
-              .formatted(hello.version(), nodeId, expectedVersion));
+              .formatted(hello.version(), nodeId, hello.getCurrentVersion()));
     }
     if ((hello.clusterId() != null || hello.kind() == Hello.Kind.PEER)
         && !store.getClusterId().equals(hello.clusterId())) {
@@ -133,6 +134,9 @@ public final class ConnectionAcceptor {
       Failure refusal = findRefusal(store, hello, connection.getIdentity());
       if (refusal != null) {
         return refusal;
+      }
+      if (hello.hasPreviousVersion()) {
+        connection.selectPreviousVersion();
       }
       // A client is registered before the topology is read, so that it misses no change.
       if (hello.kind() == Hello.Kind.CLIENT) {

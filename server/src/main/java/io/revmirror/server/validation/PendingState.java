@@ -29,6 +29,7 @@ public final class PendingState {
   private List<IndexDeriver> derivers;
   private @Nullable EngineView view;
   private long discardedRevision;
+  private boolean isClusterUpgraded = true;
 
   /** Starts from {@code engine}, which must have published every committed batch. */
   public PendingState(Engine engine) {
@@ -44,6 +45,15 @@ public final class PendingState {
 
   public long getPublishedRevision() {
     return engine.getRevision();
+  }
+
+  /** Returns whether the next batch may use formats that nodes of the previous version lack. */
+  public boolean isClusterUpgraded() {
+    return isClusterUpgraded;
+  }
+
+  public void setClusterUpgraded(boolean upgraded) {
+    isClusterUpgraded = upgraded;
   }
 
   public IndexCatalog getCatalog() {

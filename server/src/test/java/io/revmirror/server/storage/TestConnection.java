@@ -22,6 +22,7 @@ final class TestConnection implements Connection {
   private Identity identity = Identity.LOOPBACK;
   private int maxSentCount = Integer.MAX_VALUE;
   private boolean closed;
+  private boolean usesPreviousVersion;
 
   TestConnection(EventLoop loop, int remotePort) {
     this.remotePort = remotePort;
@@ -82,6 +83,16 @@ final class TestConnection implements Connection {
   @Override
   public void moveTo(EventLoop newLoop, ConnectionHandler handler) {
     throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void selectPreviousVersion() {
+    usesPreviousVersion = true;
+  }
+
+  @Override
+  public boolean usesPreviousVersion() {
+    return usesPreviousVersion;
   }
 
   @Override

@@ -81,7 +81,7 @@ public final class NodeLink implements RpcListener {
   public CompletableFuture<RpcConnection> openConnection(
       @Nullable UUID clusterId, RpcListener listener) {
     Hello hello = Hello.forClient(clusterId, context.getConfig().clientName());
-    return RpcConnection.connect(
+    return RpcConnection.connectWithoutFallback(
         context.getEnvironment().getNetwork(),
         context.getLoop(),
         endpoint,

@@ -42,12 +42,12 @@ final class PeerConnectionHandler implements ConnectionHandler {
 
   private void handleHello(Connection connection, long requestId, Hello hello) {
     UUID requestedClusterId = hello.clusterId();
-    if (hello.version() != Hello.PROTOCOL_VERSION) {
+    if (hello.version() != Hello.MIRROR_PROTOCOL_VERSION) {
       refuseConnection(
           connection,
           requestId,
           ErrorCode.UNSUPPORTED_VERSION,
-          "protocol version is " + hello.version() + ", expected " + Hello.PROTOCOL_VERSION);
+          "protocol version is " + hello.version() + ", expected " + Hello.MIRROR_PROTOCOL_VERSION);
     } else if (hello.kind() != Hello.Kind.MIRROR || requestedClusterId == null) {
       refuseConnection(
           connection,

@@ -38,6 +38,7 @@ final class SimulatedConnection implements Connection {
   private byte[] duplicateFrame;
   private int unreadBytes;
   private boolean writable = true;
+  private boolean usesPreviousVersion;
   private boolean readEnabled = true;
   private boolean closed;
   private boolean hasSentClose;
@@ -96,7 +97,7 @@ final class SimulatedConnection implements Connection {
 
   private void sendMessage(long requestId, Message message) {
     ByteWriter writer = new ByteWriter();
-    FrameCodec.writeFrame(writer, requestId, message);
+    FrameCodec.writeFrame(writer, requestId, message, !usesPreviousVersion);
     if (!closed) {
       byte[] frame = writer.toByteArray();
       sendFrame(frame);
@@ -127,6 +128,16 @@ final class SimulatedConnection implements Connection {
     if (((SimulatedEventLoop) newLoop).isClosing()) {
       close();
     }
+  }
+
+  @Override
+  public void selectPreviousVersion() {
+    usesPreviousVersion = true;
+  }
+
+  @Override
+  public boolean usesPreviousVersion() {
+    return usesPreviousVersion;
   }
 
   @Override
