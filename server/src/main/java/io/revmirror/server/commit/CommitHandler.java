@@ -10,6 +10,16 @@ import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.ReadRange;
+import io.revmirror.server.batch.Batcher;
+import io.revmirror.server.batch.DeferredReply;
+import io.revmirror.server.lease.HotEntries;
+import io.revmirror.server.lease.LeaseManager;
+import io.revmirror.server.lease.LockQueue;
+import io.revmirror.server.lease.LockRanges;
+import io.revmirror.server.lease.ReplyReceiver;
+import io.revmirror.server.scheduler.Operation;
+import io.revmirror.server.scheduler.RequestSizes;
+import io.revmirror.server.session.PendingSessions;
 import io.revmirror.server.state.RecentChange;
 import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.state.Session;
@@ -32,14 +42,14 @@ import org.jspecify.annotations.Nullable;
 final class CommitHandler {
   private static final int MAX_UNRESOLVED_SEQUENCES = 1 << 16;
 
-  /** Beyond this total a write is not deferred, and the grant that it affects is wasted. */
+  /** Beyond this total a write is not deferred, and the lease that it affects is wasted. */
   private static final long MAX_DEFERRED_BYTES = 32 << 20;
 
   private final PendingState pending;
   private final PendingSessions sessions;
   private final Batcher batcher;
   private final ReadValidator readValidator;
-  private final RetryScheduler retries;
+  private final LeaseManager leases;
   private final HotEntries hotEntries;
   private final WriteValidator writeValidator;
   private long deferredBytes;
@@ -49,13 +59,13 @@ final class CommitHandler {
       PendingState pending,
       PendingSessions sessions,
       Batcher batcher,
-      RetryScheduler retries,
+      LeaseManager leases,
       HotEntries hotEntries,
       CommitConfig config) {
     this.pending = pending;
     this.sessions = sessions;
     this.batcher = batcher;
-    this.retries = retries;
+    this.leases = leases;
     this.hotEntries = hotEntries;
     this.readValidator = new ReadValidator(state, pending);
     this.writeValidator = new WriteValidator(pending, readValidator, config.maxCommitBytes());
@@ -63,8 +73,8 @@ final class CommitHandler {
 
   void handleCommit(
       CommitRequest request, @Nullable PreparedWrites prepared, ReplyReceiver receiver) {
-    boolean holdsGrant = retries.redeemGrant(request);
-    decideCommit(request, prepared, receiver, /* mayDefer= */ !holdsGrant);
+    boolean holdsLease = leases.redeemLease(request);
+    decideCommit(request, prepared, receiver, /* mayDefer= */ !holdsLease);
   }
 
   private void decideCommit(
@@ -108,9 +118,9 @@ final class CommitHandler {
     ReadRange read = findChangedRead(request, change);
     if (read != null) {
       hotEntries.recordConflict(change);
-      retries.scheduleRetry(
+      leases.scheduleRetry(
           request,
-          RetryClaims.selectClaims(request, read, () -> estimateChanges(request, prepared)),
+          LockRanges.selectRanges(request, read, () -> estimateChanges(request, prepared)),
           change,
           receiver);
     } else {
@@ -138,9 +148,9 @@ final class CommitHandler {
         : null;
   }
 
-  /** Postpones a commit that would waste another transaction's grant. It is validated again. */
+  /** Postpones a commit that would waste another transaction's lease. It is validated again. */
   private boolean tryDeferCommit(CommitRequest request, ChangeSet changes, ReplyReceiver receiver) {
-    RetryQueue queue = retries.findProtectingQueue(changes);
+    LockQueue queue = leases.findBlockingLock(changes);
     if (queue == null || deferredBytes >= MAX_DEFERRED_BYTES) {
       return false;
     }

@@ -13,6 +13,18 @@ import io.revmirror.protocol.commit.ResolveRequest;
 import io.revmirror.protocol.commit.SessionOpened;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.server.batch.Batcher;
+import io.revmirror.server.batch.DeferredReply;
+import io.revmirror.server.lease.HotEntries;
+import io.revmirror.server.lease.LeaseManager;
+import io.revmirror.server.lease.ReplyReceiver;
+import io.revmirror.server.scheduler.BulkPacer;
+import io.revmirror.server.scheduler.MirrorLagMonitor;
+import io.revmirror.server.scheduler.Operation;
+import io.revmirror.server.scheduler.OperationScheduler;
+import io.revmirror.server.scheduler.RequestSizes;
+import io.revmirror.server.session.OutcomeResolver;
+import io.revmirror.server.session.PendingSessions;
 import io.revmirror.server.state.BatchMark;
 import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.stream.History;
@@ -45,7 +57,7 @@ public final class CommitPipeline {
   private final PendingState pending;
   private final Batcher batcher;
   private final PendingSessions sessions;
-  private final RetryScheduler retries;
+  private final LeaseManager leases;
   private final HotEntries hotEntries;
   private final CommitHandler commitHandler;
   private final OutcomeResolver resolver;
@@ -70,17 +82,18 @@ public final class CommitPipeline {
     this.config = config;
     this.environment = environment;
     this.pending = new PendingState(state.getEngine());
-    this.batcher = new Batcher(state, pending, config, environment, proposer);
+    this.batcher =
+        new Batcher(state, pending, config.minCheckpointIntervalBytes(), environment, proposer);
     this.sessions = new PendingSessions(state.copySessions(), pending, batcher, environment);
     this.pacer = new BulkPacer(mirrorLag, environment.nanoTime());
     IndexBackfill backfill = new IndexBackfill(pending, batcher, config.maxCommitBytes());
     this.scheduler =
         new OperationScheduler(batcher, sessions, pending, backfill, pacer, environment, coreLoop);
-    this.retries =
-        new RetryScheduler(pending, batcher, environment, coreLoop, scheduler::enqueueWithPriority);
+    this.leases =
+        new LeaseManager(pending, batcher, environment, coreLoop, scheduler::enqueueWithPriority);
     this.hotEntries = new HotEntries(pending);
     this.commitHandler =
-        new CommitHandler(state, pending, sessions, batcher, retries, hotEntries, config);
+        new CommitHandler(state, pending, sessions, batcher, leases, hotEntries, config);
     this.resolver = new OutcomeResolver(pending, sessions, batcher, history, coreLoop);
   }
 
@@ -109,7 +122,7 @@ public final class CommitPipeline {
         Operation.of(() -> handleRequest(requester, request, prepared, receiver), receiver);
     if (request instanceof CommitRequest commit
         && requestBytes < BulkPacer.MIN_PACED_BYTES
-        && retries.tryExpediteRetry(commit)) {
+        && leases.tryExpediteRetry(commit)) {
       scheduler.enqueueWithPriority(operation);
     } else {
       scheduler.enqueue(requester.clientId(), requestBytes, operation);
@@ -178,7 +191,7 @@ public final class CommitPipeline {
     Failure failure = new Failure(refusal, "this node is no longer the leader");
     scheduler.close(failure);
     batcher.abandonBatches(failure);
-    retries.close(failure);
+    leases.close(failure);
   }
 
   private void handleRequest(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexState;
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.server.batch.Batcher;
 import io.revmirror.server.validation.BackfillStep;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.PendingState;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * charged less for a row than any write is. Its cursor therefore advances faster than bulk jobs add
  * rows.
  */
-final class IndexBackfill {
+public final class IndexBackfill {
   /**
    * A step sends mirrors only index members, so its cost does not depend on the size of the rows.
    */
@@ -28,30 +29,30 @@ final class IndexBackfill {
   private final int maxCommitBytes;
   private long creditBytes;
 
-  IndexBackfill(PendingState pending, Batcher batcher, int maxCommitBytes) {
+  public IndexBackfill(PendingState pending, Batcher batcher, int maxCommitBytes) {
     this.pending = pending;
     this.batcher = batcher;
     this.maxCommitBytes = maxCommitBytes;
   }
 
-  boolean hasWork() {
+  public boolean hasWork() {
     return findBuildingIndex() != null;
   }
 
   /** Returns whether a step must precede the next large commit of a client. */
-  boolean isStepDue() {
+  public boolean isStepDue() {
     return creditBytes > 0 && hasWork();
   }
 
   /** Entitles a running build to {@code costBytes}, which a client's large commit has just used. */
-  void addCredit(long costBytes) {
+  public void addCredit(long costBytes) {
     creditBytes = hasWork() ? creditBytes + costBytes : 0;
   }
 
   /**
    * Adds the next step to the open batch and returns its cost in bytes. Requires {@link #hasWork}.
    */
-  long executeStep() {
+  public long executeStep() {
     IndexDefinition index = requireNonNull(findBuildingIndex());
     ChangeSet changes =
         pending.readState(() -> new BackfillStep(pending, index, maxCommitBytes).buildChangeSet());

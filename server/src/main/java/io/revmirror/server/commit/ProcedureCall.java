@@ -2,6 +2,10 @@ package io.revmirror.server.commit;
 
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.Failure;
+import io.revmirror.server.batch.BatchWaiter;
+import io.revmirror.server.batch.Batcher;
+import io.revmirror.server.batch.DeferredReply;
+import io.revmirror.server.scheduler.Operation;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.CommitDraft;
 import io.revmirror.server.validation.CommitException;

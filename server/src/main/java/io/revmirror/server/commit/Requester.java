@@ -6,6 +6,7 @@ import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.ResolveRequest;
 import io.revmirror.protocol.security.Identity;
+import io.revmirror.server.session.PendingSessions;
 import io.revmirror.server.state.Session;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,5 @@
 /**
- * The leader's write path: admission, client sessions, batching and replies. {@link
+ * The leader's write path, which decides commit requests, procedures and backfill steps. {@link
  * io.revmirror.server.commit.CommitPipeline} is the entry point.
  */
 package io.revmirror.server.commit;

@@ -4,7 +4,7 @@ import io.revmirror.protocol.Message;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.stream.StreamDemand;
-import io.revmirror.server.commit.ReplyReceiver;
+import io.revmirror.server.lease.ReplyReceiver;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

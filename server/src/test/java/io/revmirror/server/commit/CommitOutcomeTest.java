@@ -12,6 +12,7 @@ import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.ResolveRequest;
 import io.revmirror.protocol.commit.Resolved;
 import io.revmirror.protocol.commit.Write;
+import io.revmirror.server.session.PendingSessions;
 import io.revmirror.server.validation.CommitException;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;

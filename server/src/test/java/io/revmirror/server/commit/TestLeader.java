@@ -14,6 +14,7 @@ import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.ResolveRequest;
 import io.revmirror.protocol.security.Identity;
+import io.revmirror.server.scheduler.RequestSizes;
 import io.revmirror.server.state.BatchMark;
 import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.stream.History;

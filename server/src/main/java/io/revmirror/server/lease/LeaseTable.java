@@ -1,0 +1,68 @@
+package io.revmirror.server.lease;
+
+import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.runtime.Cancellable;
+import io.revmirror.protocol.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The current leases of a {@link LeaseManager}, with their expiry timers. A token is the time at
+ * which it was issued, so that even a late retry tells how long it took.
+ */
+final class LeaseTable {
+  private final Map<Long, LockRequest> holdersByToken = new HashMap<>();
+  private final Map<Long, Cancellable> expiriesByToken = new HashMap<>();
+  private final LeaseDurations durations = new LeaseDurations();
+  private final EventLoop coreLoop;
+  private final LongConsumer onExpired;
+  private long lastToken;
+
+  /** Creates a table that passes the token of each expired lease to {@code onExpired}. */
+  LeaseTable(EventLoop coreLoop, LongConsumer onExpired) {
+    this.coreLoop = coreLoop;
+    this.onExpired = onExpired;
+  }
+
+  int getSize() {
+    return holdersByToken.size();
+  }
+
+  /** Adds a lease for {@code holder} and returns its token. */
+  long addLease(LockRequest holder, long elapsedNanos) {
+    long token = Math.max(lastToken + 1, elapsedNanos);
+    lastToken = token;
+    long leaseNanos = durations.getLeaseNanos(holder.waiter().sessionId());
+    expiriesByToken.put(token, coreLoop.schedule(leaseNanos, () -> onExpired.accept(token)));
+    holdersByToken.put(token, holder);
+    return token;
+  }
+
+  /** Records how long {@code retry} took after its lease, which may have expired. */
+  void recordRetry(CommitRequest retry, long elapsedNanos) {
+    durations.recordAttempt(retry.transactionId().sessionId(), elapsedNanos - retry.grantToken());
+  }
+
+  /** Makes the lease last until it is removed. Returns false if it has no expiry timer. */
+  boolean cancelExpiry(long token) {
+    Cancellable expiry = expiriesByToken.remove(token);
+    if (expiry != null) {
+      expiry.cancel();
+    }
+    return expiry != null;
+  }
+
+  /** Removes the lease and returns its holder, or null if {@code token} is not current. */
+  @Nullable LockRequest removeLease(long token) {
+    cancelExpiry(token);
+    return holdersByToken.remove(token);
+  }
+
+  void clear() {
+    expiriesByToken.values().forEach(Cancellable::cancel);
+    expiriesByToken.clear();
+    holdersByToken.clear();
+  }
+}

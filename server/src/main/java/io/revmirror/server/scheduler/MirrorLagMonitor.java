@@ -1,0 +1,94 @@
+package io.revmirror.server.scheduler;
+
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.protocol.commit.MirrorProgress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Detects from the mirrors' progress reports that large batches are queueing on the way to them.
+ *
+ * <p>A mirror lags if it is saturated, or if the oldest large batch that it lacks is older than the
+ * shortest delay that it has recently shown, plus a target. Distance alone is therefore not lag.
+ * All times are the leader's, and count from a batch's commit, which leaves out the jitter of
+ * replication. A mirror that is ahead of the leader lacks no batch.
+ */
+public final class MirrorLagMonitor {
+  private static final long TARGET_QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
+  private static final long MIRROR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final int MAX_BATCH_COUNT = 1024;
+
+  /** Added to the shortest delay in each round, or a lasting rise in latency would count as lag. */
+  private static final long BASE_DELAY_DRIFT_NANOS = TimeUnit.MICROSECONDS.toNanos(20);
+
+  /** Congestion needs one in this many mirrors to lag, which is less than one follower's share. */
+  private static final int CONGESTED_FRACTION = 6;
+
+  /** What the reports of one round show. */
+  enum Signal {
+    /** No mirror has reported for a while. */
+    NO_REPORTS,
+    CLEAR,
+    CONGESTED
+  }
+
+  private static final class MirrorState {
+    long baseDelayNanos = MIRROR_TIMEOUT_NANOS;
+    long lastReportNanos;
+    boolean hasLaggingReport;
+    boolean hasTimelyReport;
+  }
+
+  private final TreeMap<Long, Long> commitNanosByRevision = new TreeMap<>();
+  private final Map<Long, MirrorState> mirrorsByClientId = new HashMap<>();
+
+  public void recordBatch(ChangeBatch batch, long nowNanos) {
+    if (batch.getBytes().length >= MirrorProgress.MIN_BATCH_BYTES) {
+      commitNanosByRevision.putIfAbsent(batch.getRevision(), nowNanos);
+      if (commitNanosByRevision.size() > MAX_BATCH_COUNT) {
+        commitNanosByRevision.pollFirstEntry();
+      }
+    }
+  }
+
+  public void recordProgress(long clientId, MirrorProgress progress, long nowNanos) {
+    MirrorState mirror = mirrorsByClientId.computeIfAbsent(clientId, _ -> new MirrorState());
+    mirror.lastReportNanos = nowNanos;
+    Long commitNanos = commitNanosByRevision.get(progress.revision());
+    if (commitNanos != null) {
+      mirror.baseDelayNanos = Math.min(mirror.baseDelayNanos, nowNanos - commitNanos);
+    }
+    Map.Entry<Long, Long> missing = commitNanosByRevision.higherEntry(progress.revision());
+    boolean isQueueing =
+        missing != null
+            && nowNanos - missing.getValue() > mirror.baseDelayNanos + TARGET_QUEUEING_NANOS;
+    boolean isLagging = isQueueing || progress.isSaturated();
+    mirror.hasLaggingReport |= isLagging;
+    mirror.hasTimelyReport |= !isLagging;
+  }
+
+  /** Evaluates the reports since the previous call. One mirror of several is never enough. */
+  Signal endRound(long nowNanos) {
+    mirrorsByClientId
+        .values()
+        .removeIf(mirror -> nowNanos - mirror.lastReportNanos > MIRROR_TIMEOUT_NANOS);
+    int mirrorCount = mirrorsByClientId.size();
+    if (mirrorCount == 0) {
+      return Signal.NO_REPORTS;
+    }
+    int laggingCount = 0;
+    for (MirrorState mirror : mirrorsByClientId.values()) {
+      // Jitter delays single reports, whereas a standing queue delays all of them.
+      laggingCount += mirror.hasLaggingReport && !mirror.hasTimelyReport ? 1 : 0;
+      mirror.baseDelayNanos += BASE_DELAY_DRIFT_NANOS;
+      mirror.hasLaggingReport = false;
+      mirror.hasTimelyReport = false;
+    }
+    return laggingCount >= Math.min(2, mirrorCount)
+            && laggingCount * CONGESTED_FRACTION >= mirrorCount
+        ? Signal.CONGESTED
+        : Signal.CLEAR;
+  }
+}

@@ -1,0 +1,56 @@
+package io.revmirror.server.scheduler;
+
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.commit.Guard;
+import io.revmirror.protocol.commit.ReadRange;
+import io.revmirror.protocol.commit.Write;
+
+/** Estimates the size of a decoded request, for admission. */
+public final class RequestSizes {
+  /** Counted for each key, range, guard and write, so that many tiny ones are not free. */
+  private static final int ITEM_BYTES = 96;
+
+  private RequestSizes() {}
+
+  public static long estimateBytes(CommitRequest request) {
+    long bytes = (long) ITEM_BYTES * request.unresolvedSequences().size();
+    for (byte[] key : request.readKeys()) {
+      bytes += ITEM_BYTES + key.length;
+    }
+    for (ReadRange read : request.readRanges()) {
+      bytes += ITEM_BYTES + getRangeBytes(read.range());
+    }
+    for (Guard guard : request.guards()) {
+      bytes += ITEM_BYTES + getGuardBytes(guard);
+    }
+    for (Write write : request.writes()) {
+      bytes += ITEM_BYTES + getWriteBytes(write);
+    }
+    return bytes;
+  }
+
+  private static int getGuardBytes(Guard guard) {
+    return switch (guard) {
+      case Guard.ModRevisionEquals equals -> equals.key().length;
+      case Guard.KeyAbsent absent -> absent.key().length;
+      case Guard.IndexCountAtMost atMost -> getRangeBytes(atMost.range());
+      case Guard.IndexCountAtLeast atLeast -> getRangeBytes(atLeast.range());
+    };
+  }
+
+  private static int getWriteBytes(Write write) {
+    return switch (write) {
+      case Write.Put put -> put.key().length + put.value().length;
+      case Write.Delete delete -> delete.key().length;
+      case Write.Increment increment -> increment.key().length + increment.pointer().length();
+      case Write.CreateIndex create -> create.spec().keyPrefix().length;
+      case Write.DropIndex drop -> drop.name().length();
+    };
+  }
+
+  private static int getRangeBytes(KeyRange range) {
+    byte[] end = range.toExclusive();
+    return range.from().length + (end == null ? 0 : end.length);
+  }
+}

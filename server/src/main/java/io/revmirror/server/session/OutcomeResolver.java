@@ -1,0 +1,93 @@
+package io.revmirror.server.session;
+
+import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.commit.Resolved;
+import io.revmirror.server.batch.BatchWaiter;
+import io.revmirror.server.batch.Batcher;
+import io.revmirror.server.batch.DeferredReply;
+import io.revmirror.server.state.Session;
+import io.revmirror.server.stream.History;
+import io.revmirror.server.validation.PendingState;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * Answers whether a transaction id committed (P2). An id that could still commit is fenced first,
+ * and every answer waits for a log entry, so no answer can be contradicted later.
+ */
+public final class OutcomeResolver {
+  private static final int MAX_CONCURRENT_SEARCHES = 16;
+
+  private final PendingState pending;
+  private final PendingSessions sessions;
+  private final Batcher batcher;
+  private final History history;
+  private final Executor coreLoop;
+  private int searchCount;
+
+  public OutcomeResolver(
+      PendingState pending,
+      PendingSessions sessions,
+      Batcher batcher,
+      History history,
+      Executor coreLoop) {
+    this.pending = pending;
+    this.sessions = sessions;
+    this.batcher = batcher;
+    this.history = history;
+    this.coreLoop = coreLoop;
+  }
+
+  public void resolveOutcome(TransactionId id, Consumer<Message> receiver) {
+    if (id.sequence() < 1) {
+      receiver.accept(new Failure(ErrorCode.INVALID_REQUEST, id + " has a sequence below 1"));
+      return;
+    }
+    Session session = sessions.findSession(id);
+    if (session == null) {
+      searchAfterCommit(HistorySearch.ofExpiredSession(id, pending.getRevision()), receiver);
+      return;
+    }
+    Session.Outcome outcome = session.findOutcome(id.sequence());
+    if (outcome != null) {
+      replyAfterCommit(new Resolved(outcome.isCommitted(), outcome.revision()), receiver);
+    } else if (id.sequence() <= session.getWatermark()) {
+      searchAfterCommit(HistorySearch.ofAcknowledged(id, session), receiver);
+    } else if (session.isFull()) {
+      receiver.accept(
+          new Failure(ErrorCode.OVERLOADED, "the session of " + id + " has no room for a fence"));
+    } else {
+      sessions.fence(id);
+      replyAfterCommit(new Resolved(false, 0), receiver);
+    }
+  }
+
+  private void replyAfterCommit(Resolved reply, Consumer<Message> receiver) {
+    batcher.awaitOpenBatch(new DeferredReply(receiver, reply, false));
+  }
+
+  private void searchAfterCommit(HistorySearch search, Consumer<Message> receiver) {
+    batcher.awaitOpenBatch(BatchWaiter.of(() -> startSearch(search, receiver), receiver));
+  }
+
+  private void startSearch(HistorySearch search, Consumer<Message> receiver) {
+    if (searchCount == MAX_CONCURRENT_SEARCHES) {
+      receiver.accept(
+          new Failure(ErrorCode.OVERLOADED, searchCount + " history searches are running"));
+      return;
+    }
+    searchCount++;
+    var _ =
+        search
+            .start(history)
+            .thenAcceptAsync(
+                reply -> {
+                  searchCount--;
+                  receiver.accept(reply);
+                },
+                coreLoop);
+  }
+}
