@@ -1,6 +1,7 @@
 package io.revmirror.protocol.runtime;
 
 import io.revmirror.engine.disk.Disk;
+import io.revmirror.protocol.trace.ProcessActivity;
 import java.util.random.RandomGenerator;
 
 /**
@@ -13,6 +14,11 @@ public interface Environment extends AutoCloseable {
 
   /** Returns wall-clock time, which may step in either direction. */
   long currentTimeMillis();
+
+  /** Returns the counters of this process, which only traces report. */
+  default ProcessActivity getProcessActivity() {
+    return ProcessActivity.NONE;
+  }
 
   /** Returns a thread-safe generator that is strong enough for ids and nonces. */
   RandomGenerator getRandom();

@@ -6,6 +6,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.protocol.security.TlsConfig;
+import io.revmirror.protocol.trace.ProcessActivity;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -51,6 +52,11 @@ public final class SystemEnvironment implements Environment {
   @Override
   public long currentTimeMillis() {
     return System.currentTimeMillis();
+  }
+
+  @Override
+  public ProcessActivity getProcessActivity() {
+    return ProcessCounters.readActivity();
   }
 
   @Override

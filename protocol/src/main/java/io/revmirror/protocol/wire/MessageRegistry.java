@@ -10,6 +10,7 @@ import io.revmirror.protocol.commit.CommitMessages;
 import io.revmirror.protocol.read.ReadMessages;
 import io.revmirror.protocol.snapshot.SnapshotMessages;
 import io.revmirror.protocol.stream.StreamMessages;
+import io.revmirror.protocol.trace.TraceMessages;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -26,7 +27,8 @@ final class MessageRegistry {
               ReadMessages.TYPES,
               StreamMessages.TYPES,
               SnapshotMessages.TYPES,
-              AdminMessages.TYPES)
+              AdminMessages.TYPES,
+              TraceMessages.TYPES)
           .flatMap(List::stream)
           .toList();
 
