@@ -1,6 +1,7 @@
 package io.revmirror.bench;
 
 import io.revmirror.bench.bulk.BulkCommand;
+import io.revmirror.bench.echo.EchoCommand;
 import io.revmirror.bench.failover.FailoverCommand;
 import io.revmirror.bench.fleet.FleetCommand;
 import io.revmirror.bench.hot.HotCommand;
@@ -13,11 +14,14 @@ import io.revmirror.bench.system.Tasks;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.protocol.ErrorCode;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** The entry point of {@code revmirror bench}. Each scenario is a subcommand. */
 @Command(
@@ -35,9 +39,18 @@ import picocli.CommandLine.Command;
       HotCommand.class,
       BulkCommand.class,
       WorkerCommand.class,
+      EchoCommand.class,
       PlotCommand.class,
     })
 public final class BenchMain {
+  @Option(
+      names = "--installation",
+      paramLabel = "DIRECTORY",
+      scope = CommandLine.ScopeType.INHERIT,
+      description =
+          "Measure the nodes and the client library of this installation, such as another checkout's .build/revmirror.")
+  private @Nullable Path installationDirectory;
+
   private BenchMain() {}
 
   public static void main(String[] arguments) {
@@ -47,12 +60,26 @@ public final class BenchMain {
   /** Runs the subcommand in {@code arguments} and returns its exit code. */
   public static int runCommand(String... arguments) {
     boolean json = List.of(arguments).contains("--json");
-    return new CommandLine(new BenchMain())
+    BenchMain main = new BenchMain();
+    return new CommandLine(main)
+        .setExecutionStrategy(main::executeCommand)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler((failure, _) -> reportFailure(failure, json))
         .setExecutionExceptionHandler(
             (failure, _, _) -> reportFailure(Tasks.unwrapFailure(failure), json))
         .execute(arguments);
+  }
+
+  private int executeCommand(CommandLine.ParseResult command) {
+    if (installationDirectory == null || Installation.isActive()) {
+      return new CommandLine.RunLast().execute(command);
+    }
+    try {
+      return Installation.runHarness(installationDirectory, command.originalArgs());
+    } catch (IOException | IllegalArgumentException failure) {
+      throw new CommandLine.ExecutionException(
+          command.commandSpec().commandLine(), failure.toString(), failure);
+    }
   }
 
   private static int reportFailure(Throwable failure, boolean json) throws IOException {

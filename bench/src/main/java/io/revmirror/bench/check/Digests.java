@@ -2,6 +2,8 @@ package io.revmirror.bench.check;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.revmirror.bench.data.TableLayout;
+import io.revmirror.bench.driver.TargetView;
 import org.jspecify.annotations.Nullable;
 
 /** The 64-bit hashes that stand for values and query results in a history. */
@@ -24,5 +26,16 @@ public final class Digests {
 
   static long appendRow(long digest, byte[] key, long valueHash) {
     return HASHER.hashLongLongLongToLong(digest, HASHER.hashBytesToLong(key), valueHash);
+  }
+
+  /** Returns the digest of the first {@code limit} rows that {@code view} has in an entry. */
+  public static long digestEntry(TargetView view, TableLayout table, int entryId, int limit) {
+    long[] digest = {ABSENT};
+    view.findRows(
+        table.getType(),
+        table.getEntryName(entryId),
+        limit,
+        (key, value) -> digest[0] = appendRow(digest[0], key, value));
+    return digest[0];
   }
 }

@@ -1,5 +1,6 @@
 package io.revmirror.bench.check;
 
+import io.revmirror.bench.data.Dataset;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -151,5 +152,10 @@ public final class HistoryChecker {
         ? "commit %d with read revision %d"
             .formatted(record.commitRevision(), record.readRevision())
         : "read at revision " + record.readRevision();
+  }
+
+  /** Returns the content that every copy must have after the last checked phase. */
+  public ContentDigests getExpectedContent(Dataset dataset) {
+    return ContentDigests.readModel(dataset, model);
   }
 }

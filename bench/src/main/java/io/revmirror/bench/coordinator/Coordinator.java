@@ -2,9 +2,12 @@ package io.revmirror.bench.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.revmirror.bench.check.ContentDigests;
 import io.revmirror.bench.check.HistoryChecker;
 import io.revmirror.bench.check.Violations;
 import io.revmirror.bench.data.Mixer;
+import io.revmirror.bench.driver.IndexedClient;
+import io.revmirror.bench.echo.CommitFloor;
 import io.revmirror.bench.report.Progress;
 import io.revmirror.bench.system.Tasks;
 import io.revmirror.bench.worker.Phase;
@@ -16,6 +19,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 
 /**
  * Runs phases on all workers. Workers keep their records until the load has ended, so the transfer
@@ -88,6 +92,7 @@ public final class Coordinator {
     Progress.printLine(
         "running %s for %d + %d s"
             .formatted(workloads, nextWarmUp.toSeconds(), measured.toSeconds()));
+    long initialTerm = store.writer().readLeaderTerm();
     List<WorkerLink.ClockEstimate> clocks = estimateClocks();
     Phase phase = schedulePhase(measured);
     AtomicReference<StoreUsage> storeUsage = new AtomicReference<>();
@@ -104,7 +109,7 @@ public final class Coordinator {
                             timeout)),
             () -> storeUsage.set(StoreUsage.measureUsage(store.cluster(), phase)),
             () -> action.runDuring(phase)));
-    ClockAccuracy clockAccuracy = ClockAccuracy.compareEstimates(clocks, estimateClocks());
+    long clockErrorNanos = measureClockErrorNanos(clocks);
 
     long storeRevision = store.writer().readStoreRevision();
     List<WorkerResult> results =
@@ -119,7 +124,52 @@ public final class Coordinator {
         results,
         checkAnswers(results, storeRevision),
         requireNonNull(storeUsage.get()),
-        clockAccuracy);
+        clockErrorNanos,
+        measureFloor(),
+        store.writer().readLeaderTerm() - initialTerm);
+  }
+
+  /** Compares every row and index entry of the store and of one mirror with the model. */
+  public void compareContent() throws Exception {
+    Progress.printLine("comparing the store and a mirror with the model");
+    ContentDigests expected = checker.getExpectedContent(store.dataset());
+    Violations violations = new Violations();
+    ContentDigests stored = ContentDigests.readClient(store.dataset(), store.writer());
+    ContentDigests.compareDigests(
+        "the store", expected.rowDigests(), stored.rowDigests(), violations);
+    if (store.writer() instanceof IndexedClient) {
+      ContentDigests.compareDigests(
+          "the store", expected.indexDigests(), stored.indexDigests(), violations);
+    }
+    var mirrored =
+        (WorkerMessage.Content)
+            workers
+                .getFirstLink(WorkerRole.MIRROR)
+                .sendRequest(new WorkerMessage.ReadContent(), FINISH_TIMEOUT);
+    ContentDigests.compareDigests(
+        "a mirror", expected.rowDigests(), mirrored.digests().rowDigests(), violations);
+    ContentDigests.compareDigests(
+        "a mirror", expected.indexDigests(), mirrored.digests().indexDigests(), violations);
+    requireNoViolation(violations);
+  }
+
+  private CommitFloor measureFloor() throws InterruptedException {
+    return CommitFloor.computeMedian(
+        workers.callWorkers(
+            CLOCK_THREAD_COUNT,
+            (_, link) ->
+                ((WorkerMessage.Floor)
+                        link.sendRequest(new WorkerMessage.MeasureFloor(), FINISH_TIMEOUT))
+                    .floor()));
+  }
+
+  private long measureClockErrorNanos(List<WorkerLink.ClockEstimate> before)
+      throws InterruptedException {
+    List<WorkerLink.ClockEstimate> after = estimateClocks();
+    return IntStream.range(0, before.size())
+        .mapToLong(index -> before.get(index).getMaxErrorNanos(after.get(index)))
+        .max()
+        .orElseThrow();
   }
 
   private List<WorkerLink.ClockEstimate> estimateClocks() throws InterruptedException {
@@ -146,9 +196,13 @@ public final class Coordinator {
         results.stream().flatMap(result -> result.historyChunks().stream()).toList();
     HistoryChecker.CheckedCounts counts = checker.checkPhase(chunks, storeRevision, violations);
     results.forEach(result -> violations.addSummary(result.violations()));
+    requireNoViolation(violations);
+    return counts;
+  }
+
+  private static void requireNoViolation(Violations violations) throws WrongAnswerException {
     if (violations.getSummary().count() > 0) {
       throw new WrongAnswerException(violations.getSummary());
     }
-    return counts;
   }
 }

@@ -1,16 +1,20 @@
 package io.revmirror.bench.coordinator;
 
 import io.revmirror.bench.check.HistoryChecker;
+import io.revmirror.bench.echo.CommitFloor;
 import io.revmirror.bench.report.CommitSummary;
 import io.revmirror.bench.report.Report;
 import io.revmirror.bench.system.Timing;
 import io.revmirror.bench.worker.CommitSamples;
+import io.revmirror.bench.worker.CpuUsage;
 import io.revmirror.bench.worker.Phase;
 import io.revmirror.bench.worker.WorkerResult;
 import io.revmirror.bench.worker.WorkerRole;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BiConsumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -20,7 +24,9 @@ public record PhaseResult(
     List<WorkerResult> workers,
     HistoryChecker.CheckedCounts checkedCounts,
     StoreUsage storeUsage,
-    ClockAccuracy clockAccuracy) {
+    long clockErrorNanos,
+    CommitFloor floor,
+    long leaderChangeCount) {
   /** Returns the results of the workers with {@code role}, by role index. */
   public List<WorkerResult> getWorkers(WorkerRole role) {
     return workers.stream().filter(worker -> worker.role() == role).toList();
@@ -53,8 +59,9 @@ public record PhaseResult(
     }
     report.putNumbers("store_cpu_cores", storeUsage.cpuCores());
     report.putNumbers("store_rss_mb", storeUsage.residentMegabytes());
-    report.putNumber("round_trip_ms", Timing.toMillis(clockAccuracy.roundTripNanos()));
-    report.putNumber("clock_error_ms", Timing.toMillis(clockAccuracy.maxErrorNanos()));
+    report.putValue("leader_changes", leaderChangeCount);
+    floor.addToReport(report);
+    report.putNumber("clock_error_ms", Timing.toMillis(clockErrorNanos));
     report.putValue("warm_up_seconds", phase.warmUpNanos() / Timing.NANOS_PER_SECOND);
     report.putValue("seconds", Math.round(phase.getMeasuredSeconds()));
   }
@@ -64,9 +71,19 @@ public record PhaseResult(
     if (group.isEmpty()) {
       return;
     }
-    report.putNumber(
-        name + "_cpu_cores",
-        phase.toCores(group.stream().mapToLong(WorkerResult::cpuNanos).sum()) / group.size());
+    BiConsumer<String, ToLongFunction<CpuUsage>> addCores =
+        (part, getNanos) ->
+            report.putNumber(
+                name + part + "_cpu_cores",
+                phase.toCores(group.stream().map(WorkerResult::cpuUsage).mapToLong(getNanos).sum())
+                    / group.size());
+    addCores.accept("", CpuUsage::totalNanos);
+    if (group.getFirst().role() == WorkerRole.MIRROR) {
+      addCores.accept("_harness", CpuUsage::harnessNanos);
+      addCores.accept("_product", CpuUsage::productNanos);
+      addCores.accept("_read", CpuUsage::readNanos);
+      addCores.accept("_jvm", CpuUsage::getJvmNanos);
+    }
     report.putNumber(
         name + "_rss_mb",
         group.stream().mapToLong(worker -> worker.memory().currentBytes()).max().orElseThrow()

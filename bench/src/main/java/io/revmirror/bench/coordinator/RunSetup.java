@@ -7,14 +7,16 @@ import io.revmirror.bench.data.DataProfile;
 import io.revmirror.bench.data.Dataset;
 import io.revmirror.bench.driver.TargetCluster;
 import io.revmirror.bench.driver.TargetWriter;
+import io.revmirror.bench.driver.revmirror.RevmirrorSystem;
+import io.revmirror.bench.echo.EchoServer;
 import io.revmirror.bench.report.Progress;
 import io.revmirror.bench.report.Report;
 import io.revmirror.bench.system.ResourceStack;
-import io.revmirror.bench.system.SyncTimer;
 import io.revmirror.bench.system.TemporaryDirectory;
 import io.revmirror.bench.system.Timing;
 import io.revmirror.bench.worker.TargetName;
 import io.revmirror.bench.worker.WorkerRole;
+import io.revmirror.protocol.Endpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +24,7 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Starts the store and the workers of one run, loads the data, and reports those conditions. */
 final class RunSetup {
@@ -43,7 +46,8 @@ final class RunSetup {
         options.directory != null
             ? Files.createDirectories(options.directory)
             : resources.addResource(new TemporaryDirectory()).getPath();
-    reportConditions(dataset, directory);
+    reportConditions(dataset);
+    Function<WorkerLink, String> getEchoEndpoints = prepareEchoServers(directory);
     TargetCluster cluster = options.endpoints == null ? startCluster(directory) : null;
     String endpoints = cluster != null ? cluster.getEndpoints() : requireNonNull(options.endpoints);
     TargetWriter writer =
@@ -57,7 +61,7 @@ final class RunSetup {
     report.putNumber("load_seconds", Timing.getSecondsSince(loadStartNanos));
 
     long mirrorStartNanos = System.nanoTime();
-    workers.setUpWorkers(options.target, endpoints, dataset);
+    workers.setUpWorkers(options.target, endpoints, getEchoEndpoints, dataset);
     report.putNumber("mirror_start_seconds", Timing.getSecondsSince(mirrorStartNanos));
     return new Coordinator(
         options,
@@ -87,7 +91,18 @@ final class RunSetup {
     return counts;
   }
 
-  private void reportConditions(Dataset dataset, Path directory) throws IOException {
+  private Function<WorkerLink, String> prepareEchoServers(Path directory) throws IOException {
+    String echoEndpoints = options.echoEndpoints;
+    if (echoEndpoints != null) {
+      return _ -> echoEndpoints;
+    }
+    Endpoint address = new Endpoint(options.getListenEndpoint().host(), 0);
+    int port =
+        resources.addResource(EchoServer.startServer(address, directory)).getEndpoint().port();
+    return link -> new Endpoint(link.getCoordinatorHost(), port).toString();
+  }
+
+  private void reportConditions(Dataset dataset) {
     DataProfile profile = DataProfile.measureDataset(dataset);
     report.putValue("target", options.target.name().toLowerCase(Locale.ROOT));
     report.putValue("mirrors", options.mirrorCount);
@@ -97,6 +112,6 @@ final class RunSetup {
     report.putValue("coordinator_cores", Runtime.getRuntime().availableProcessors());
     report.putNumber("mean_record_bytes", profile.meanRecordBytes());
     report.putNumber("compression_ratio", profile.compressionRatio());
-    report.putNumber("sync_ms", Timing.toMillis(SyncTimer.measureSyncNanos(directory)));
+    report.putValue("client_library", RevmirrorSystem.getLibraryName());
   }
 }

@@ -3,7 +3,9 @@ package io.revmirror.bench.coordinator;
 import io.revmirror.bench.data.Dataset;
 import io.revmirror.bench.worker.TargetName;
 import io.revmirror.bench.worker.WorkerOptions;
+import io.revmirror.protocol.Endpoint;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -51,6 +53,13 @@ public final class ScenarioOptions {
       description =
           "Wait at this address for the mirrors of `bench worker` commands instead of starting them here.")
   @Nullable String listenAddress;
+
+  @Option(
+      names = "--echo-endpoints",
+      paramLabel = "HOST:PORT,...",
+      description =
+          "Time the echo and the floor with these `bench echo` commands instead of with this process.")
+  @Nullable String echoEndpoints;
 
   @Option(
       names = "--dir",
@@ -109,5 +118,9 @@ public final class ScenarioOptions {
       throw new IllegalArgumentException(
           "%s must be at least %d, but is %d".formatted(optionName, minimum, value));
     }
+  }
+
+  Endpoint getListenEndpoint() {
+    return Endpoint.parse(Objects.requireNonNullElse(listenAddress, "127.0.0.1:0"));
   }
 }

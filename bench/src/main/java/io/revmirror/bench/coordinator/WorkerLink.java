@@ -1,5 +1,6 @@
 package io.revmirror.bench.coordinator;
 
+import io.revmirror.bench.driver.revmirror.RevmirrorSystem;
 import io.revmirror.bench.worker.MessageChannel;
 import io.revmirror.bench.worker.WorkerMessage;
 import java.io.Closeable;
@@ -16,17 +17,34 @@ final class WorkerLink implements Closeable {
    * How far the worker's clock is ahead, from the exchange with the shortest round trip. The error
    * is at most half of that round trip.
    */
-  record ClockEstimate(long offsetNanos, long roundTripNanos) {}
+  record ClockEstimate(long offsetNanos, long roundTripNanos) {
+    /** Returns the largest error of this estimate, with the drift until {@code later}. */
+    long getMaxErrorNanos(ClockEstimate later) {
+      return roundTripNanos / 2 + Math.abs(later.offsetNanos - offsetNanos);
+    }
+  }
 
   private final MessageChannel channel;
   private final WorkerMessage.Hello hello;
   private final String description;
+  private final String coordinatorHost;
 
   WorkerLink(Socket socket) throws IOException {
     channel = new MessageChannel(socket);
+    coordinatorHost = socket.getLocalAddress().getHostAddress();
     hello = (WorkerMessage.Hello) channel.receiveMessage(REPLY_TIMEOUT);
     description =
         "worker process %d on %s".formatted(hello.pid(), socket.getInetAddress().getHostAddress());
+    if (!hello.clientLibrary().equals(RevmirrorSystem.getLibraryName())) {
+      throw new IllegalArgumentException(
+          "%s has %s, but the scenario has %s; give both the same --installation"
+              .formatted(description, hello.clientLibrary(), RevmirrorSystem.getLibraryName()));
+    }
+  }
+
+  /** Returns the address at which the worker reaches this machine. */
+  String getCoordinatorHost() {
+    return coordinatorHost;
   }
 
   WorkerMessage.Hello getHello() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.revmirror.bench.data.Dataset;
 import io.revmirror.bench.report.Progress;
+import io.revmirror.bench.system.SocketServer;
 import io.revmirror.bench.system.Tasks;
 import io.revmirror.bench.system.Timing;
 import io.revmirror.bench.worker.TargetName;
@@ -22,9 +23,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -36,7 +37,6 @@ final class WorkerPool implements AutoCloseable {
   private static final Duration JOIN_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration SETUP_TIMEOUT = Duration.ofMinutes(30);
   private static final int ACCEPT_POLL_MILLIS = 500;
-  private static final int ACCEPT_BACKLOG = 4096;
 
   /** A call to the worker at {@code workerIndex}. */
   @FunctionalInterface
@@ -55,11 +55,7 @@ final class WorkerPool implements AutoCloseable {
   WorkerPool(ScenarioOptions options, Map<WorkerRole, Integer> workerCounts) throws IOException {
     this.workerCounts = workerCounts;
     totalCount = workerCounts.values().stream().mapToInt(Integer::intValue).sum();
-    Endpoint address =
-        Endpoint.parse(Objects.requireNonNullElse(options.listenAddress, "127.0.0.1:0"));
-    listener =
-        new ServerSocket(
-            address.port(), ACCEPT_BACKLOG, InetAddress.getAllByName(address.host())[0]);
+    listener = SocketServer.openListener(options.getListenEndpoint());
     InetAddress localHost =
         listener.getInetAddress().isAnyLocalAddress()
             ? InetAddress.getLoopbackAddress()
@@ -77,7 +73,12 @@ final class WorkerPool implements AutoCloseable {
   }
 
   /** Waits for all workers, assigns their roles and waits until each has opened its client. */
-  void setUpWorkers(TargetName target, String endpoints, Dataset dataset) throws Exception {
+  void setUpWorkers(
+      TargetName target,
+      String endpoints,
+      Function<WorkerLink, String> getEchoEndpoints,
+      Dataset dataset)
+      throws Exception {
     Progress.printLine("waiting for " + totalCount + " worker processes");
     listener.setSoTimeout(ACCEPT_POLL_MILLIS);
     Timing.waitUntil(totalCount + " worker processes", JOIN_TIMEOUT, this::acceptWorkers);
@@ -92,6 +93,7 @@ final class WorkerPool implements AutoCloseable {
                     roleCount,
                     target,
                     endpoints,
+                    getEchoEndpoints.apply(links.get(setups.size())),
                     dataset.getSeed(),
                     dataset.getRecordCount()));
           }
@@ -126,6 +128,10 @@ final class WorkerPool implements AutoCloseable {
               : countsByLaunchId.merge(launchId, 1, Integer::sum));
     }
     links.sort(Comparator.comparing(link -> requireNonNull(turns.get(link))));
+  }
+
+  WorkerLink getFirstLink(WorkerRole role) {
+    return links.get(setups.stream().map(WorkerMessage.Setup::role).toList().indexOf(role));
   }
 
   int getWorkerCount() {

@@ -73,7 +73,7 @@ public final class TableLayout {
     return firstEntryId;
   }
 
-  int getEndEntryId() {
+  public int getEndEntryId() {
     return firstEntryId + populatedEntryCount + Math.ceilDiv(populatedEntryCount, 10);
   }
 

@@ -1,6 +1,7 @@
 package io.revmirror.bench.driver;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** A thread-safe connection that commits transactions. */
@@ -11,6 +12,9 @@ public interface TargetClient extends AutoCloseable {
    * @return the commit's revision, or a {@link CommitFailedException}
    */
   CompletableFuture<Long> commitTransaction(Consumer<TargetTransaction> body);
+
+  /** Passes each row from {@code fromKey} up to, but excluding, {@code toKey}, in any order. */
+  void scanRows(byte[] fromKey, byte[] toKey, BiConsumer<byte[], byte[]> visitor);
 
   @Override
   void close();

@@ -3,7 +3,7 @@ package io.revmirror.bench.driver;
 import java.util.function.Consumer;
 
 /** A client with a full copy of the store. */
-public interface TargetMirror extends TargetClient {
+public interface TargetMirror extends IndexedClient {
   /** Returned instead of a revision when the mirror refuses a read. */
   long REFUSED = -1;
 

@@ -14,4 +14,7 @@ public interface TargetView {
   void findRows(RecordType type, String entryName, int limit, BiConsumer<byte[], byte[]> visitor);
 
   long countRows(RecordType type, String entryName);
+
+  /** Counts the members of all entries of the index of {@code type}. */
+  long countIndexMembers(RecordType type);
 }

@@ -1,7 +1,5 @@
 package io.revmirror.bench.driver;
 
-import java.util.function.BiConsumer;
-
 /** A client without a copy of the store. Its transactions only write. */
 public interface TargetWriter extends TargetClient {
   long readStoreRevision();
@@ -9,8 +7,6 @@ public interface TargetWriter extends TargetClient {
   /** Creates the index of each {@code RecordType} on a store without rows. */
   void createIndexes();
 
-  /**
-   * Passes the key and value of each row from {@code fromKey} up to, but excluding, {@code toKey}.
-   */
-  void scanRows(byte[] fromKey, byte[] toKey, BiConsumer<byte[], byte[]> visitor);
+  /** Returns the Raft term, which rises with each election. */
+  long readLeaderTerm();
 }

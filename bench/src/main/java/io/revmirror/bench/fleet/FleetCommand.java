@@ -71,12 +71,16 @@ public final class FleetCommand extends ScenarioCommand {
               "p50_ms",
               "p99_ms",
               "propagation_p99_ms",
+              "echo_p99_ms",
+              "start_delay_p99_ms",
+              "leader_changes",
               "refused_reads"));
       phases.add(phase);
       if (stopsAtOverload && phase.getNumber("p99_ms") > OVERLOAD_P99_MILLIS) {
         break;
       }
     }
+    coordinator.compareContent();
     return phases.size() == 1 ? phases.getFirst() : summarizePhases(phases);
   }
 

@@ -4,6 +4,7 @@ import io.revmirror.bench.coordinator.PhaseResult;
 import io.revmirror.bench.report.CommitSummary;
 import io.revmirror.bench.report.Latencies;
 import io.revmirror.bench.report.Report;
+import io.revmirror.bench.worker.CommitSeries;
 import io.revmirror.bench.worker.WorkerRole;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -32,12 +33,20 @@ public final class FleetReport {
         (double) result.getValues(WorkerRole.MIRROR, ReadLoad.ANSWERED_COUNT).sum()
             / result.phase().getMeasuredSeconds());
     report.putValue(
-        "refused_reads", result.getValues(WorkerRole.MIRROR, ReadLoad.REFUSED_COUNT).sum());
+        "refused_reads", result.getValues(WorkerRole.MIRROR, ReadLoad.REFUSED_COUNTS).sum());
     addReadLatencies(
         report, "point_read", result.getValues(WorkerRole.MIRROR, ReadLoad.POINT_READ_NANOS));
     addReadLatencies(report, "lookup", result.getValues(WorkerRole.MIRROR, ReadLoad.LOOKUP_NANOS));
     report.putValue("read_sample_interval", MirrorReader.SAMPLE_INTERVAL);
+    Latencies startDelays = new Latencies();
+    result
+        .getValues(
+            WorkerRole.MIRROR, CommitSeries.START_DELAY_PREFIX + FleetWorkload.TRANSACTION_SERIES)
+        .forEach(startDelays::recordNanos);
+    startDelays.addToReport(report, "start_delay_");
+    EchoLoad.collectLatencies(result).addToReport(report, "echo_");
     result.addToReport(report);
+    report.putNumber("p99_floors", report.getNumber("p99_ms") / report.getNumber("floor_ms"));
     return report;
   }
 

@@ -25,7 +25,8 @@ public record FleetWorkload(int transactionRate, int readRate) implements Worklo
         yield List.of(
             reads::issueReads,
             transactions::submitTransactions,
-            transactions::submitRacedTransactions);
+            transactions::submitRacedTransactions,
+            () -> EchoLoad.timeRoundTrips(worker, recorder));
       }
       case DIRECT_WRITER -> {
         DirectWriteLoad writes = new DirectWriteLoad(worker, recorder, transactionRate);

@@ -12,6 +12,7 @@ import io.revmirror.bench.worker.Worker;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ final class MirrorReader {
 
   private static final int READS_PER_LOOKUP = 5;
   private static final int LOOKUP_LIMIT = 10;
+  private static final byte[] NO_KEY = {};
 
   private final Dataset dataset;
   private final TargetMirror mirror;
@@ -36,6 +38,8 @@ final class MirrorReader {
   private final LongArrayList pointReadNanos = new LongArrayList();
   private final LongArrayList lookupNanos = new LongArrayList();
 
+  private PreparedRead[] preparedReads = {};
+  private long preparedCount;
   private long readCount;
   private long lastRevision;
   private long valueChecksum;
@@ -47,36 +51,53 @@ final class MirrorReader {
     ranks = new ZipfRanks(recorder.createRandom("reads"), dataset.getRecordCount(), 1);
   }
 
-  /** Issues the next read; returns false if the mirror refused it. */
-  boolean issueRead() {
-    int rowId = dataset.getRowIdByRank(ranks.sampleRank());
-    boolean isLookup = readCount % READS_PER_LOOKUP == 0;
+  /** The input of one read. A reused instance would cost a G1 write barrier for each key. */
+  private final class PreparedRead implements Consumer<TargetView>, BiConsumer<byte[], byte[]> {
+    final int rowId = dataset.getRowIdByRank(ranks.sampleRank());
+    final boolean isLookup = preparedCount++ % READS_PER_LOOKUP == 0;
+    final TableLayout table = dataset.getTableOfRow(rowId);
+    final byte[] key = isLookup ? NO_KEY : table.createKey(rowId);
+    final String entryName = isLookup ? table.getEntryName(table.getInitialEntryId(rowId)) : "";
+
+    @Override
+    public void accept(TargetView view) {
+      if (isLookup) {
+        view.findRows(table.getType(), entryName, LOOKUP_LIMIT, this);
+      } else {
+        consumeValue(view.getValue(key));
+      }
+    }
+
+    @Override
+    public void accept(byte[] foundKey, byte[] value) {
+      consumeValue(value);
+    }
+  }
+
+  /** Draws the inputs of {@code count} reads in one loop, outside the time of the product. */
+  void prepareReads(int count) {
+    preparedReads = new PreparedRead[count];
+    for (int index = 0; index < count; index++) {
+      preparedReads[index] = new PreparedRead();
+    }
+  }
+
+  /** Issues the prepared read at {@code index}; returns false if the mirror refused it. */
+  boolean issueRead(int index) {
+    PreparedRead read = preparedReads[index];
     long samplePosition = readCount++ % SAMPLE_INTERVAL;
     if (samplePosition == 0) {
-      return issueRecordedRead(rowId, isLookup);
+      return issueRecordedRead(read.rowId, read.isLookup);
     }
-    Consumer<TargetView> reader = isLookup ? createLookup(rowId) : createPointRead(rowId);
     return samplePosition == SAMPLE_INTERVAL / 2
-        ? issueTimedRead(reader, isLookup ? lookupNanos : pointReadNanos)
-        : readView(reader);
+        ? issueTimedRead(read, read.isLookup ? lookupNanos : pointReadNanos)
+        : readView(read);
   }
 
   /** Issues a read of no rows and returns the highest revision that this reader has seen. */
   long pollRevision() {
     readView(_ -> {});
     return lastRevision;
-  }
-
-  private Consumer<TargetView> createPointRead(int rowId) {
-    byte[] key = dataset.createKey(rowId);
-    return view -> consumeValue(view.getValue(key));
-  }
-
-  private Consumer<TargetView> createLookup(int rowId) {
-    TableLayout table = dataset.getTableOfRow(rowId);
-    String entryName = table.getEntryName(table.getInitialEntryId(rowId));
-    return view ->
-        view.findRows(table.getType(), entryName, LOOKUP_LIMIT, (_, value) -> consumeValue(value));
   }
 
   /** Uses the content of {@code value}, so that the compiler cannot remove the read. */

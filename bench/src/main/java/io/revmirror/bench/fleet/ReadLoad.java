@@ -1,6 +1,7 @@
 package io.revmirror.bench.fleet;
 
 import io.revmirror.bench.system.Timing;
+import io.revmirror.bench.worker.CpuMeter;
 import io.revmirror.bench.worker.Phase;
 import io.revmirror.bench.worker.PhaseRecorder;
 import io.revmirror.bench.worker.Worker;
@@ -11,8 +12,11 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  * shows, which gives propagation, then issues the reads that are due and sleeps.
  */
 public final class ReadLoad {
+  /** The measurement with the number of refused reads in each second. */
+  public static final String REFUSED_COUNTS = "refusedReadCounts";
+
   static final String ANSWERED_COUNT = "answeredReadCount";
-  static final String REFUSED_COUNT = "refusedReadCount";
+
   static final String POINT_READ_NANOS = "pointReadNanos";
   static final String LOOKUP_NANOS = "lookupNanos";
   static final String VISIBLE_REVISIONS = "visibleRevisions";
@@ -34,12 +38,13 @@ public final class ReadLoad {
   private long visibleRevision;
   private double dueReadCount;
   private long answeredCount;
-  private long refusedCount;
+  private final long[] refusedCounts;
 
   public ReadLoad(Worker worker, PhaseRecorder recorder, double readsPerSecond) {
     this.worker = worker;
     this.recorder = recorder;
     phase = recorder.getPhase();
+    refusedCounts = new long[(int) Math.ceil(phase.getMeasuredSeconds())];
     reader = new MirrorReader(worker, recorder);
     readsPerTick = readsPerSecond * TICK_NANOS / Timing.NANOS_PER_SECOND;
   }
@@ -57,7 +62,7 @@ public final class ReadLoad {
     recordVisibleRevision(worker.waitForFreshRevision());
     reader.publishSamples();
     recorder.putValues(ANSWERED_COUNT, answeredCount);
-    recorder.putValues(REFUSED_COUNT, refusedCount);
+    recorder.putValues(REFUSED_COUNTS, refusedCounts);
     recorder.putValues(VISIBLE_REVISIONS, visibleRevisions.toLongArray());
     recorder.putValues(VISIBLE_SINCE_NANOS, visibleSinceNanos.toLongArray());
   }
@@ -66,16 +71,19 @@ public final class ReadLoad {
     recordVisibleRevision(reader.pollRevision());
     long offsetNanos = phase.getElapsedNanos();
     dueReadCount += readsPerTick * phase.getLoadShare(offsetNanos);
-    long readCount = (long) dueReadCount;
-    dueReadCount -= (double) readCount;
+    int readCount = (int) dueReadCount;
+    dueReadCount -= readCount;
+    reader.prepareReads(readCount);
+    long initialCpuNanos = CpuMeter.getThreadCpuNanos();
     // A refusal may follow a wait, so it ends the tick, and the rest of the tick counts as refused.
-    long tickAnsweredCount = 0;
-    while (tickAnsweredCount < readCount && reader.issueRead()) {
+    int tickAnsweredCount = 0;
+    while (tickAnsweredCount < readCount && reader.issueRead(tickAnsweredCount)) {
       tickAnsweredCount++;
     }
     if (phase.isMeasured(offsetNanos)) {
       answeredCount += tickAnsweredCount;
-      refusedCount += readCount - tickAnsweredCount;
+      recorder.getCpuMeter().addReadsSince(initialCpuNanos);
+      refusedCounts[phase.toMeasuredSecond(offsetNanos)] += readCount - tickAnsweredCount;
     }
   }
 

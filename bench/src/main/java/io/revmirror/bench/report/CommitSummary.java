@@ -85,10 +85,7 @@ public final class CommitSummary {
   /** Adds this series' figures, each with {@code namePrefix} before its name. */
   public void addToReport(Report report, String namePrefix) {
     report.putNumber(namePrefix + "committed_per_second", getCommittedPerSecond());
-    report.putNumber(namePrefix + "p50_ms", latencies.getPercentileMillis(50));
-    report.putNumber(namePrefix + "p99_ms", latencies.getPercentileMillis(99));
-    report.putNumber(namePrefix + "p999_ms", latencies.getPercentileMillis(99.9));
-    report.putNumber(namePrefix + "max_ms", latencies.getPercentileMillis(100));
+    latencies.addToReport(report, namePrefix);
     report.putNumber(
         namePrefix + "first_attempt_p50_ms", firstAttemptLatencies.getPercentileMillis(50));
     report.putNumber(

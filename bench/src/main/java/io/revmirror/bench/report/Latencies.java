@@ -31,4 +31,12 @@ public final class Latencies {
     long nanos = histogram.getValueAtPercentile(percentile);
     return nanos >= FAILURE_NANOS ? Double.POSITIVE_INFINITY : Timing.toMillis(nanos);
   }
+
+  /** Adds the p50, p99, p99.9 and maximum, each with {@code namePrefix} before its name. */
+  public void addToReport(Report report, String namePrefix) {
+    report.putNumber(namePrefix + "p50_ms", getPercentileMillis(50));
+    report.putNumber(namePrefix + "p99_ms", getPercentileMillis(99));
+    report.putNumber(namePrefix + "p999_ms", getPercentileMillis(99.9));
+    report.putNumber(namePrefix + "max_ms", getPercentileMillis(100));
+  }
 }

@@ -19,7 +19,10 @@ public final class SyncTimer {
    * Returns the median time to overwrite and sync 4 KiB of a prewritten file in {@code directory}.
    */
   public static long measureSyncNanos(Path directory) throws IOException {
-    Path file = Files.write(directory.resolve("sync-timer"), new byte[BLOCK_BYTES * SAMPLE_COUNT]);
+    Path file =
+        Files.write(
+            Files.createTempFile(directory, "sync-timer", ""),
+            new byte[BLOCK_BYTES * SAMPLE_COUNT]);
     long[] samples = new long[SAMPLE_COUNT];
     try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
       channel.force(true);

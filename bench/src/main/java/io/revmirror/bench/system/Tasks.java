@@ -9,6 +9,8 @@ import java.util.concurrent.Executors;
 
 /** Runs tasks in parallel and stops at the first failure. */
 public final class Tasks {
+  public static final String THREAD_NAME_PREFIX = "bench-";
+
   /** A task without a result. */
   @FunctionalInterface
   public interface Task {
@@ -37,7 +39,7 @@ public final class Tasks {
       throws InterruptedException {
     ExecutorService executor =
         Executors.newFixedThreadPool(
-            threadCount, Thread.ofPlatform().name("bench-", 0).daemon().factory());
+            threadCount, Thread.ofPlatform().name(THREAD_NAME_PREFIX, 0).daemon().factory());
     try {
       ExecutorCompletionService<T> completions = new ExecutorCompletionService<>(executor);
       for (T item : items) {

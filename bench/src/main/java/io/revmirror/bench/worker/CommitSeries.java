@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Submits transactions of one kind without waiting for them, and records each. Thread-safe. */
 public final class CommitSeries {
+  /** With a series' name, the measurement of the times from each scheduled start until its call. */
+  public static final String START_DELAY_PREFIX = "startDelayNanos/";
+
   /** Past this backlog a transaction is not submitted and counts as failed. */
   private static final int MAX_IN_FLIGHT = 20_000;
 
@@ -37,6 +40,7 @@ public final class CommitSeries {
   private final Queue<FailedAttempt> failedAttempts = new ConcurrentLinkedQueue<>();
   private final LongArrayList scheduledNanos = new LongArrayList();
   private final LongArrayList finishedNanos = new LongArrayList();
+  private final LongArrayList startDelayNanos = new LongArrayList();
   private final LongArrayList revisions = new LongArrayList();
   private final IntArrayList attemptCounts = new IntArrayList();
   private final Map<String, Long> failureCounts = new TreeMap<>();
@@ -65,11 +69,26 @@ public final class CommitSeries {
       return;
     }
     Submission submission = new Submission(offsetNanos, body, onFinished);
+    boolean isMeasured = phase.isMeasured(offsetNanos);
+    long initialCpuNanos = CpuMeter.getThreadCpuNanos();
+    long delayNanos = phase.getElapsedNanos() - offsetNanos;
     var _ =
         worker
             .getClient()
             .commitTransaction(submission::runAttempt)
             .whenComplete(submission::recordOutcome);
+    if (isMeasured) {
+      recorder.getCpuMeter().addCommitCallSince(initialCpuNanos);
+      addStartDelay(delayNanos);
+    }
+  }
+
+  private synchronized void addStartDelay(long delayNanos) {
+    startDelayNanos.add(delayNanos);
+  }
+
+  synchronized long[] getStartDelayNanos() {
+    return startDelayNanos.toLongArray();
   }
 
   /** One transaction. The client orders its attempts and its completion. */

@@ -1,5 +1,7 @@
 package io.revmirror.bench.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import io.revmirror.bench.check.HistoryLog;
 import io.revmirror.bench.check.HistoryRecord;
 import io.revmirror.bench.check.Violations;
@@ -15,6 +17,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Everything that the tasks of one worker record during one phase. Thread-safe. */
 public final class PhaseRecorder {
@@ -26,7 +29,8 @@ public final class PhaseRecorder {
   private final Map<String, long[]> valuesByName = new ConcurrentHashMap<>();
   private final AtomicLong lastCommitRevision = new AtomicLong();
   private final long initialReloadCount;
-  private volatile long measuredCpuNanos;
+  private final CpuMeter cpuMeter = new CpuMeter();
+  private volatile @Nullable CpuUsage cpuUsage;
 
   PhaseRecorder(Worker worker, Phase phase) {
     this.worker = worker;
@@ -78,7 +82,7 @@ public final class PhaseRecorder {
   /** Runs the tasks of {@code workloads} and waits for the outcome of every commit. */
   void runWorkloads(List<Workload> workloads) throws Exception {
     List<Tasks.Task> tasks = new ArrayList<>();
-    tasks.add(this::measureCpuTime);
+    tasks.add(() -> cpuUsage = cpuMeter.measureUsage(phase));
     workloads.forEach(workload -> tasks.addAll(workload.createTasks(worker, this)));
     phase.sleepUntil(0);
     Tasks.runAll(tasks);
@@ -87,25 +91,26 @@ public final class PhaseRecorder {
     }
   }
 
-  private void measureCpuTime() throws InterruptedException {
-    phase.sleepUntil(phase.warmUpNanos());
-    long initialCpuNanos = Processes.getCpuNanos(ProcessHandle.current());
-    phase.sleepUntil(phase.durationNanos());
-    measuredCpuNanos = Processes.getCpuNanos(ProcessHandle.current()) - initialCpuNanos;
+  public CpuMeter getCpuMeter() {
+    return cpuMeter;
   }
 
   WorkerResult getResult() throws IOException {
     Processes.ResidentMemory memory = Processes.readResidentMemory(ProcessHandle.current());
     Map<String, CommitSamples> commits = new HashMap<>();
     seriesByName.forEach((name, series) -> commits.put(name, series.getSamples()));
+    seriesByName.forEach(
+        (name, series) ->
+            putValues(CommitSeries.START_DELAY_PREFIX + name, series.getStartDelayNanos()));
     return new WorkerResult(
         worker.getSetup().role(),
+        worker.getLocalHost(),
         commits,
         valuesByName,
         history.getChunks(),
         violations.getSummary(),
         worker.getReloadCount() - initialReloadCount,
-        measuredCpuNanos,
+        requireNonNull(cpuUsage),
         memory);
   }
 }

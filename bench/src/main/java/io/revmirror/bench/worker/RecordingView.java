@@ -30,14 +30,8 @@ public sealed class RecordingView permits RecordingTransaction {
 
   /** Reads the first {@code limit} rows of {@code entryId}. */
   public void findRows(int entryId, int limit) {
-    TableLayout table = dataset.getTableOfEntry(entryId);
-    long[] digest = {Digests.ABSENT};
-    view.findRows(
-        table.getType(),
-        table.getEntryName(entryId),
-        limit,
-        (key, value) -> digest[0] = Digests.appendRow(digest[0], key, value));
-    recordRead(Operation.ofFind(entryId, limit, digest[0]));
+    long digest = Digests.digestEntry(view, dataset.getTableOfEntry(entryId), entryId, limit);
+    recordRead(Operation.ofFind(entryId, limit, digest));
   }
 
   public long countRows(int entryId) {

@@ -8,8 +8,10 @@ import io.revmirror.bench.driver.TargetClient;
 import io.revmirror.bench.driver.TargetMirror;
 import io.revmirror.bench.driver.TargetSystem;
 import io.revmirror.bench.driver.revmirror.RevmirrorSystem;
+import io.revmirror.bench.echo.EchoClient;
 import io.revmirror.bench.system.Timing;
 import io.revmirror.client.MirrorBuilder;
+import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.security.TlsConfig;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
@@ -23,12 +25,14 @@ public final class Worker {
   private final String localHost;
   private final @Nullable TlsConfig tls;
   private final Dataset dataset;
+  private final EchoClient echoClient;
   private volatile @Nullable TargetClient client;
 
   Worker(WorkerMessage.Setup setup, String localHost, @Nullable TlsConfig tls) {
     this.localHost = localHost;
     this.setup = setup;
     this.tls = tls;
+    echoClient = new EchoClient(Endpoint.parseList(setup.echoEndpoints()));
     dataset = new Dataset(setup.seed(), setup.recordCount());
     TargetSystem system = setup.target().createSystem();
     client =
@@ -50,6 +54,10 @@ public final class Worker {
   /** Returns the address from which this worker reaches the coordinator. */
   public String getLocalHost() {
     return localHost;
+  }
+
+  public EchoClient getEchoClient() {
+    return echoClient;
   }
 
   public TargetClient getClient() {

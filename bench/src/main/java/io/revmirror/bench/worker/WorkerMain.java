@@ -2,6 +2,8 @@ package io.revmirror.bench.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import io.revmirror.bench.check.ContentDigests;
+import io.revmirror.bench.driver.revmirror.RevmirrorSystem;
 import io.revmirror.bench.system.Tasks;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.security.TlsConfig;
@@ -44,7 +46,10 @@ public final class WorkerMain {
     try (Socket socket = connectWithRetries(Endpoint.parse(arguments[0]))) {
       MessageChannel channel = new MessageChannel(socket);
       channel.sendMessage(
-          new WorkerMessage.Hello(ProcessHandle.current().pid(), Long.parseLong(arguments[1])));
+          new WorkerMessage.Hello(
+              ProcessHandle.current().pid(),
+              Long.parseLong(arguments[1]),
+              RevmirrorSystem.getLibraryName()));
       WorkerMain main = new WorkerMain(socket.getLocalAddress().getHostAddress(), tls);
       while (true) {
         channel.sendMessage(main.answerRequest(channel.receiveMessage(Duration.ZERO)));
@@ -79,6 +84,8 @@ public final class WorkerMain {
         case WorkerMessage.ClockTime _ -> new WorkerMessage.ClockTime(System.nanoTime());
         case WorkerMessage.Setup setup -> {
           worker = new Worker(setup, localHost, tls);
+          // Connects, and fails before the load if no echo server answers.
+          worker.getEchoClient().measureFloor();
           yield new WorkerMessage.Done();
         }
         case WorkerMessage.RunPhase run -> {
@@ -91,6 +98,11 @@ public final class WorkerMain {
           requireNonNull(worker).checkFreshRead(collect.storeRevision(), finished.getViolations());
           yield finished.getResult();
         }
+        case WorkerMessage.MeasureFloor _ ->
+            new WorkerMessage.Floor(requireNonNull(worker).getEchoClient().measureFloor());
+        case WorkerMessage.ReadContent _ ->
+            new WorkerMessage.Content(
+                ContentDigests.readClient(requireNonNull(worker).getDataset(), worker.getClient()));
         default -> new WorkerMessage.Failed("not a request: " + request);
       };
     } catch (Exception failure) {

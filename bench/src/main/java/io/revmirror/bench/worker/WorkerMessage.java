@@ -1,6 +1,8 @@
 package io.revmirror.bench.worker;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.revmirror.bench.check.ContentDigests;
+import io.revmirror.bench.echo.CommitFloor;
 import java.util.List;
 
 /**
@@ -15,11 +17,15 @@ public sealed interface WorkerMessage
         WorkerMessage.ClockTime,
         WorkerMessage.RunPhase,
         WorkerMessage.CollectResult,
+        WorkerMessage.MeasureFloor,
+        WorkerMessage.Floor,
+        WorkerMessage.ReadContent,
+        WorkerMessage.Content,
         WorkerMessage.Done,
         WorkerMessage.Failed,
         WorkerResult {
   /** Identifies a worker; {@code launchId} is common to those that one process started. */
-  record Hello(long pid, long launchId) implements WorkerMessage {}
+  record Hello(long pid, long launchId, String clientLibrary) implements WorkerMessage {}
 
   /**
    * Assigns a role and opens its client; answered by {@link Done}.
@@ -33,6 +39,7 @@ public sealed interface WorkerMessage
       int roleCount,
       TargetName target,
       String endpoints,
+      String echoEndpoints,
       long seed,
       int recordCount)
       implements WorkerMessage {}
@@ -45,6 +52,18 @@ public sealed interface WorkerMessage
 
   /** Answered by a {@link WorkerResult} once the worker's mirror has {@code storeRevision}. */
   record CollectResult(long storeRevision) implements WorkerMessage {}
+
+  /** Times the idle echo; answered by {@link Floor}. */
+  record MeasureFloor() implements WorkerMessage {}
+
+  /** The floor as one worker measured it. */
+  record Floor(CommitFloor floor) implements WorkerMessage {}
+
+  /** Reads the worker's whole copy; answered by {@link Content}. */
+  record ReadContent() implements WorkerMessage {}
+
+  /** The content of one worker's copy. */
+  record Content(ContentDigests digests) implements WorkerMessage {}
 
   /** Acknowledges a request. */
   record Done() implements WorkerMessage {}

@@ -11,26 +11,9 @@ import java.util.UUID;
 
 /** The worker JVMs that this process started. Closing ends them and deletes their files. */
 public final class WorkerProcesses implements AutoCloseable {
-  /**
-   * Few threads and a small young generation, because hundreds of these may share a machine. The
-   * compiler options shorten the warm-up: at 100 transactions a second in each mirror, the default
-   * thresholds take minutes to reach.
-   */
+  /** The default initial heap is a 64th of the machine's memory, too much for 60 processes. */
   private static final List<String> JVM_OPTIONS =
-      List.of(
-          "-XX:+UseSerialGC",
-          "-Xms96m",
-          "-Xmn64m",
-          "-XX:CICompilerCount=2",
-          "-XX:FreqInlineSize=100",
-          "-XX:InlineSmallCode=1000",
-          "-XX:Tier4InvocationThreshold=1000",
-          "-XX:Tier4MinInvocationThreshold=200",
-          "-XX:Tier4CompileThreshold=3000",
-          "-XX:+PerfDisableSharedMem",
-          "-XX:+ExitOnOutOfMemoryError",
-          "-Djdk.virtualThreadScheduler.parallelism=2",
-          "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn");
+      List.of("-Xms256m", "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn");
 
   private final long launchId = UUID.randomUUID().getLeastSignificantBits();
   private final TemporaryDirectory temporaryDirectory;
@@ -52,6 +35,14 @@ public final class WorkerProcesses implements AutoCloseable {
         JavaProcess.createBuilder(jvmOptions, WorkerMain.class.getName(), arguments)
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
             .redirectError(ProcessBuilder.Redirect.INHERIT);
+    // An application does not have the options with which the product's own launcher tunes Netty.
+    builder
+        .command()
+        .removeIf(
+            option ->
+                !jvmOptions.contains(option)
+                    && (option.startsWith("-Dio.netty.")
+                        || option.startsWith("--sun-misc-unsafe")));
     for (int index = 0; index < processCount; index++) {
       processes.add(builder.start());
     }

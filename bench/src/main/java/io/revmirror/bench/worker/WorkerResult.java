@@ -11,15 +11,16 @@ import java.util.Map;
  * @param commits the samples of each {@link CommitSeries}, by name
  * @param values the measurements of {@link PhaseRecorder#putValues}, by name
  * @param violations the wrong answers that the worker detected by itself
- * @param cpuNanos the CPU time of the process in the measured part of the phase
+ * @param hostAddress the address from which the worker reaches the coordinator
  */
 public record WorkerResult(
     WorkerRole role,
+    String hostAddress,
     Map<String, CommitSamples> commits,
     Map<String, long[]> values,
     List<byte[]> historyChunks,
     Violations.Summary violations,
     long reloadCount,
-    long cpuNanos,
+    CpuUsage cpuUsage,
     Processes.ResidentMemory memory)
     implements WorkerMessage {}

@@ -9,13 +9,21 @@ import io.grpc.Status;
 import io.revmirror.bench.driver.CommitFailedException;
 import io.revmirror.bench.driver.TargetClient;
 import io.revmirror.bench.driver.TargetTransaction;
+import io.revmirror.bench.system.Timing;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** The retry loop of a transaction, and the resolution of one whose outcome is unknown. */
 abstract class EtcdClient implements TargetClient {
+  /** The delay before a retry is uniform below a bound that doubles from this value. */
+  private static final long INITIAL_BACK_OFF_NANOS = 2 * Timing.NANOS_PER_MILLISECOND;
+
+  private static final long MAX_BACK_OFF_NANOS = 128 * Timing.NANOS_PER_MILLISECOND;
+
   /** A Txn that was built from the store's state at {@code readRevision}. */
   record Attempt(TxnRequest request, long readRevision) {}
 
@@ -31,11 +39,15 @@ abstract class EtcdClient implements TargetClient {
 
   @Override
   public CompletableFuture<Long> commitTransaction(Consumer<TargetTransaction> body) {
-    return runAttempt(body, 0, System.nanoTime() + EtcdConnection.COMMIT_TIMEOUT.toNanos());
+    return runAttempt(
+        body,
+        0,
+        INITIAL_BACK_OFF_NANOS,
+        System.nanoTime() + EtcdConnection.COMMIT_TIMEOUT.toNanos());
   }
 
   private CompletableFuture<Long> runAttempt(
-      Consumer<TargetTransaction> body, long minRevision, long deadlineNanos) {
+      Consumer<TargetTransaction> body, long minRevision, long backOffNanos, long deadlineNanos) {
     return prepareAttempt(body, minRevision)
         .thenCompose(this::sendAttempt)
         .thenCompose(
@@ -47,7 +59,18 @@ abstract class EtcdClient implements TargetClient {
               if (System.nanoTime() - deadlineNanos > 0) {
                 throw new CommitFailedException("CONFLICT");
               }
-              return runAttempt(body, revision, deadlineNanos);
+              return new CompletableFuture<Long>()
+                  .completeOnTimeout(
+                      revision,
+                      ThreadLocalRandom.current().nextLong(backOffNanos),
+                      TimeUnit.NANOSECONDS)
+                  .thenCompose(
+                      _ ->
+                          runAttempt(
+                              body,
+                              revision,
+                              Math.min(2 * backOffNanos, MAX_BACK_OFF_NANOS),
+                              deadlineNanos));
             });
   }
 

@@ -5,6 +5,7 @@ import io.etcd.jetcd.api.KVGrpc;
 import io.etcd.jetcd.api.KeyValue;
 import io.etcd.jetcd.api.RangeRequest;
 import io.etcd.jetcd.api.RangeResponse;
+import io.etcd.jetcd.api.ResponseHeader;
 import io.etcd.jetcd.api.TxnRequest;
 import io.etcd.jetcd.api.TxnResponse;
 import io.grpc.ChannelCredentials;
@@ -104,9 +105,11 @@ final class EtcdConnection implements AutoCloseable {
 
   /** Returns the store's revision, by a linearizable read. */
   long readRevision() {
-    return readRange(RangeRequest.newBuilder().setKey(EtcdKeys.LOWEST_KEY))
-        .getHeader()
-        .getRevision();
+    return readHeader().getRevision();
+  }
+
+  ResponseHeader readHeader() {
+    return readRange(RangeRequest.newBuilder().setKey(EtcdKeys.LOWEST_KEY)).getHeader();
   }
 
   /** Pages through a key range at {@code revision}. */

@@ -118,4 +118,22 @@ final class EtcdCopy implements TargetView {
   private List<StoredKey> getMembers(RecordType type, String entryName) {
     return membersByIndexKey.getOrDefault(EtcdKeys.createIndexKey(type, entryName), List.of());
   }
+
+  @Override
+  public long countIndexMembers(RecordType type) {
+    ByteString prefix = EtcdKeys.createIndexKey(type, "");
+    return membersByIndexKey.entrySet().stream()
+        .filter(entry -> entry.getKey().startsWith(prefix))
+        .mapToLong(entry -> entry.getValue().size())
+        .sum();
+  }
+
+  void scanRows(byte[] fromKey, byte[] toKey, BiConsumer<byte[], byte[]> visitor) {
+    for (StoredKey stored : storedKeys.values()) {
+      byte[] key = stored.key.toByteArray();
+      if (Arrays.compareUnsigned(key, fromKey) >= 0 && Arrays.compareUnsigned(key, toKey) < 0) {
+        visitor.accept(key, stored.copyValue());
+      }
+    }
+  }
 }

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -145,5 +146,15 @@ final class EtcdMirror extends EtcdClient implements TargetMirror {
   @Override
   public long getReloadCount() {
     return 0;
+  }
+
+  @Override
+  public void readSnapshot(Consumer<TargetView> reader) {
+    readView(reader);
+  }
+
+  @Override
+  public void scanRows(byte[] fromKey, byte[] toKey, BiConsumer<byte[], byte[]> visitor) {
+    readView(_ -> copy.scanRows(fromKey, toKey, visitor));
   }
 }

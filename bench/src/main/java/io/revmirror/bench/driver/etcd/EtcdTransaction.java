@@ -107,4 +107,9 @@ final class EtcdTransaction implements TargetTransaction {
     }
     return request.build();
   }
+
+  @Override
+  public long countIndexMembers(RecordType type) {
+    throw new UnsupportedOperationException("a Txn cannot compare all of " + type.getIndexName());
+  }
 }

@@ -64,4 +64,9 @@ final class EtcdWriter extends EtcdClient implements TargetWriter {
         readStoreRevision(),
         row -> visitor.accept(row.getKey().toByteArray(), row.getValue().toByteArray()));
   }
+
+  @Override
+  public long readLeaderTerm() {
+    return connection.readHeader().getRaftTerm();
+  }
 }

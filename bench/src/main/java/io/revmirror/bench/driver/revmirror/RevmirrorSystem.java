@@ -5,8 +5,8 @@ import io.revmirror.bench.driver.TargetSystem;
 import io.revmirror.bench.driver.TargetWriter;
 import io.revmirror.client.Mirror;
 import io.revmirror.client.MirrorBuilder;
-import io.revmirror.client.StoreClient;
 import io.revmirror.protocol.security.TlsConfig;
+import java.io.File;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +26,12 @@ public final class RevmirrorSystem implements TargetSystem {
 
   @Override
   public TargetWriter openWriter(String endpoints, @Nullable TlsConfig tls) {
-    return new RevmirrorWriter(StoreClient.builder().endpoints(endpoints).tls(tls).connect());
+    return new RevmirrorWriter(endpoints, tls);
+  }
+
+  /** Returns the file name of the client library, which includes its version. */
+  public static String getLibraryName() {
+    return new File(Mirror.class.getProtectionDomain().getCodeSource().getLocation().getPath())
+        .getName();
   }
 }

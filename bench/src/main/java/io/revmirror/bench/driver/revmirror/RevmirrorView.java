@@ -57,4 +57,9 @@ class RevmirrorView implements TargetView {
   public Query<byte[]> selectEntry(RecordType type, String entryName) {
     return requireNonNull(INDEXES.get(type)).select(entryName);
   }
+
+  @Override
+  public long countIndexMembers(RecordType type) {
+    return view.count(requireNonNull(INDEXES.get(type)));
+  }
 }

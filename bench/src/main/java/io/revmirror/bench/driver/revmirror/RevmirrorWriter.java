@@ -1,24 +1,41 @@
 package io.revmirror.bench.driver.revmirror;
 
+import static java.util.Objects.requireNonNull;
+
 import io.revmirror.bench.data.RecordType;
 import io.revmirror.bench.driver.TargetWriter;
-import io.revmirror.client.Query;
-import io.revmirror.client.Snapshot;
 import io.revmirror.client.StoreClient;
-import io.revmirror.client.Table;
 import io.revmirror.client.View;
+import io.revmirror.client.admin.AdminClient;
 import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.security.TlsConfig;
 import java.time.Duration;
-import java.util.function.BiConsumer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link StoreClient} as a {@link TargetWriter}. */
 public final class RevmirrorWriter extends RevmirrorClient<StoreClient> implements TargetWriter {
   private static final Duration INDEX_TIMEOUT = Duration.ofMinutes(1);
 
-  RevmirrorWriter(StoreClient client) {
-    super(client);
+  private static final Duration LEADER_TIMEOUT = Duration.ofMinutes(2);
+
+  private final List<Endpoint> endpoints;
+  private final @Nullable TlsConfig tls;
+
+  RevmirrorWriter(String endpoints, @Nullable TlsConfig tls) {
+    super(StoreClient.builder().endpoints(endpoints).tls(tls).connect());
+    this.endpoints = Endpoint.parseList(endpoints);
+    this.tls = tls;
+  }
+
+  @Override
+  public long readLeaderTerm() {
+    try (AdminClient admin = AdminClient.create(endpoints, tls)) {
+      return requireNonNull(admin.waitForLeader(LEADER_TIMEOUT).join().status()).topology().term();
+    }
   }
 
   @Override
@@ -32,14 +49,6 @@ public final class RevmirrorWriter extends RevmirrorClient<StoreClient> implemen
       IndexField field = new IndexField.Json("/" + type.getIndexedField(), FieldType.STRING);
       getClient().createIndex(IndexSpec.of(type.getIndexName(), type.getKeyPrefix(), field));
       getClient().waitForIndex(type.getIndexName(), INDEX_TIMEOUT);
-    }
-  }
-
-  @Override
-  public void scanRows(byte[] fromKey, byte[] toKey, BiConsumer<byte[], byte[]> visitor) {
-    Query<byte[]> range = Table.RAW.selectAll().atLeast(fromKey).lessThan(toKey);
-    try (Snapshot snapshot = getClient().pinSnapshot()) {
-      snapshot.forEach(range, row -> visitor.accept(row.rawKey(), row.value()));
     }
   }
 }

@@ -1,0 +1,51 @@
+package io.revmirror.bench.fleet;
+
+import io.revmirror.bench.coordinator.PhaseResult;
+import io.revmirror.bench.echo.EchoClient;
+import io.revmirror.bench.report.Latencies;
+import io.revmirror.bench.worker.Phase;
+import io.revmirror.bench.worker.PhaseRecorder;
+import io.revmirror.bench.worker.PoissonArrivals;
+import io.revmirror.bench.worker.Worker;
+import io.revmirror.bench.worker.WorkerRole;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+
+/** One mirror's share of the bare TCP exchanges that run beside the transactions. */
+final class EchoLoad {
+  private static final String ROUND_TRIP_NANOS = "echoRoundTripNanos";
+
+  /** Gives the p99.9 of a 30 s phase 15 samples above it. */
+  private static final double FLEET_RATE = 500;
+
+  private EchoLoad() {}
+
+  static void timeRoundTrips(Worker worker, PhaseRecorder recorder)
+      throws IOException, InterruptedException {
+    Phase phase = recorder.getPhase();
+    PoissonArrivals arrivals =
+        new PoissonArrivals(
+            recorder.createRandom("echo"), FLEET_RATE / worker.getSetup().roleCount(), phase);
+    LongArrayList samples = new LongArrayList();
+    while (arrivals.moveToNext() && phase.getElapsedNanos() < phase.durationNanos()) {
+      phase.sleepUntil(arrivals.getOffsetNanos());
+      long roundTripNanos = worker.getEchoClient().measureRoundTripNanos();
+      if (phase.isMeasured(arrivals.getOffsetNanos())) {
+        samples.add(roundTripNanos);
+      }
+    }
+    recorder.putValues(ROUND_TRIP_NANOS, samples.toLongArray());
+  }
+
+  static Latencies collectLatencies(PhaseResult result) {
+    Latencies latencies = new Latencies();
+    for (long nanos : result.getValues(WorkerRole.MIRROR, ROUND_TRIP_NANOS).toArray()) {
+      if (nanos == EchoClient.FAILED) {
+        latencies.recordFailure();
+      } else {
+        latencies.recordNanos(nanos);
+      }
+    }
+    return latencies;
+  }
+}
