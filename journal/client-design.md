@@ -36,6 +36,7 @@ thread, so the body keeps its thread-locals and a commit costs two thread hand-o
 Array elements have no identity, so `ElementMatcher` uses a rule that the manual states. The first rule also matched
 by any unique member and by index. Replacing `[{"name":"ann"}]` with `[{"name":"bob"}]` then gave bob the `"admin":true` that
 the class did not know. Dropping unmatched members would lose data instead, so an ambiguous update is now refused.
+That rule still guessed; [typed-put.md](typed-put.md) replaced it.
 
 ## Faults found
 

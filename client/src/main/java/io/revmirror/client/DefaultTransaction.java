@@ -26,8 +26,14 @@ final class DefaultTransaction extends DefaultView implements Transaction {
   @Override
   public <T> void put(Table<T> table, String key, T value) {
     byte[] rawKey = table.toRawKey(key);
-    byte[] previousBytes = table.usesPreviousValue() ? buffer.getKnownValue(rawKey) : null;
+    byte[] previousBytes = table.usesPreviousValue() ? buffer.getObservedValue(rawKey) : null;
     buffer.putRow(rawKey, table.encodeValue(rawKey, previousBytes, value));
+  }
+
+  @Override
+  public <T> void replace(Table<T> table, String key, T value) {
+    byte[] rawKey = table.toRawKey(key);
+    buffer.putRow(rawKey, table.encodeValue(rawKey, null, value));
   }
 
   @Override

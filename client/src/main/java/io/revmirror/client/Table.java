@@ -3,10 +3,13 @@ package io.revmirror.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.revmirror.client.internal.codec.BytesCodec;
+import io.revmirror.client.internal.codec.JacksonVersion;
+import io.revmirror.client.internal.codec.JsonBinding;
 import io.revmirror.client.internal.codec.JsonCodec;
 import io.revmirror.client.internal.codec.Utf8Codec;
+import io.revmirror.client.internal.codec.jackson2.Jackson2Binding;
+import io.revmirror.client.internal.codec.jackson3.Jackson3Binding;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
@@ -32,14 +35,30 @@ public final class Table<T> {
     this.codec = requireNonNull(codec, "codec");
   }
 
-  /** Returns a table of JSON values that are bound to {@code type}, typically a record. */
+  /**
+   * Returns a table of JSON values that Jackson 2 binds to {@code type}, typically a record.
+   *
+   * @throws IllegalArgumentException if {@code type} uses annotations of Jackson 3 databind
+   */
   public static <T> Table<T> ofJson(String prefix, Class<T> type) {
-    return of(prefix, new JsonCodec<>(type));
+    return of(prefix, new JsonCodec<>(type, new Jackson2Binding<>(type)));
   }
 
-  /** Like {@link #ofJson(String, Class)}, with the modules and settings of {@code mapper}. */
-  public static <T> Table<T> ofJson(String prefix, Class<T> type, ObjectMapper mapper) {
-    return of(prefix, new JsonCodec<>(type, mapper));
+  /**
+   * Like {@link #ofJson(String, Class)}, with the modules and settings of {@code mapper}.
+   *
+   * @param mapper an {@code ObjectMapper} of Jackson 2 or 3; declared as {@code Object} so that a
+   *     program needs only one of them on its class path
+   * @throws IllegalArgumentException if {@code mapper} is neither, or if {@code type} uses databind
+   *     annotations of the other version
+   */
+  public static <T> Table<T> ofJson(String prefix, Class<T> type, Object mapper) {
+    JsonBinding<T> binding =
+        switch (JacksonVersion.ofMapper(requireNonNull(mapper, "mapper"))) {
+          case JACKSON_2 -> new Jackson2Binding<>(type, mapper);
+          case JACKSON_3 -> new Jackson3Binding<>(type, mapper);
+        };
+    return of(prefix, new JsonCodec<>(type, binding));
   }
 
   /** Returns a table of UTF-8 text values. */

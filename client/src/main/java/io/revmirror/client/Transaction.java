@@ -17,11 +17,20 @@ public interface Transaction extends View {
   void put(byte[] key, byte[] value);
 
   /**
-   * Writes {@code value} at {@code key}. If this transaction has read the row or has called {@link
-   * #requireModRevision} for it, JSON members that the class of {@code value} does not know are
-   * kept; otherwise the row is replaced whole.
+   * Writes {@code value} at {@code key}. If a get or query of this transaction has returned that
+   * row, or {@link #requireModRevision} names it, only the JSON members that differ from the row's
+   * decoded value are written. Otherwise this is a {@link #replace}.
+   *
+   * <p>Members that the class does not know survive at the top level, in parts left unchanged, and
+   * under an equal non-null {@code id}.
+   *
+   * @throws RejectedException with {@code INVALID_VALUE} for any other change to an object that has
+   *     unknown members, except its removal
    */
   <T> void put(Table<T> table, String key, T value);
+
+  /** Writes exactly {@code value} at {@code key}, discarding all members of an existing row. */
+  <T> void replace(Table<T> table, String key, T value);
 
   /** Deletes the row at a raw key, if there is one. */
   void delete(byte[] key);

@@ -201,6 +201,44 @@ class TransactionTest {
   }
 
   @Test
+  void typedPutMergesOnlyIntoARowThatTheBodyReceived() {
+    assertThat(isMergedAfter(txn -> txn.get(DEVICES, "b"))).isTrue();
+    assertThat(isMergedAfter(txn -> txn.get(DEVICES.toRawKey("b")))).isTrue();
+    assertThat(isMergedAfter(txn -> txn.find(DEVICES.selectAll()))).isTrue();
+    assertThat(isMergedAfter(txn -> txn.findPage(BY_OWNER.select("acme")))).isTrue();
+
+    assertThat(isMergedAfter(_ -> {})).isFalse();
+    assertThat(isMergedAfter(txn -> txn.get(DEVICES, "c"))).isFalse();
+    assertThat(isMergedAfter(txn -> txn.count(DEVICES.selectAll()))).isFalse();
+    assertThat(isMergedAfter(txn -> txn.count(BY_OWNER, "acme"))).isFalse();
+  }
+
+  private boolean isMergedAfter(Consumer<Transaction> read) {
+    client.put(TEXT, "devices/b", "{\"price\":1.10,\"owner\":\"acme\"}");
+    client.write(read.andThen(txn -> txn.put(DEVICES, "b", ACME_DEVICE)));
+    return readText(client, "devices/b").orElseThrow().contains("price");
+  }
+
+  @Test
+  void replaceDiscardsTheUnknownMembersThatMakeAPutFail() {
+    record Delegate(String user) {}
+    record Door(Delegate delegate) {}
+    Table<Door> doors = Table.ofJson("doors/", Door.class);
+    Door updated = new Door(new Delegate("eve"));
+    String stored = "{\"delegate\":{\"user\":\"ann\",\"canUnlock\":true}}";
+    client.put(TEXT, "doors/a", stored);
+    Consumer<Transaction> read = txn -> txn.get(doors, "a");
+
+    assertFailsWith(
+        ErrorCode.INVALID_VALUE,
+        () -> client.write(read.andThen(txn -> txn.put(doors, "a", updated))));
+    assertThat(readText(client, "doors/a")).contains(stored);
+
+    client.write(read.andThen(txn -> txn.replace(doors, "a", updated)));
+    assertThat(readText(client, "doors/a")).contains("{\"delegate\":{\"user\":\"eve\"}}");
+  }
+
+  @Test
   void typedCompareAndSwapKeepsUnknownMembers() {
     writer.put(TEXT, "devices/b", "{\"price\":1.10,\"owner\":\"acme\",\"year\":1}");
     var row = writer.read(view -> view.getRow(DEVICES, "b")).value().orElseThrow();

@@ -1,110 +1,98 @@
 package io.revmirror.client.internal.codec;
 
-import io.revmirror.client.internal.codec.JsonTree.ObjectTree;
+import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * Finds, in linear time, the element of an old JSON array that each element of a new one came from.
- *
- * <p>Two elements match if they are equal in the members that the new array uses, or else if they
- * have the same identifier and it occurs once in each array. The identifier is the member {@code
- * id} or, without one, the first member of the new element.
+ * Finds, in linear time, the stored elements that each element of a new array came from: those that
+ * the class reads as an equal value, or else the one with an equal id that is unique in both
+ * arrays.
  */
 final class ElementMatcher {
-  static final int NO_MATCH = -1;
-  static final String ID_MEMBER = "id";
+  private final Map<JsonTree, Deque<StoredPart>> unmatchedByValue = new LinkedHashMap<>();
+  private final List<StoredPart> skippedElements = new ArrayList<>();
+  private final List<List<StoredPart>> origins = new ArrayList<>();
 
-  private final List<JsonTree> oldElements;
-  private final List<JsonTree> newElements;
-  private final int[] oldIndexes;
-  private final boolean[] isOldMatched;
-
-  private ElementMatcher(List<JsonTree> oldElements, List<JsonTree> newElements) {
-    this.oldElements = oldElements;
-    this.newElements = newElements;
-    oldIndexes = new int[newElements.size()];
-    isOldMatched = new boolean[oldElements.size()];
-    Arrays.fill(oldIndexes, NO_MATCH);
-  }
-
-  /** Returns for each of {@code newElements} an index in {@code oldElements}, or NO_MATCH. */
-  static int[] matchElements(List<JsonTree> oldElements, List<JsonTree> newElements) {
-    ElementMatcher matcher = new ElementMatcher(oldElements, newElements);
-    matcher.matchByEquality();
-    matcher.matchByIdentifier();
-    return matcher.oldIndexes;
-  }
-
-  private void matchByEquality() {
-    Set<String> usedNames = new HashSet<>();
-    newElements.forEach(element -> usedNames.addAll(getMembers(element).keySet()));
-    Map<JsonTree, Queue<Integer>> candidates = new HashMap<>();
-    for (int index = 0; index < oldElements.size(); index++) {
-      JsonTree projection = retainMembers(oldElements.get(index), usedNames);
-      candidates.computeIfAbsent(projection, _ -> new ArrayDeque<>(1)).add(index);
+  ElementMatcher(StoredPart array, List<JsonTree> updated) throws IOException {
+    for (StoredPart element : array.getElements()) {
+      if (element.known.equals(JsonTree.ABSENT)) {
+        skippedElements.add(element);
+      } else {
+        getUnmatched(element.known).add(element);
+      }
     }
-    for (int index = 0; index < newElements.size(); index++) {
-      Queue<Integer> equalIndexes = candidates.get(newElements.get(index));
-      if (equalIndexes != null && !equalIndexes.isEmpty()) {
-        addMatch(equalIndexes.remove(), index);
+    matchByValue(array, updated);
+    matchById(array.getElements(), updated);
+  }
+
+  /** Returns none for a new element, and several if a set has deduplicated them. */
+  List<StoredPart> getOrigins(int updatedIndex) {
+    return origins.get(updatedIndex);
+  }
+
+  List<StoredPart> getRemovedElements() {
+    return unmatchedByValue.values().stream().flatMap(Deque::stream).toList();
+  }
+
+  /** Returns the elements that the class does not decode, so the application cannot remove them. */
+  List<StoredPart> getSkippedElements() {
+    return skippedElements;
+  }
+
+  private void matchByValue(StoredPart array, List<JsonTree> updated) throws IOException {
+    Map<JsonTree, Long> knownCounts = countValues(array.known.elements().stream());
+    Map<JsonTree, Long> updatedCounts = countValues(updated.stream());
+    Map<JsonTree, Long> visitedCounts = new HashMap<>();
+    for (JsonTree value : updated) {
+      Deque<StoredPart> candidates = getUnmatched(value);
+      long occurrence = visitedCounts.merge(value, 1L, Long::sum);
+      long updatedCount = updatedCounts.getOrDefault(value, 0L);
+      boolean isDuplicateRemoved = updatedCount < knownCounts.getOrDefault(value, 0L);
+      if (isDuplicateRemoved
+          && occurrence == 1
+          && candidates.stream().map(candidate -> candidate.stored).distinct().count() > 1) {
+        throw StoredForms.createAmbiguityException(array.path);
+      }
+      if (occurrence == updatedCount && !isDuplicateRemoved) {
+        origins.add(List.copyOf(candidates));
+        candidates.clear();
+      } else {
+        origins.add(candidates.isEmpty() ? List.of() : List.of(candidates.remove()));
       }
     }
   }
 
-  private void matchByIdentifier() {
-    Map<Map.Entry<String, JsonTree>, Integer> oldOwners = findMemberOwners(oldElements);
-    findMemberOwners(newElements)
-        .forEach(
-            (member, newIndex) -> {
-              if (newIndex != NO_MATCH
-                  && isIdentifier(member.getKey(), newElements.get(newIndex))) {
-                addMatch(oldOwners.getOrDefault(member, NO_MATCH), newIndex);
-              }
-            });
-  }
-
-  private static boolean isIdentifier(String memberName, JsonTree element) {
-    Set<String> names = getMembers(element).keySet();
-    return memberName.equals(names.contains(ID_MEMBER) ? ID_MEMBER : names.iterator().next());
-  }
-
-  private void addMatch(int oldIndex, int newIndex) {
-    if (oldIndex != NO_MATCH && !isOldMatched[oldIndex] && oldIndexes[newIndex] == NO_MATCH) {
-      isOldMatched[oldIndex] = true;
-      oldIndexes[newIndex] = oldIndex;
-    }
-  }
-
-  /** Maps each member to the index of the only element that has it, or to NO_MATCH. */
-  private static Map<Map.Entry<String, JsonTree>, Integer> findMemberOwners(
-      List<JsonTree> elements) {
-    Map<Map.Entry<String, JsonTree>, Integer> owners = new LinkedHashMap<>();
-    for (int index = 0; index < elements.size(); index++) {
-      for (Map.Entry<String, JsonTree> member : getMembers(elements.get(index)).entrySet()) {
-        owners.merge(member, index, (_, _) -> NO_MATCH);
+  private void matchById(List<StoredPart> stored, List<JsonTree> updated) {
+    Map<JsonTree, List<StoredPart>> storedById =
+        stored.stream().collect(Collectors.groupingBy(StoredPart::getId));
+    Map<JsonTree, Long> updatedIdCounts = countValues(updated.stream().map(JsonTree::getId));
+    for (int index = 0; index < updated.size(); index++) {
+      JsonTree id = updated.get(index).getId();
+      List<StoredPart> candidates = storedById.getOrDefault(id, List.of());
+      if (origins.get(index).isEmpty()
+          && !id.isNullOrAbsent()
+          && candidates.size() == 1
+          && updatedIdCounts.getOrDefault(id, 0L) == 1
+          && getUnmatched(candidates.getFirst().known).remove(candidates.getFirst())) {
+        origins.set(index, candidates);
       }
     }
-    return owners;
   }
 
-  private static JsonTree retainMembers(JsonTree element, Set<String> names) {
-    if (names.containsAll(getMembers(element).keySet())) {
-      return element;
-    }
-    Map<String, JsonTree> members = new LinkedHashMap<>(getMembers(element));
-    members.keySet().retainAll(names);
-    return new ObjectTree(members);
+  private Deque<StoredPart> getUnmatched(JsonTree knownValue) {
+    return unmatchedByValue.computeIfAbsent(knownValue, _ -> new ArrayDeque<>(1));
   }
 
-  static Map<String, JsonTree> getMembers(JsonTree element) {
-    return element instanceof ObjectTree(var members) ? members : Map.of();
+  private static Map<JsonTree, Long> countValues(Stream<JsonTree> values) {
+    return values.collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
   }
 }

@@ -1,42 +1,33 @@
 package io.revmirror.client.internal.codec;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.ObjectReader;
-import com.fasterxml.jackson.databind.ObjectWriter;
 import io.revmirror.client.ValueCodec;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 
-/** JSON values bound to a class. An update keeps the members that the class does not know. */
+/** JSON values bound to a class. An update stores only what the application changed. */
 public final class JsonCodec<T> implements ValueCodec<T> {
-  private static final ObjectMapper DEFAULT_MAPPER =
-      new ObjectMapper()
-          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+  /** The limit on the JSON that one update decodes to pair array elements. */
+  private static final int MAX_PROBE_BYTES = 16 << 20;
 
-  private static final String MERGE_FAILURE =
-      "merging with the stored JSON would change the new value, for example through a member under an alias; delete the row before the put to replace it whole";
+  private final JsonBinding<T> binding;
+  private final ClassCatalog catalog;
 
-  private final ObjectReader reader;
-  private final ObjectWriter writer;
-
-  public JsonCodec(Class<T> type) {
-    this(type, DEFAULT_MAPPER);
-  }
-
-  public JsonCodec(Class<T> type, ObjectMapper mapper) {
-    reader =
-        mapper
-            .readerFor(type)
-            .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-            .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
-    writer = mapper.writer();
+  /**
+   * Creates the codec of {@code type}.
+   *
+   * @throws IllegalArgumentException if {@code binding} would ignore annotations of {@code type}
+   */
+  public JsonCodec(Class<T> type, JsonBinding<T> binding) {
+    this.binding = binding;
+    this.catalog = new ClassCatalog(binding);
+    new AnnotationCheck(binding.getVersion(), catalog).checkClass(type);
   }
 
   @Override
   public T decode(byte[] bytes) throws IOException {
-    T value = reader.readValue(bytes);
+    T value = binding.readValue(bytes);
     if (value == null) {
       throw new IOException("the value is JSON null");
     }
@@ -45,44 +36,54 @@ public final class JsonCodec<T> implements ValueCodec<T> {
 
   @Override
   public byte[] encode(T value) throws IOException {
-    return writer.writeValueAsBytes(value);
+    return binding.writeValue(value);
   }
 
   @Override
   public byte[] encodeUpdate(byte[] previousBytes, T value) throws IOException {
-    byte[] updated = encode(value);
-    byte[] known;
+    byte[] updatedBytes = encode(value);
     try {
-      known = reencodeValue(previousBytes);
-    } catch (IOException _) {
-      // The caller cannot have derived the new value from an undecodable one: this is a repair.
-      return updated;
-    }
-    if (Arrays.equals(known, previousBytes)) {
-      return updated;
-    }
-    byte[] merged = JsonMerge.mergeUpdate(previousBytes, known, updated);
-    requireSameValue(merged, updated);
-    return merged;
-  }
-
-  /** The merge sees only JSON, so only decoding its result shows that it kept the new value. */
-  private void requireSameValue(byte[] merged, byte[] updated) throws IOException {
-    byte[] expected = reencodeValue(updated);
-    byte[] actual;
-    try {
-      actual = reencodeValue(merged);
+      T previous = decode(previousBytes);
+      return Arrays.equals(encode(previous), previousBytes)
+          ? updatedBytes
+          : mergeUpdate(previousBytes, encodeTree(previous), encodeTree(value));
     } catch (IOException e) {
-      throw new IOException(MERGE_FAILURE, e);
-    }
-    // A class whose own round trips differ, for example by a timestamp, cannot be compared.
-    if (!JsonMerge.hasSameContent(actual, expected)
-        && JsonMerge.hasSameContent(reencodeValue(updated), expected)) {
-      throw new IOException(MERGE_FAILURE);
+      throw new IOException(
+          e.getMessage() + "; to overwrite the whole row, use Transaction.replace", e);
     }
   }
 
-  private byte[] reencodeValue(byte[] bytes) throws IOException {
-    return encode(decode(bytes));
+  private byte[] mergeUpdate(byte[] storedBytes, JsonTree known, JsonTree updated)
+      throws IOException {
+    if (known.equals(updated)) {
+      return storedBytes.clone();
+    }
+    StoredPart root =
+        StoredPart.ofRoot(JsonText.parseTree(storedBytes), known, catalog, new LimitedRoundTrip());
+    JsonTree merged = JsonMerge.mergeUpdate(root, updated);
+    return JsonText.writeTree(
+        MergeVerifier.verifyMerge(
+            merged, updated, tree -> encodeTree(decode(JsonText.writeTree(tree)))));
+  }
+
+  private JsonTree encodeTree(T value) throws IOException {
+    Map<String, Object> sources = new HashMap<>();
+    return JsonText.parseTree(binding.writeValue(value, sources::put), sources);
+  }
+
+  private final class LimitedRoundTrip implements RoundTrip {
+    private long byteCount;
+
+    @Override
+    public JsonTree reencodeTree(JsonTree stored) throws IOException {
+      byte[] json = JsonText.writeTree(stored);
+      byteCount += json.length;
+      if (byteCount > MAX_PROBE_BYTES) {
+        throw new IOException(
+            "pairing array elements that have no unique member exceeds the limit of %d decoded bytes"
+                .formatted(MAX_PROBE_BYTES));
+      }
+      return encodeTree(decode(json));
+    }
   }
 }

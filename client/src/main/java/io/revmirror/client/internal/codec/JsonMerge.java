@@ -1,157 +1,146 @@
 package io.revmirror.client.internal.codec;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.JsonParser;
 import io.revmirror.client.internal.codec.JsonTree.ArrayTree;
 import io.revmirror.client.internal.codec.JsonTree.ObjectTree;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A three-way merge that applies to a stored document only what the application changed.
+ * A three-way merge that applies to a stored document only what the application changed: the
+ * difference between the document's round trip through the class and the new value.
  *
- * <p>{@code stored} is the document in the store, {@code known} is its round trip through the
- * application's class, and {@code updated} is the application's new value. What {@code known} lacks
- * is unknown to the class and is kept; a scalar that the application left unchanged keeps its
- * stored text, even where the class rounds it.
+ * <p>Data that the class does not know survives at the top level, in parts left unchanged, and
+ * under an equal non-null id. Any other change to an object with such data is refused, because JSON
+ * cannot tell an edit, which must keep the data, from a replacement, which must not inherit it. For
+ * the same reason such an object can be removed only by a put that writes no new object.
  */
 final class JsonMerge {
-  private static final JsonFactory FACTORY = new JsonFactory();
+  /** A removed part that has unknown data. */
+  private @Nullable StoredPart removedPart;
+
+  /** Whether the new value has an object that could be a removed one, moved or edited. */
+  private boolean hasNewObject;
 
   private JsonMerge() {}
 
-  static byte[] mergeUpdate(byte[] stored, byte[] known, byte[] updated) throws IOException {
-    JsonTree merged = mergeTrees(parseTree(stored), parseTree(known), parseTree(updated));
-    ByteArrayOutputStream output = new ByteArrayOutputStream(stored.length);
-    try (JsonGenerator generator = FACTORY.createGenerator(output)) {
-      merged.writeTo(generator);
+  /**
+   * Returns the document to store.
+   *
+   * @throws IOException if the change is refused
+   */
+  static JsonTree mergeUpdate(StoredPart root, JsonTree updated) throws IOException {
+    JsonMerge merge = new JsonMerge();
+    JsonTree merged = merge.mergeChangedPart(root, updated, true);
+    if (merge.removedPart != null && merge.hasNewObject) {
+      throw createRefusal(merge.removedPart);
     }
-    return output.toByteArray();
+    return merged;
   }
 
-  /** Returns whether two documents are equal except for the order of members and elements. */
-  static boolean hasSameContent(byte[] first, byte[] second) throws IOException {
-    return Arrays.equals(first, second)
-        || toUnordered(parseTree(first)).equals(toUnordered(parseTree(second)));
-  }
-
-  private static Object toUnordered(JsonTree tree) {
-    return switch (tree) {
-      case ObjectTree(var members) ->
-          members.entrySet().stream()
-              .collect(
-                  Collectors.toMap(Map.Entry::getKey, member -> toUnordered(member.getValue())));
-      case ArrayTree(var elements) ->
-          elements.stream()
-              .collect(Collectors.groupingBy(JsonMerge::toUnordered, Collectors.counting()));
-      case JsonTree.Scalar scalar -> scalar;
-    };
-  }
-
-  private static JsonTree parseTree(byte[] json) throws IOException {
-    try (JsonParser parser = FACTORY.createParser(json)) {
-      parser.nextToken();
-      return JsonTree.readFrom(parser);
-    }
-  }
-
-  private static JsonTree mergeTrees(JsonTree stored, JsonTree known, JsonTree updated)
+  private JsonTree mergeChangedPart(StoredPart part, JsonTree updated, boolean isRoot)
       throws IOException {
-    if (stored instanceof ObjectTree(var storedMembers)
-        && known instanceof ObjectTree(var knownMembers)
-        && updated instanceof ObjectTree(var updatedMembers)) {
-      return mergeObjects(storedMembers, knownMembers, updatedMembers);
+    boolean isMergeable =
+        part.known.getClass() == updated.getClass() && part.stored.getClass() == updated.getClass();
+    if (isMergeable && updated instanceof ObjectTree object) {
+      boolean hasEqualId =
+          !updated.getId().isNullOrAbsent()
+              && updated.getId().equals(part.getId())
+              && object.sourceClass() == ((ObjectTree) part.known).sourceClass();
+      return mergeObject(part, updated, isRoot || hasEqualId || object.isMap());
     }
-    if (known.equals(updated)) {
-      return stored;
+    if (isMergeable && part.stored instanceof ArrayTree) {
+      return mergeArray(part, updated.elements());
     }
-    if (stored instanceof ArrayTree(var storedElements)
-        && known instanceof ArrayTree(var knownElements)
-        && updated instanceof ArrayTree(var updatedElements)) {
-      return mergeArrays(storedElements, knownElements, updatedElements);
-    }
+    recordRemoval(part);
+    hasNewObject |= updated.containsObject();
     return updated;
   }
 
-  private static JsonTree mergeObjects(
-      Map<String, JsonTree> stored, Map<String, JsonTree> known, Map<String, JsonTree> updated)
+  private JsonTree mergeObject(StoredPart part, JsonTree updated, boolean isIdentified)
       throws IOException {
-    Map<String, JsonTree> merged = new LinkedHashMap<>(stored);
-    merged.keySet().removeIf(name -> known.containsKey(name) && !updated.containsKey(name));
-    for (Map.Entry<String, JsonTree> member : updated.entrySet()) {
-      JsonTree storedValue = stored.get(member.getKey());
-      JsonTree knownValue = known.get(member.getKey());
-      merged.put(
-          member.getKey(),
-          storedValue == null || knownValue == null
-              ? member.getValue()
-              : mergeTrees(storedValue, knownValue, member.getValue()));
+    boolean isRestricted = !isIdentified && part.hasUnknownData();
+    if (isRestricted && part.findUnknownName().isPresent()) {
+      throw createRefusal(part);
+    }
+    hasNewObject |= !isIdentified && !isRestricted;
+
+    boolean hasUnknownKey =
+        part.known instanceof ObjectTree known
+            && known.isMap()
+            && part.findUnknownName().isPresent();
+    Map<String, JsonTree> merged = new LinkedHashMap<>(part.stored.members());
+    Set<String> names = new LinkedHashSet<>(updated.members().keySet());
+    names.addAll(part.known.members().keySet());
+    for (String name : names) {
+      JsonTree value = updated.getMember(name);
+      if (value.equals(part.known.getMember(name))) {
+        continue;
+      }
+      StoredPart member = part.getMember(name);
+      // This member could identify the owner of the unknown data in the other members.
+      if (isRestricted && !member.hasUnknownData()) {
+        throw createRefusal(part);
+      }
+      // The unknown key could be another spelling of this one, such as "01" for 1.
+      if (hasUnknownKey && member.storedForm.isEmpty() && !member.known.equals(JsonTree.ABSENT)) {
+        throw createRefusal(part);
+      }
+      JsonTree mergedValue = mergeChangedPart(member, value, false);
+      member.storedForm.keySet().stream()
+          .filter(alias -> !alias.equals(name))
+          .forEach(merged::remove);
+      if (mergedValue.equals(JsonTree.ABSENT)) {
+        merged.remove(name);
+      } else {
+        merged.put(name, mergedValue);
+      }
     }
     return new ObjectTree(merged);
   }
 
-  private static JsonTree mergeArrays(
-      List<JsonTree> stored, List<JsonTree> known, List<JsonTree> updated) throws IOException {
-    List<JsonTree> originals = StoredElements.findOriginals(stored, known);
-    int[] knownIndexes = ElementMatcher.matchElements(known, updated);
-    boolean[] isKept = new boolean[known.size()];
-    boolean hasNewElement = false;
-    List<JsonTree> merged = new ArrayList<>(updated);
-    for (int index = 0; index < merged.size(); index++) {
-      int knownIndex = knownIndexes[index];
-      if (knownIndex == ElementMatcher.NO_MATCH) {
-        hasNewElement = true;
-      } else {
-        isKept[knownIndex] = true;
-        merged.set(
-            index,
-            mergeTrees(originals.get(knownIndex), known.get(knownIndex), updated.get(index)));
+  private JsonTree mergeArray(StoredPart array, List<JsonTree> updated) throws IOException {
+    ElementMatcher matcher = new ElementMatcher(array, updated);
+    StoredForms removedForms = new StoredForms(array.path);
+    for (StoredPart element : matcher.getRemovedElements()) {
+      recordRemoval(element);
+      if (!element.hasUnknownData()) {
+        removedForms.addPart(element);
       }
     }
-    for (int index = 0; hasNewElement && index < known.size(); index++) {
-      if (!isKept[index]) {
-        requireUnambiguousRemoval(index, originals.get(index), known.get(index));
+    List<JsonTree> merged = new ArrayList<>();
+    for (int index = 0; index < updated.size(); index++) {
+      JsonTree value = updated.get(index);
+      List<StoredPart> origins = matcher.getOrigins(index);
+      if (origins.isEmpty()) {
+        hasNewObject |= value.containsObject();
+        merged.add(removedForms.restoreElement(value));
+      }
+      for (StoredPart origin : origins) {
+        merged.add(
+            origin.known.equals(value) ? origin.stored : mergeChangedPart(origin, value, false));
       }
     }
+    matcher.getSkippedElements().forEach(element -> merged.add(element.stored));
     return new ArrayTree(merged);
   }
 
-  /**
-   * An element that disappears while another appears was either edited or replaced. A wrong guess
-   * would lose its unknown members, or give them, say a permission, to another element.
-   */
-  private static void requireUnambiguousRemoval(int index, JsonTree stored, JsonTree known)
-      throws IOException {
-    if (!ElementMatcher.getMembers(known).containsKey(ElementMatcher.ID_MEMBER)
-        && hasUnknownMembers(stored, known)) {
-      throw new IOException(
-          "array element "
-              + index
-              + " has members that the class does not know, and may have been edited or replaced; give the elements an id, or remove and add in separate transactions");
+  private void recordRemoval(StoredPart part) throws IOException {
+    if (removedPart == null && part.stored.containsObject() && part.hasUnknownData()) {
+      removedPart = part;
     }
   }
 
-  private static boolean hasUnknownMembers(JsonTree stored, JsonTree known) {
-    if (stored instanceof ArrayTree(var storedElements)
-        && known instanceof ArrayTree(var knownElements)) {
-      List<JsonTree> originals = StoredElements.findOriginals(storedElements, knownElements);
-      return IntStream.range(0, originals.size())
-          .anyMatch(index -> hasUnknownMembers(originals.get(index), knownElements.get(index)));
-    }
-    for (Map.Entry<String, JsonTree> member : ElementMatcher.getMembers(stored).entrySet()) {
-      JsonTree knownValue = ElementMatcher.getMembers(known).get(member.getKey());
-      if (knownValue == null || hasUnknownMembers(member.getValue(), knownValue)) {
-        return true;
-      }
-    }
-    return false;
+  private static IOException createRefusal(StoredPart part) {
+    return new IOException(
+        "'%s' holds %s that the class does not know, and without an equal id the put could be an edit or a replacement of it; remove it in one put and add its successor in a second"
+            .formatted(
+                part.path,
+                part.findUnknownName().map(name -> "a member '" + name + "'").orElse("data")));
   }
 }

@@ -1,71 +1,87 @@
 package io.revmirror.client.internal.codec;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
-import java.io.IOException;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /** A JSON value that keeps the order of members and the exact text of numbers. */
 sealed interface JsonTree {
+  String ID_MEMBER = "id";
+  JsonTree NULL = new Scalar("null", false);
 
-  /** Reads the value that starts at the current token of {@code parser}. */
-  static JsonTree readFrom(JsonParser parser) throws IOException {
-    JsonToken token = parser.currentToken();
-    if (token == JsonToken.START_OBJECT) {
-      Map<String, JsonTree> members = new LinkedHashMap<>();
-      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-        parser.nextToken();
-        members.put(name, readFrom(parser));
-      }
-      return new ObjectTree(members);
-    }
-    if (token == JsonToken.START_ARRAY) {
-      List<JsonTree> elements = new ArrayList<>();
-      while (parser.nextToken() != JsonToken.END_ARRAY) {
-        elements.add(readFrom(parser));
-      }
-      return new ArrayTree(elements);
-    }
-    return new Scalar(parser.getText(), token == JsonToken.VALUE_STRING);
+  /** The value of a member that an object does not have. It is never written. */
+  JsonTree ABSENT = new Scalar("", false);
+
+  /** Returns the members of an object, and none for any other value. */
+  default Map<String, JsonTree> members() {
+    return Map.of();
   }
 
-  void writeTo(JsonGenerator generator) throws IOException;
+  /** Returns the elements of an array, and none for any other value. */
+  default List<JsonTree> elements() {
+    return List.of();
+  }
+
+  default JsonTree getMember(String name) {
+    return members().getOrDefault(name, ABSENT);
+  }
+
+  default JsonTree getId() {
+    return getMember(ID_MEMBER);
+  }
+
+  default boolean isNullOrAbsent() {
+    return equals(NULL) || equals(ABSENT);
+  }
+
+  /** Returns whether this is absent, null, false, zero or empty, which a mapper may omit. */
+  default boolean isDefaultValue() {
+    return members().isEmpty() && elements().isEmpty();
+  }
+
+  /** Returns whether this value is or contains an object other than a map. */
+  default boolean containsObject() {
+    return (this instanceof ObjectTree object && !object.isMap())
+        || members().values().stream().anyMatch(JsonTree::containsObject)
+        || elements().stream().anyMatch(JsonTree::containsObject);
+  }
 
   record Scalar(String text, boolean isString) implements JsonTree {
+    boolean isNumber() {
+      return !isString && !text.isEmpty() && !Character.isLetter(text.charAt(0));
+    }
+
     @Override
-    public void writeTo(JsonGenerator generator) throws IOException {
-      if (isString) {
-        generator.writeString(text);
-      } else {
-        generator.writeRawValue(text);
-      }
+    public boolean isDefaultValue() {
+      return isNumber()
+          ? Double.parseDouble(text) == 0
+          : text.isEmpty() || (!isString && !text.equals("true"));
     }
   }
 
-  record ArrayTree(List<JsonTree> elements) implements JsonTree {
-    @Override
-    public void writeTo(JsonGenerator generator) throws IOException {
-      generator.writeStartArray();
-      for (JsonTree element : elements) {
-        element.writeTo(generator);
-      }
-      generator.writeEndArray();
-    }
-  }
+  record ArrayTree(List<JsonTree> elements) implements JsonTree {}
 
-  record ObjectTree(Map<String, JsonTree> members) implements JsonTree {
+  /**
+   * A JSON object.
+   *
+   * @param sourceClass the class that it was encoded from, or {@code Object}; ignored by equality
+   */
+  record ObjectTree(Map<String, JsonTree> members, Class<?> sourceClass) implements JsonTree {
+    ObjectTree(Map<String, JsonTree> members) {
+      this(members, Object.class);
+    }
+
+    boolean isMap() {
+      return Map.class.isAssignableFrom(sourceClass);
+    }
+
     @Override
-    public void writeTo(JsonGenerator generator) throws IOException {
-      generator.writeStartObject();
-      for (Map.Entry<String, JsonTree> member : members.entrySet()) {
-        generator.writeFieldName(member.getKey());
-        member.getValue().writeTo(generator);
-      }
-      generator.writeEndObject();
+    public boolean equals(Object other) {
+      return other instanceof ObjectTree object && members.equals(object.members);
+    }
+
+    @Override
+    public int hashCode() {
+      return members.hashCode();
     }
   }
 }

@@ -1,76 +1,93 @@
 package io.revmirror.client.internal.codec;
 
-import java.util.ArrayDeque;
+import io.revmirror.client.internal.codec.JsonTree.Scalar;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Pairs the elements of a stored array with those of its round trip through a class. The class may
- * reorder and deduplicate them, as a Set does, and may drop, add or normalize their members.
+ * reorder, skip and deduplicate them, as a Set does, and may drop, add or normalize their members.
  *
- * <p>Elements are compared by the <em>stable</em> members: those whose values over the whole array
- * are the same in both. Elements that these cannot distinguish are paired in order.
+ * <p>Decoding the document with one element at a time always gives the answer, but costs the rest
+ * of the document for each element. It is therefore used only for an element that no scalar
+ * distinguishes from the others.
  */
 final class StoredElements {
-  private static final JsonTree NULL = new JsonTree.Scalar("null", false);
+  /** A scalar and its member names within an element. Numbers are compared as doubles. */
+  private record Leaf(String path, Object value) {}
 
-  private StoredElements() {}
+  private final Map<Leaf, Set<Integer>> knownOwners = new HashMap<>();
 
-  /** Returns the stored form of each known element, or the element itself if there is none. */
-  static List<JsonTree> findOriginals(List<JsonTree> stored, List<JsonTree> known) {
-    Map<String, Set<JsonTree>> stableMembers = collectMemberValues(stored);
-    stableMembers.entrySet().retainAll(collectMemberValues(known).entrySet());
-    Set<String> stableNames = stableMembers.keySet();
+  /** The occurrences of each leaf in the known array, minus those in the stored array. */
+  private final Map<Leaf, Integer> countDifferences = new HashMap<>();
 
-    Map<Map<String, JsonTree>, Queue<JsonTree>> candidates = new HashMap<>();
+  /** The index of the first occurrence of each known element. */
+  private final Map<JsonTree, Integer> knownIndexes = new HashMap<>();
+
+  private StoredElements(List<JsonTree> stored, List<JsonTree> known) {
+    for (int index = 0; index < known.size(); index++) {
+      int firstIndex = knownIndexes.merge(known.get(index), index, Math::min);
+      visitLeaves(
+          known.get(index),
+          "",
+          leaf -> {
+            knownOwners.computeIfAbsent(leaf, _ -> new HashSet<>()).add(firstIndex);
+            countDifferences.merge(leaf, 1, Integer::sum);
+          });
+    }
     for (JsonTree element : stored) {
-      candidates
-          .computeIfAbsent(selectMembers(element, stableNames), _ -> new ArrayDeque<>(1))
-          .add(element);
+      visitLeaves(element, "", leaf -> countDifferences.merge(leaf, -1, Integer::sum));
     }
-    List<JsonTree> originals = new ArrayList<>(known.size());
-    for (JsonTree element : known) {
-      Queue<JsonTree> matches = candidates.get(selectMembers(element, stableNames));
-      originals.add(matches == null || matches.isEmpty() ? element : matches.remove());
-    }
-    return originals;
   }
 
-  private static Map<String, Set<JsonTree>> collectMemberValues(List<JsonTree> elements) {
-    Map<String, List<JsonTree>> valuesByName = new HashMap<>();
-    for (JsonTree element : elements) {
-      copyNonNullMembers(element)
-          .forEach(
-              (name, value) ->
-                  valuesByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(value));
+  /** Returns the round trip of each element of {@code stored}. */
+  static List<JsonTree> findKnownElements(
+      List<JsonTree> stored, List<JsonTree> known, RoundTrip elementRoundTrip) throws IOException {
+    if (stored.equals(known) || (stored.size() == 1 && known.size() == 1)) {
+      return known;
     }
-    Map<String, Set<JsonTree>> distinctValuesByName = new HashMap<>();
-    valuesByName.forEach(
-        (name, values) -> {
-          if (values.size() < elements.size()) {
-            values.add(NULL);
+    StoredElements pairing = new StoredElements(stored, known);
+    List<JsonTree> result = new ArrayList<>();
+    for (JsonTree element : stored) {
+      Set<Integer> indexes = pairing.findKnownIndexes(element);
+      result.add(
+          indexes.size() == 1
+              ? known.get(indexes.iterator().next())
+              : elementRoundTrip.reencodeTree(element));
+    }
+    return result;
+  }
+
+  private Set<Integer> findKnownIndexes(JsonTree storedElement) {
+    Integer equalIndex = knownIndexes.get(storedElement);
+    if (equalIndex != null) {
+      return Set.of(equalIndex);
+    }
+    Set<Integer> indexes = new HashSet<>();
+    visitLeaves(
+        storedElement,
+        "",
+        leaf -> {
+          Set<Integer> owners = knownOwners.getOrDefault(leaf, Set.of());
+          if (owners.size() == 1 && countDifferences.getOrDefault(leaf, 0) == 0) {
+            indexes.addAll(owners);
           }
-          distinctValuesByName.put(name, new HashSet<>(values));
         });
-    return distinctValuesByName;
+    return indexes;
   }
 
-  private static Map<String, JsonTree> selectMembers(JsonTree element, Set<String> names) {
-    Map<String, JsonTree> members = copyNonNullMembers(element);
-    members.keySet().retainAll(names);
-    return members;
-  }
-
-  /** An element that is not an object counts as one member with an empty name. */
-  private static Map<String, JsonTree> copyNonNullMembers(JsonTree element) {
-    Map<String, JsonTree> members =
-        new HashMap<>(element instanceof JsonTree.ObjectTree(var all) ? all : Map.of("", element));
-    members.values().removeIf(NULL::equals);
-    return members;
+  /** Skips members with default values, because the class also writes them for absent members. */
+  private static void visitLeaves(JsonTree tree, String path, Consumer<Leaf> visitor) {
+    if (tree instanceof Scalar scalar && (path.isEmpty() || !scalar.isDefaultValue())) {
+      visitor.accept(new Leaf(path, scalar.isNumber() ? Double.valueOf(scalar.text()) : scalar));
+    }
+    tree.members().forEach((name, member) -> visitLeaves(member, path + "/" + name, visitor));
+    tree.elements().forEach(element -> visitLeaves(element, path, visitor));
   }
 }

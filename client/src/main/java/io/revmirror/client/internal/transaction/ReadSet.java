@@ -40,12 +40,6 @@ final class ReadSet {
     ranges.put(merged.from(), merged);
   }
 
-  /** Returns whether a change to the row at {@code key} would be a conflict. */
-  boolean containsRow(byte[] key) {
-    NavigableMap<byte[], KeyRange> rowRanges = rangesBySpace.get(Keys.ROW_SPACE);
-    return keys.contains(key) || (rowRanges != null && findRange(rowRanges, key) != null);
-  }
-
   List<byte[]> getKeys() {
     return new ArrayList<>(keys);
   }

@@ -38,7 +38,10 @@ public final class TransactionBuffer implements SourceView {
   private final WrittenRows writtenRows = new WrittenRows();
   private final Map<Integer, SpaceOverlay> overlays = new TreeMap<>();
   private final List<Guard> guards = new ArrayList<>();
-  private final Set<byte[]> revisionGuardKeys = new TreeSet<>(Keys.ORDER);
+
+  /** The rows that the body has received or guarded by revision, unlike those only counted. */
+  private final Set<byte[]> observedKeys = new TreeSet<>(Keys.ORDER);
+
   private final List<Write> writes = new ArrayList<>();
   private final RequestLimits limits = new RequestLimits();
   private @Nullable Consumer<TransactionId> beforeCommitAction;
@@ -62,6 +65,7 @@ public final class TransactionBuffer implements SourceView {
   @Override
   public @Nullable StoredRow getRow(byte[] key) {
     requireOpen();
+    observedKeys.add(key.clone());
     writtenRows.applyIncrements(KeyRange.ofKey(key), this::readBaseRow);
     if (!writtenRows.containsKey(key)) {
       return readBaseRow(key);
@@ -86,6 +90,7 @@ public final class TransactionBuffer implements SourceView {
       if (space != Keys.ROW_SPACE && member.row().modRevision() != 0) {
         readSet.addKey(member.row().key());
       }
+      observedKeys.add(member.row().key().clone());
       if (!visitor.visitMember(member.indexKey(), member.row())) {
         return;
       }
@@ -100,14 +105,9 @@ public final class TransactionBuffer implements SourceView {
         : getOverlay(space, range).countMembers(range);
   }
 
-  /**
-   * Returns the current value at {@code key} if the body has read, written or guarded that row,
-   * else null.
-   */
-  public byte @Nullable [] getKnownValue(byte[] key) {
-    boolean isKnown =
-        writtenRows.containsKey(key) || readSet.containsRow(key) || revisionGuardKeys.contains(key);
-    StoredRow row = isKnown ? getRow(key) : null;
+  /** Returns the current value at {@code key} if the body has observed that row, else null. */
+  public byte @Nullable [] getObservedValue(byte[] key) {
+    StoredRow row = observedKeys.contains(key) ? getRow(key) : null;
     return row == null ? null : row.value();
   }
 
@@ -143,7 +143,7 @@ public final class TransactionBuffer implements SourceView {
     limits.addItem(keyBytes);
     guards.add(guard);
     if (guard instanceof Guard.ModRevisionEquals revisionGuard) {
-      revisionGuardKeys.add(revisionGuard.key());
+      observedKeys.add(revisionGuard.key());
     }
   }
 

@@ -1,109 +1,253 @@
 package io.revmirror.client.internal.codec;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.revmirror.client.internal.codec.jackson2.Jackson2Binding;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
+@ParameterizedClass
+@EnumSource(JacksonVersion.class)
 class JsonCodecTest {
-  record Position(double latitude) {}
+  enum Level {
+    READ,
+    WRITE,
+    @JsonEnumDefaultValue
+    UNKNOWN
+  }
 
-  record Grant(String user, String role) {}
+  record Grant(String user, String role, long expiresAt) {}
 
-  record Device(String owner, Position position, List<Grant> grants) {}
+  record Device(String owner, Grant delegate, List<Grant> grants) {}
 
-  private static final Grant ANN = new Grant("ann", "reader");
-  private static final Grant BOB = new Grant("bob", "reader");
-  private static final String GRANTS =
-      "{'grants':[{'user':'ann','role':'reader','x':1},{'user':'bob','role':'reader','x':2}]}";
+  record Stop(int id, String region) {}
 
-  private final JsonCodec<Device> codec = new JsonCodec<>(Device.class);
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+  @JsonSubTypes({
+    @JsonSubTypes.Type(value = User.class, name = "user"),
+    @JsonSubTypes.Type(value = Team.class, name = "team")
+  })
+  interface Subject {}
+
+  record User(String id, String name, int age) implements Subject {}
+
+  record Team(String id, int size) implements Subject {}
+
+  private static final Grant ANN = new Grant("ann", null, 0);
+  private static final Grant BOB = new Grant("bob", null, 0);
+  private static final Grant EVE = new Grant("eve", null, 0);
+  private static final String NEW_EVE = "{'user':'eve','role':null,'expiresAt':0}";
+  private static final String GRANTS = "{'grants':[{'user':'ann','x':1},{'user':'bob','x':2}]}";
+
+  private final JacksonVersion version;
+
+  JsonCodecTest(JacksonVersion version) {
+    this.version = version;
+  }
 
   @Test
-  void keepsNestedUnknownMembersAndExactNumbers() throws IOException {
+  void keepsUnknownMembersAndExactNumbers() throws IOException {
+    record Position(double latitude) {}
+    record Truck(String owner, Position position, double price) {}
     String stored =
-        "{'big':123456789012345678901234567890,'owner':'acme','position':{'latitude':0.12345678901234567890123,'height':1.50e+3},'grants':[],'zero':-0.0}";
-
-    assertThat(
-            updateDevice(
-                stored, device -> new Device("globex", device.position(), device.grants())))
+        "{'big':123456789012345678901234567890,'owner':'acme','position':{'latitude':0.12345678901234567890123,'height':1.50e+3},'price':1.10,'zero':-0.0}";
+    assertThat(putValue(stored, new Truck("globex", new Position(0.12345678901234568), 1.1)))
         .isEqualTo(stored.replace("acme", "globex"));
   }
 
   @Test
-  void unknownMembersFollowReorderedAndRemainingElements() throws IOException {
-    assertThat(updateGrants(BOB, ANN))
-        .contains("[{'user':'bob','role':'reader','x':2},{'user':'ann','role':'reader','x':1}]");
-    assertThat(updateGrants(BOB)).contains("[{'user':'bob','role':'reader','x':2}]");
+  void absentAndNullMembersStayAsStored() throws IOException {
+    Grant admin = new Grant("ann", "admin", 0);
+    for (String grant :
+        List.of(
+            "{'user':'ann','role':'reader'}", "{'user':'ann','role':'reader','expiresAt':null}")) {
+      String expected = grant.replace("reader", "admin");
+      assertThat(putValue(grant, admin)).isEqualTo(expected);
+      assertThat(putValue("{'delegate':" + grant + "}", new Device(null, admin, null)))
+          .isEqualTo("{'delegate':" + expected + "}");
+      assertThat(putValue("{'grants':[" + grant + "]}", createDevice(admin)))
+          .isEqualTo("{'grants':[" + expected + "]}");
+    }
+    assertThat(putValue("{'user':'ann','role':'reader','expiresAt':5}", ANN))
+        .isEqualTo("{'user':'ann','role':null,'expiresAt':0}");
   }
 
   @Test
-  void editedElementKeepsUnknownMembersAndInsertedElementGetsNone() throws IOException {
-    assertThat(updateGrants(new Grant("eve", "reader"), ANN, new Grant("bob", "admin")))
-        .contains("{'user':'eve','role':'reader'}", "{'user':'bob','role':'admin','x':2}");
+  void refusesToChangeAnObjectWithUnknownMembersAndNoId() {
+    assertRefused(
+        "{'delegate':{'user':'ann','canUnlock':true}}",
+        new Device(null, EVE, null),
+        "'/delegate' holds a member 'canUnlock'");
+    assertRefused(GRANTS, createDevice(ANN, EVE), "'/grants/1'");
+    assertRefused(GRANTS, createDevice(ANN, new Grant("bob", "admin", 0)), "'/grants/1'");
   }
 
   @Test
-  void refusesToGuessWhetherAnElementWasEditedOrReplaced() throws IOException {
-    Grant eve = new Grant("eve", "reader");
-    assertThatThrownBy(() -> updateGrants(ANN, eve)).hasMessageContaining("array element 1");
-    UnaryOperator<Device> grantOnlyEve = _ -> new Device(null, null, List.of(eve));
-    assertThatThrownBy(
-            () ->
-                updateDevice(
-                    "{'grants':[{'user':'ann','role':'reader','admin':true}]}", grantOnlyEve))
-        .hasMessageContaining("edited or replaced");
-    assertThat(updateDevice("{'grants':[{'user':'ann','role':'reader'}],'x':1}", grantOnlyEve))
-        .contains("[{'user':'eve','role':'reader'}],'x':1");
+  void refusesToChangeTheOwnerOfNestedUnknownData() {
+    record Rights(boolean canRead) {}
+    record Delegate(String user, Rights rights, Level level) {}
+    record Door(Delegate delegate) {}
+    assertRefused(
+        "{'delegate':{'user':'ann','rights':{'canUnlock':true}}}",
+        new Door(new Delegate("eve", new Rights(false), null)),
+        "'/delegate'");
+    assertRefused(
+        "{'delegate':{'user':'ann','level':'ROOT'}}",
+        new Door(new Delegate("eve", null, Level.UNKNOWN)),
+        "'/delegate'");
   }
 
   @Test
-  void idDecidesWhetherAnElementWasEditedOrReplaced() throws IOException {
-    record Stop(String region, int id) {}
-    byte[] stored =
-        "[{'id':1,'region':'eu','x':1},{'id':2,'region':'us','x':2}]"
-            .replace('\'', '"')
-            .getBytes(UTF_8);
-    Stop[] stops = {new Stop("eu", 3), new Stop("asia", 2)};
+  void refusesToMoveAnObjectWithUnknownMembers() {
+    assertRefused(GRANTS, new Device(null, BOB, List.of(ANN)), "'/grants/1'");
+  }
+
+  @Test
+  void replacesANestedObjectInTwoPuts() throws IOException {
+    String removed =
+        putValue("{'delegate':{'user':'ann','x':1},'y':2}", new Device(null, null, null));
+    assertThat(putValue(removed, new Device(null, EVE, null)))
+        .isEqualTo("{'delegate':" + NEW_EVE + ",'y':2}");
+  }
+
+  @Test
+  void unknownMembersFollowUnchangedElements() throws IOException {
+    assertThat(putValue(GRANTS, createDevice(BOB, EVE, ANN)))
+        .isEqualTo("{'grants':[{'user':'bob','x':2}," + NEW_EVE + ",{'user':'ann','x':1}]}");
+    assertThat(putValue(GRANTS, createDevice(BOB))).isEqualTo("{'grants':[{'user':'bob','x':2}]}");
+  }
+
+  @Test
+  void refusesToChooseAmongElementsThatDecodeEqually() {
+    assertRefused(GRANTS.replace("bob", "ann"), createDevice(ANN), "no unique id");
+    assertRefused(
+        "{'grants':[{'user':'ann'},{'user':'bob','expiresAt':0}]}",
+        createDevice(EVE),
+        "no unique id");
+  }
+
+  @Test
+  void onlyAStoredUniqueIdIdentifiesAnObject() throws IOException {
+    record Plan(String name, List<Stop> stops) {}
+    record Route(Plan plan) {}
+    String stored = "{'plan':{'stops':[{'id':1,'x':1},{'id':2,'region':'us','x':2}]}}";
     assertThat(
-            new String(new JsonCodec<>(Stop[].class).encodeUpdate(stored, stops), UTF_8)
-                .replace('"', '\''))
-        .isEqualTo("[{'region':'eu','id':3},{'id':2,'region':'asia','x':2}]");
+            putValue(
+                stored, new Route(new Plan(null, List.of(new Stop(2, "eu"), new Stop(1, null))))))
+        .isEqualTo("{'plan':{'stops':[{'id':2,'region':'eu','x':2},{'id':1,'x':1}]}}");
+    assertRefused("[{'id':1,'x':1}]", new Stop[] {new Stop(2, null)}, "'/0'");
+    assertRefused("[{'region':'us','x':1}]", new Stop[] {new Stop(0, "eu")}, "'/0'");
+    assertRefused("[{'id':null,'x':1}]", new Stop[] {new Stop(0, "eu")}, "'/0'");
+    assertRefused("[{'id':1,'x':1}]", new Stop[] {new Stop(1, "eu"), new Stop(1, "us")}, "'/0'");
   }
 
   @Test
-  void removesTheRightElementFromASetWhoseClassAddsAMember() throws IOException {
-    record Member(String role, String user, int level) {}
-    record Group(Set<Member> members) {}
-    JsonCodec<Group> groupCodec = new JsonCodec<>(Group.class);
-    Group onlyAnn = new Group(Set.of(new Member("reader", "ann", 0)));
-    String ann = "{'role':'reader','user':'ann','x':1}";
-    String bob = "{'role':'reader','user':'bob','x':2}";
-
-    for (List<String> members :
-        List.of(List.of(ann, bob), List.of(bob, ann), List.of(bob, bob, ann))) {
-      assertThat(groupCodec.encodeUpdate(toJson("{'members':" + members + "}"), onlyAnn))
-          .isEqualTo(toJson("{'members':[{'role':'reader','user':'ann','x':1,'level':0}]}"));
-    }
+  void mapEntriesAreIndependent() throws IOException {
+    record Door(Map<String, Grant> slots) {}
+    String stored = "{'slots':{'a/~':{'user':'ann','x':1},'b':{'user':'bob','x':2}}}";
+    assertThat(putValue(stored, new Door(Map.of("b", BOB))))
+        .isEqualTo("{'slots':{'b':{'user':'bob','x':2}}}");
+    assertThat(putValue(stored, new Door(Map.of("a/~", ANN, "b", BOB, "c", EVE))))
+        .isEqualTo(stored.replace("2}", "2},'c':" + NEW_EVE));
+    assertRefused(stored, new Door(Map.of("a/~", ANN, "b", EVE)), "'/slots/b'");
+    assertRefused(stored, new Door(Map.of("a/~", ANN, "c", BOB)), "'/slots/b'");
   }
 
   @Test
-  void refusesAMergeThatWouldNotDecodeToTheNewValue() {
+  void refusesToDuplicateAMapKeyThatIsSpelledDifferently() {
+    record Quota(Map<Integer, String> limits) {}
+    assertRefused("{'limits':{'01':'a'}}", new Quota(Map.of(1, "b")), "'/limits'");
+    assertRefused("{'limits':{'01':'a'}}", new Quota(Map.of()), "'/limits'");
+  }
+
+  @Test
+  void setKeepsEveryStoredElementOfARemainingValue() throws IOException {
+    record Group(String name, Set<Grant> members) {}
+    String stored = "{'members':[{'user':'bob','x':1},{'user':'ann','x':2},{'user':'bob','x':3}]}";
+    assertThat(putValue(stored, new Group("g", Set.of(ANN, BOB))))
+        .isEqualTo(stored.replace("]", "],'name':'g'"));
+    assertThat(putValue(stored, new Group(null, Set.of(BOB))))
+        .isEqualTo("{'members':[{'user':'bob','x':1},{'user':'bob','x':3}]}");
+    assertThat(putValue(stored, new Group(null, Set.of(ANN))))
+        .isEqualTo("{'members':[{'user':'ann','x':2}]}");
+  }
+
+  @Test
+  void aliasStaysUntilItsValueChanges() throws IOException {
     record Renamed(@JsonAlias("tenant") String owner, int year) {}
-    JsonCodec<Renamed> renamedCodec = new JsonCodec<>(Renamed.class);
-    for (String stored :
-        List.of("{'tenant':'a','year':1}", "{'owner':'a','tenant':'a','year':1}")) {
-      assertThatThrownBy(() -> renamedCodec.encodeUpdate(toJson(stored), new Renamed("b", 1)))
-          .hasMessageContaining("would change the new value");
+    record Parent(Renamed child) {}
+    assertThat(putValue("{'child':{'tenant':'a','year':1}}", new Parent(new Renamed("a", 2))))
+        .isEqualTo("{'child':{'tenant':'a','year':2}}");
+    assertThat(putValue("{'tenant':'a','year':1}", new Renamed("b", 1)))
+        .isEqualTo("{'year':1,'owner':'b'}");
+    assertThat(putValue("{'owner':'a','tenant':'a','year':1}", new Renamed(null, 1)))
+        .isEqualTo("{'owner':null,'year':1}");
+  }
+
+  @Test
+  void memberThatTheClassOmitsIsNotUnknown() throws IOException {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    record Note(String text, String author, List<String> tags) {}
+    record Parent(Note note) {}
+    String stored = "{'note':{'text':'a','author':null,'tags':[]}}";
+    assertThat(putValue(stored, new Parent(new Note("b", null, List.of()))))
+        .isEqualTo(stored.replace("'a'", "'b'"));
+    assertThat(putValue(stored, new Parent(new Note(null, null, List.of()))))
+        .isEqualTo("{'note':{'author':null,'tags':[]}}");
+    assertThat(putValue("[{'text':'a','author':null}]", new Note[] {new Note("b", null, null)}))
+        .isEqualTo("[{'text':'b','author':null}]");
+  }
+
+  @Test
+  void unknownEnumConstantStaysUntilItIsChanged() throws IOException {
+    record Access(String user, Level level, List<Level> history) {}
+    String stored = "{'user':'ann','level':'ROOT','history':['ROOT','OWNER']}";
+    assertThat(
+            putValue(
+                stored,
+                new Access(
+                    "bob", Level.UNKNOWN, List.of(Level.READ, Level.UNKNOWN, Level.UNKNOWN))))
+        .isEqualTo("{'user':'bob','level':'ROOT','history':['READ','ROOT','OWNER']}");
+    assertThat(putValue(stored, new Access("ann", Level.WRITE, List.of())))
+        .isEqualTo("{'user':'ann','level':'WRITE','history':[]}");
+  }
+
+  @Test
+  void defaultIsStoredOnlyIfTheChangeWouldAlterIt() throws IOException {
+    record Account(String user, String label, int age) {
+      Account {
+        label = label == null ? user : label;
+      }
     }
+    assertThat(putValue("{'user':'ann'}", new Account("ann", "ann", 1)))
+        .isEqualTo("{'user':'ann','age':1}");
+    assertThat(putValue("{'user':'ann'}", new Account("eve", "ann", 0)))
+        .isEqualTo("{'user':'eve','label':'ann'}");
+  }
+
+  @Test
+  void mergesPolymorphicValues() throws IOException {
+    record Policy(List<Subject> subjects) {}
+    String stored =
+        "{'subjects':[{'id':'u','type':'user','name':'ann','x':1},{'type':'team','size':2}]}";
+    assertThat(putValue(stored, new Policy(List.of(new User("u", "eve", 0), new Team(null, 3)))))
+        .isEqualTo(stored.replace("ann", "eve").replace('2', '3'));
+    assertRefused(
+        stored, new Policy(List.of(new Team("u", 1), new Team(null, 2))), "'/subjects/0'");
   }
 
   @Test
@@ -115,40 +259,61 @@ class JsonCodecTest {
         return UUID.randomUUID();
       }
     }
-    assertThat(
-            new JsonCodec<>(Traced.class)
-                .encodeUpdate(toJson("{'owner':'a','x':1}"), new Traced("b")))
-        .startsWith(toJson("{'owner':'b','x':1,'traceId':"));
+    assertThat(putValue("{'owner':'a','x':1}", new Traced("b")))
+        .startsWith("{'owner':'b','x':1,'traceId':");
   }
 
   @Test
-  void replacedObjectLosesItsMembers() throws IOException {
-    assertThat(
-            updateDevice("{'position':{'latitude':1,'x':2}}", _ -> new Device("acme", null, null)))
-        .contains("'position':null");
+  void refusesToMergeIntoAnUndecodableRow() {
+    assertRefused("{'user':'ann','expiresAt':'never'}", ANN, "never");
+    assertRefused("{'user':'ann','x':1,'x':2}", EVE, "Duplicate");
+  }
+
+  @Test
+  void limitsTheWorkForElementsWithoutAUniqueMember() throws IOException {
+    List<Grant> grants =
+        IntStream.range(0, 400)
+            .mapToObj(index -> new Grant("u" + index / 20, "r" + index % 20, 0))
+            .toList();
+    List<String> elements =
+        grants.stream()
+            .map(grant -> "{'user':'%s','role':'%s','x':1}".formatted(grant.user(), grant.role()))
+            .toList();
+    Device updated = new Device(null, null, grants.subList(1, 400));
+    assertThat(putValue("{'grants':" + elements + "}", updated))
+        .isEqualTo("{'grants':[" + String.join(",", elements.subList(1, 400)) + "]}");
+    assertRefused(
+        "{'y':'" + "y".repeat(500_000) + "','grants':" + elements + "}", updated, "limit");
   }
 
   @Test
   void rejectsLossyOrMalformedValues() {
-    record Counter(long count) {}
-    for (String json : List.of("", "null", "{\"count\":1.5}", "{\"count\":1} {}", "{")) {
-      assertThatThrownBy(() -> new JsonCodec<>(Counter.class).decode(json.getBytes(UTF_8)))
+    for (String json : List.of("", "null", "{'expiresAt':1} {}", "{")) {
+      assertThatThrownBy(
+              () -> TestCodecs.createCodec(version, Grant.class).decode(TestCodecs.toJson(json)))
           .as(json)
           .isInstanceOf(IOException.class);
     }
+    assertThatThrownBy(
+            () ->
+                new Jackson2Binding<>(Grant.class)
+                    .readValue(TestCodecs.toJson("{'expiresAt':1.5}")))
+        .isInstanceOf(IOException.class);
   }
 
-  private static byte[] toJson(String singleQuoted) {
-    return singleQuoted.replace('\'', '"').getBytes(UTF_8);
+  private static Device createDevice(Grant... grants) {
+    return new Device(null, null, List.of(grants));
   }
 
-  private String updateGrants(Grant... grants) throws IOException {
-    return updateDevice(GRANTS, _ -> new Device(null, null, List.of(grants)));
+  private void assertRefused(String stored, Object value, String expectedMessage) {
+    assertThatThrownBy(() -> putValue(stored, value))
+        .isInstanceOf(IOException.class)
+        .hasMessageContainingAll(expectedMessage, "Transaction.replace");
   }
 
-  private String updateDevice(String stored, UnaryOperator<Device> update) throws IOException {
-    byte[] bytes = toJson(stored);
-    return new String(codec.encodeUpdate(bytes, update.apply(codec.decode(bytes))), UTF_8)
-        .replace('"', '\'');
+  @SuppressWarnings("unchecked") // The codec is used only for value.
+  private String putValue(String stored, Object value) throws IOException {
+    JsonCodec<Object> codec = TestCodecs.createCodec(version, (Class<Object>) value.getClass());
+    return TestCodecs.toSingleQuoted(codec.encodeUpdate(TestCodecs.toJson(stored), value));
   }
 }

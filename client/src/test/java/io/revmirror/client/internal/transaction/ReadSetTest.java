@@ -21,7 +21,6 @@ class ReadSetTest {
       for (byte value = 0; value <= 20; value++) {
         byte[] key = {value};
         boolean expected = added.stream().anyMatch(range -> range.contains(key));
-        assertThat(readSet.containsRow(key)).as("seed %d", seed).isEqualTo(expected);
         assertThat(readSet.getRanges())
             .as("seed %d", seed)
             .filteredOn(read -> read.range().contains(key))

@@ -1,0 +1,42 @@
+package io.revmirror.client.internal.codec;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a mapper knows about a class.
+ *
+ * @param properties the properties that the mapper can write
+ * @param relatedClasses the declared and registered subtypes, and the mix-in
+ * @param ignoresCase whether the mapper matches member names case-insensitively
+ */
+public record ClassDescription(
+    List<Property> properties, List<Class<?>> relatedClasses, boolean ignoresCase) {
+  static final ClassDescription EMPTY = new ClassDescription(List.of(), List.of(), false);
+
+  /**
+   * One property of the class.
+   *
+   * @param name the member name that the mapper writes
+   * @param aliases the other member names that it reads
+   * @param valueClass the declared class or, for collections and maps, that of the innermost values
+   * @param referencedClasses all classes in the declared type, and subtypes that the property lists
+   */
+  public record Property(
+      String name, List<String> aliases, Class<?> valueClass, List<Class<?>> referencedClasses) {}
+
+  /** Returns the property that the mapper reads from member {@code memberName}, or null. */
+  @Nullable Property findProperty(String memberName) {
+    Property indirectMatch = null;
+    for (Property property : properties) {
+      if (property.name().equals(memberName)) {
+        return property;
+      }
+      if (property.aliases().contains(memberName)
+          || (ignoresCase && property.name().equalsIgnoreCase(memberName))) {
+        indirectMatch = property;
+      }
+    }
+    return indirectMatch;
+  }
+}

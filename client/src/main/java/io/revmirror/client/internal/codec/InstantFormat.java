@@ -1,0 +1,47 @@
+package io.revmirror.client.internal.codec;
+
+import java.math.BigDecimal;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.util.Locale;
+
+/**
+ * The default JSON form of an instant: ISO 8601 of fixed width, so that text order is time order.
+ */
+public final class InstantFormat {
+  private static final int FRACTION_DIGITS = 9;
+  private static final int MAX_SECOND_DIGITS = 17;
+  private static final Instant MIN_INSTANT = Instant.parse("0000-01-01T00:00:00Z");
+  private static final Instant MAX_INSTANT = Instant.parse("9999-12-31T23:59:59.999999999Z");
+  private static final DateTimeFormatter FORMATTER =
+      new DateTimeFormatterBuilder().appendInstant(FRACTION_DIGITS).toFormatter(Locale.ROOT);
+
+  private InstantFormat() {}
+
+  public static String formatInstant(Instant instant) {
+    requireFourDigitYear(instant);
+    return FORMATTER.format(instant);
+  }
+
+  /** Converts the decimal epoch seconds that Jackson 2's {@code JavaTimeModule} writes. */
+  public static Instant convertSeconds(BigDecimal seconds) {
+    if (seconds.scale() > FRACTION_DIGITS
+        || (long) seconds.precision() - seconds.scale() > MAX_SECOND_DIGITS) {
+      throw new DateTimeException(seconds + " epoch seconds are not a valid Instant");
+    }
+    long nanos = seconds.remainder(BigDecimal.ONE).movePointRight(FRACTION_DIGITS).longValue();
+    return Instant.ofEpochSecond(seconds.longValue(), nanos);
+  }
+
+  /** Any other year is written with a sign, so {@code Instant.MAX} would sort first. */
+  static void requireFourDigitYear(Instant instant) {
+    if (instant.isBefore(MIN_INSTANT) || instant.isAfter(MAX_INSTANT)) {
+      throw new IllegalArgumentException(
+          "instant "
+              + instant
+              + " is outside the years 0000 to 9999, so its text does not sort in time order");
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package io.revmirror.client.internal.codec;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import io.revmirror.client.internal.codec.JsonTree.ArrayTree;
+import io.revmirror.client.internal.codec.JsonTree.ObjectTree;
+import io.revmirror.client.internal.codec.JsonTree.Scalar;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+
+/** Parses and writes {@link JsonTree}s with the library's own parser, not the application's. */
+final class JsonText {
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+
+  private JsonText() {}
+
+  static JsonTree parseTree(byte[] json) throws IOException {
+    return parseTree(json, Map.of());
+  }
+
+  /**
+   * Parses the output of a mapper. The elements of unordered sets are sorted, so that equal sets
+   * give equal trees.
+   *
+   * @param sources the Java value of each object and array, by JSON Pointer
+   */
+  static JsonTree parseTree(byte[] json, Map<String, Object> sources) throws IOException {
+    try (JsonParser parser = FACTORY.createParser(json)) {
+      parser.nextToken();
+      return readValue(parser, sources);
+    }
+  }
+
+  static byte[] writeTree(JsonTree tree) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (JsonGenerator generator = FACTORY.createGenerator(output)) {
+      writeValue(tree, generator);
+    }
+    return output.toByteArray();
+  }
+
+  private static JsonTree readValue(JsonParser parser, Map<String, Object> sources)
+      throws IOException {
+    JsonToken token = parser.currentToken();
+    if (!token.isStructStart()) {
+      return new Scalar(parser.getText(), token == JsonToken.VALUE_STRING);
+    }
+    Object source =
+        sources.isEmpty()
+            ? null
+            : sources.get(parser.getParsingContext().pathAsPointer().toString());
+    if (token == JsonToken.START_OBJECT) {
+      Map<String, JsonTree> members = new LinkedHashMap<>();
+      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+        parser.nextToken();
+        members.put(name, readValue(parser, sources));
+      }
+      return new ObjectTree(members, source == null ? Object.class : source.getClass());
+    }
+    List<JsonTree> elements = new ArrayList<>();
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      elements.add(readValue(parser, sources));
+    }
+    boolean isUnordered = source instanceof Set && !(source instanceof SequencedSet);
+    return new ArrayTree(isUnordered ? sortElements(elements) : elements);
+  }
+
+  private static List<JsonTree> sortElements(List<JsonTree> elements) throws IOException {
+    List<Map.Entry<byte[], JsonTree>> entries = new ArrayList<>();
+    for (JsonTree element : elements) {
+      entries.add(Map.entry(writeTree(element), element));
+    }
+    entries.sort(Map.Entry.comparingByKey(Arrays::compareUnsigned));
+    return entries.stream().map(Map.Entry::getValue).toList();
+  }
+
+  private static void writeValue(JsonTree tree, JsonGenerator generator) throws IOException {
+    switch (tree) {
+      case Scalar scalar when scalar.isString() -> generator.writeString(scalar.text());
+      case Scalar scalar -> generator.writeRawValue(scalar.text());
+      case ArrayTree array -> {
+        generator.writeStartArray();
+        for (JsonTree element : array.elements()) {
+          writeValue(element, generator);
+        }
+        generator.writeEndArray();
+      }
+      case ObjectTree object -> {
+        generator.writeStartObject();
+        for (Map.Entry<String, JsonTree> member : object.members().entrySet()) {
+          generator.writeFieldName(member.getKey());
+          writeValue(member.getValue(), generator);
+        }
+        generator.writeEndObject();
+      }
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package io.revmirror.client.internal.codec;
+
+import io.revmirror.client.internal.codec.JsonTree.ArrayTree;
+import io.revmirror.client.internal.codec.JsonTree.ObjectTree;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the array elements that a put edits or removes were stored. They have no unknown data, but
+ * may lack members or spell them differently from the class.
+ *
+ * <p>Without an id, an edited element may come from any of them. A member therefore gets the stored
+ * form that all elements with the same known value share, and is refused if they differ.
+ */
+final class StoredForms {
+  private final String arrayPath;
+  private final Map<JsonTree, Set<Map<String, JsonTree>>> formsByKnownValue = new HashMap<>();
+  private final Map<String, StoredForms> members = new HashMap<>();
+
+  /** The stored members that the class omits, such as a null under {@code NON_NULL}. */
+  private final Set<String> omittedNames = new LinkedHashSet<>();
+
+  private @Nullable StoredForms elements;
+  private int partCount;
+  private int objectCount;
+
+  StoredForms(String arrayPath) {
+    this.arrayPath = arrayPath;
+  }
+
+  static IOException createAmbiguityException(String arrayPath) {
+    return new IOException(
+        "the changed elements of array '%s' have no unique id, and are stored differently where the class reads equal values"
+            .formatted(arrayPath));
+  }
+
+  void addPart(StoredPart part) throws IOException {
+    partCount++;
+    addForm(part.known, part.storedForm);
+    if (part.stored instanceof ObjectTree && part.known instanceof ObjectTree) {
+      objectCount++;
+      for (Map.Entry<String, StoredPart> member : part.getMembers().entrySet()) {
+        getMember(member.getKey()).addPart(member.getValue());
+        if (member.getValue().known.equals(JsonTree.ABSENT)) {
+          omittedNames.add(member.getKey());
+        }
+      }
+    } else if (part.stored instanceof ArrayTree && part.known instanceof ArrayTree) {
+      if (elements == null) {
+        elements = new StoredForms(arrayPath);
+      }
+      for (StoredPart element : part.getElements()) {
+        elements.addPart(element);
+      }
+    }
+  }
+
+  /** Returns {@code updated} with each unchanged member in its stored form. */
+  JsonTree restoreElement(JsonTree updated) throws IOException {
+    return restoreForm(StoredPart.NO_NAME, updated).values().iterator().next();
+  }
+
+  private Map<String, JsonTree> restoreForm(String name, JsonTree updated) throws IOException {
+    Set<Map<String, JsonTree>> forms = formsByKnownValue.get(updated);
+    if (forms == null) {
+      return updated.equals(JsonTree.ABSENT) ? Map.of() : Map.of(name, restoreChildren(updated));
+    }
+    if (forms.size() > 1) {
+      throw createAmbiguityException(arrayPath);
+    }
+    return forms.iterator().next();
+  }
+
+  private JsonTree restoreChildren(JsonTree updated) throws IOException {
+    if (updated instanceof ObjectTree && objectCount > 0) {
+      Set<String> names = new LinkedHashSet<>(updated.members().keySet());
+      names.addAll(omittedNames);
+      Map<String, JsonTree> restored = new LinkedHashMap<>();
+      for (String name : names) {
+        StoredForms member = getMember(name);
+        if (member.partCount < objectCount) {
+          member.addForm(JsonTree.ABSENT, Map.of());
+        }
+        restored.putAll(member.restoreForm(name, updated.getMember(name)));
+      }
+      return new ObjectTree(restored);
+    }
+    if (updated instanceof ArrayTree && elements != null) {
+      List<JsonTree> restored = new ArrayList<>();
+      for (JsonTree element : updated.elements()) {
+        restored.add(elements.restoreElement(element));
+      }
+      return new ArrayTree(restored);
+    }
+    return updated;
+  }
+
+  private void addForm(JsonTree known, Map<String, JsonTree> form) {
+    formsByKnownValue.computeIfAbsent(known, _ -> new HashSet<>()).add(form);
+  }
+
+  private StoredForms getMember(String name) {
+    return members.computeIfAbsent(name, _ -> new StoredForms(arrayPath));
+  }
+}

@@ -1,0 +1,55 @@
+package io.revmirror.client.internal.codec.jackson2;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import io.revmirror.client.internal.codec.InstantFormat;
+import java.io.IOException;
+import java.time.DateTimeException;
+import java.time.Instant;
+
+/** The mapper of the tables that are given none. */
+final class DefaultMapper {
+  static final ObjectMapper INSTANCE =
+      new ObjectMapper()
+          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .registerModule(
+              new SimpleModule()
+                  .addSerializer(Instant.class, new InstantSerializer())
+                  .addDeserializer(Instant.class, new InstantDeserializer()));
+
+  private DefaultMapper() {}
+
+  private static final class InstantSerializer extends JsonSerializer<Instant> {
+    @Override
+    public void serialize(Instant value, JsonGenerator generator, SerializerProvider provider)
+        throws IOException {
+      generator.writeString(InstantFormat.formatInstant(value));
+    }
+  }
+
+  /** Refuses an integer, which could be seconds or milliseconds. */
+  private static final class InstantDeserializer extends JsonDeserializer<Instant> {
+    @Override
+    public Instant deserialize(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      try {
+        return switch (parser.currentToken()) {
+          case VALUE_STRING -> Instant.parse(parser.getText());
+          case VALUE_NUMBER_FLOAT -> InstantFormat.convertSeconds(parser.getDecimalValue());
+          default -> (Instant) context.handleUnexpectedToken(Instant.class, parser);
+        };
+      } catch (DateTimeException e) {
+        throw JsonMappingException.from(parser, e.getMessage(), e);
+      }
+    }
+  }
+}

@@ -1,0 +1,192 @@
+package io.revmirror.client.internal.codec.jackson2;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
+import com.fasterxml.jackson.databind.AnnotationIntrospector;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.PropertyName;
+import com.fasterxml.jackson.databind.SerializationConfig;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import com.fasterxml.jackson.databind.ser.BeanPropertyWriter;
+import com.fasterxml.jackson.databind.ser.ContainerSerializer;
+import com.fasterxml.jackson.databind.type.ResolvedRecursiveType;
+import io.revmirror.client.internal.codec.ClassDescription;
+import io.revmirror.client.internal.codec.ClassDescription.Property;
+import io.revmirror.client.internal.codec.JacksonVersion;
+import io.revmirror.client.internal.codec.JsonBinding;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The adapter for a Jackson 2 mapper. */
+public final class Jackson2Binding<T> implements JsonBinding<T> {
+  private final ObjectMapper mapper;
+  private final ObjectReader reader;
+  private final ObjectWriter writer;
+
+  /** Binds {@code type} with the default mapper. */
+  public Jackson2Binding(Class<T> type) {
+    this(type, DefaultMapper.INSTANCE);
+  }
+
+  /** Takes {@code objectMapper} as an {@code Object}, so that callers link without Jackson 2. */
+  public Jackson2Binding(Class<T> type, Object objectMapper) {
+    mapper = (ObjectMapper) objectMapper;
+    reader =
+        mapper
+            .readerFor(type)
+            .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+    writer = mapper.writer();
+  }
+
+  @Override
+  public JacksonVersion getVersion() {
+    return JacksonVersion.JACKSON_2;
+  }
+
+  @Override
+  public @Nullable T readValue(byte[] json) throws IOException {
+    return reader.readValue(json);
+  }
+
+  @Override
+  public byte[] writeValue(Object value) throws IOException {
+    return writer.writeValueAsBytes(value);
+  }
+
+  @Override
+  public byte[] writeValue(Object value, BiConsumer<String, @Nullable Object> sourceListener)
+      throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (JsonGenerator generator =
+        new SourceReporter(writer.createGenerator(output), sourceListener)) {
+      writer.writeValue(generator, value);
+    }
+    return output.toByteArray();
+  }
+
+  @Override
+  public byte[] writeProperty(Class<?> owner, String name, Object value) throws IOException {
+    SerializerProvider provider = mapper.getSerializerProviderInstance();
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (JsonGenerator generator = writer.createGenerator(output)) {
+      findSerializer(provider, owner, name, value.getClass()).serialize(value, generator, provider);
+    }
+    return output.toByteArray();
+  }
+
+  @SuppressWarnings("unchecked") // The innermost serializer of the property accepts valueClass.
+  private static JsonSerializer<Object> findSerializer(
+      SerializerProvider provider, Class<?> owner, String name, Class<?> valueClass)
+      throws IOException {
+    for (var properties = provider.findValueSerializer(owner).properties();
+        properties.hasNext(); ) {
+      if (properties.next() instanceof BeanPropertyWriter property
+          && property.getName().equals(name)) {
+        JsonSerializer<?> serializer =
+            property.hasSerializer()
+                ? property.getSerializer()
+                : provider.findPrimaryPropertySerializer(property.getType(), property);
+        JavaType type = property.getType();
+        for (;
+            serializer instanceof ContainerSerializer<?> container;
+            type = type.getContentType()) {
+          serializer = container.getContentSerializer();
+        }
+        return serializer != null && type.isTypeOrSuperTypeOf(valueClass)
+            ? (JsonSerializer<Object>) serializer
+            : provider.findPrimaryPropertySerializer(valueClass, property);
+      }
+    }
+    throw new IOException(owner.getName() + " has a custom serializer");
+  }
+
+  @Override
+  public ClassDescription describeClass(Class<?> type) {
+    SerializationConfig config = writer.getConfig();
+    BeanDescription bean = config.introspect(config.constructType(type));
+    List<Class<?>> relatedClasses = new ArrayList<>();
+    config
+        .getSubtypeResolver()
+        .collectAndResolveSubtypesByClass(config, bean.getClassInfo())
+        .forEach(subtype -> relatedClasses.add(subtype.getType()));
+    Optional.ofNullable(config.findMixInClassFor(type)).ifPresent(relatedClasses::add);
+    return new ClassDescription(
+        bean.findProperties().stream()
+            .filter(BeanPropertyDefinition::couldSerialize)
+            .map(this::describeProperty)
+            .toList(),
+        relatedClasses,
+        config.isEnabled(MapperFeature.ACCEPT_CASE_INSENSITIVE_PROPERTIES));
+  }
+
+  private Property describeProperty(BeanPropertyDefinition property) {
+    AnnotationIntrospector introspector = writer.getConfig().getAnnotationIntrospector();
+    List<String> aliases =
+        Stream.ofNullable(introspector.findPropertyAliases(property.getAccessor()))
+            .flatMap(List::stream)
+            .map(PropertyName::getSimpleName)
+            .toList();
+    List<Class<?>> classes = new ArrayList<>();
+    Stream.ofNullable(introspector.findSubtypes(property.getAccessor()))
+        .flatMap(List::stream)
+        .forEach(subtype -> classes.add(subtype.getType()));
+    Class<?> valueClass = collectClasses(property.getAccessor().getType(), classes);
+    return new Property(property.getName(), aliases, valueClass, classes);
+  }
+
+  /** Adds the classes in {@code type} to {@code classes}, and returns its innermost value class. */
+  private static Class<?> collectClasses(JavaType type, List<Class<?>> classes) {
+    classes.add(type.getRawClass());
+    type.getBindings().getTypeParameters().stream()
+        .filter(parameter -> !(parameter instanceof ResolvedRecursiveType))
+        .forEach(parameter -> collectClasses(parameter, classes));
+    JavaType contentType = type.getContentType();
+    return contentType == null ? type.getRawClass() : collectClasses(contentType, classes);
+  }
+
+  private static final class SourceReporter extends JsonGeneratorDelegate {
+    private final BiConsumer<String, @Nullable Object> listener;
+
+    SourceReporter(JsonGenerator generator, BiConsumer<String, @Nullable Object> listener) {
+      super(generator, false);
+      this.listener = listener;
+    }
+
+    @Override
+    public void writeStartObject(Object source) throws IOException {
+      super.writeStartObject(source);
+      reportSource(source);
+    }
+
+    @Override
+    public void writeStartObject(Object source, int size) throws IOException {
+      super.writeStartObject(source, size);
+      reportSource(source);
+    }
+
+    @Override
+    public void writeStartArray(Object source, int size) throws IOException {
+      super.writeStartArray(source, size);
+      reportSource(source);
+    }
+
+    private void reportSource(Object source) {
+      listener.accept(getOutputContext().pathAsPointer().toString(), source);
+    }
+  }
+}

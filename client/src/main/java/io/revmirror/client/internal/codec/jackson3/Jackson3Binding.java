@@ -1,0 +1,221 @@
+package io.revmirror.client.internal.codec.jackson3;
+
+import io.revmirror.client.internal.codec.ClassDescription;
+import io.revmirror.client.internal.codec.ClassDescription.Property;
+import io.revmirror.client.internal.codec.JacksonVersion;
+import io.revmirror.client.internal.codec.JsonBinding;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.util.JsonGeneratorDelegate;
+import tools.jackson.databind.AnnotationIntrospector;
+import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.DatabindException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JacksonSerializable;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.ObjectMapper;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.ObjectWriter;
+import tools.jackson.databind.PropertyName;
+import tools.jackson.databind.SerializationConfig;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.introspect.BeanPropertyDefinition;
+import tools.jackson.databind.introspect.ClassIntrospector;
+import tools.jackson.databind.jsontype.TypeSerializer;
+import tools.jackson.databind.ser.BeanPropertyWriter;
+import tools.jackson.databind.ser.std.StdContainerSerializer;
+import tools.jackson.databind.type.ResolvedRecursiveType;
+
+/** The adapter for a Jackson 3 mapper. */
+public final class Jackson3Binding<T> implements JsonBinding<T> {
+  private final ObjectReader reader;
+  private final ObjectWriter writer;
+
+  /** Takes {@code objectMapper} as an {@code Object}, so that callers link without Jackson 3. */
+  public Jackson3Binding(Class<T> type, Object objectMapper) {
+    ObjectMapper mapper = (ObjectMapper) objectMapper;
+    reader =
+        mapper
+            .readerFor(type)
+            .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+    writer = mapper.writer();
+  }
+
+  @Override
+  public JacksonVersion getVersion() {
+    return JacksonVersion.JACKSON_3;
+  }
+
+  @Override
+  public @Nullable T readValue(byte[] json) throws IOException {
+    return callMapper(() -> reader.<T>readValue(json));
+  }
+
+  @Override
+  public byte[] writeValue(Object value) throws IOException {
+    return callMapper(() -> writer.writeValueAsBytes(value));
+  }
+
+  @Override
+  public byte[] writeValue(Object value, BiConsumer<String, @Nullable Object> sourceListener)
+      throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (JsonGenerator generator =
+        new SourceReporter(writer.createGenerator(output), sourceListener)) {
+      writer.writeValue(generator, value);
+    } catch (JacksonException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+    return output.toByteArray();
+  }
+
+  @Override
+  public byte[] writeProperty(Class<?> owner, String name, Object value) throws IOException {
+    PropertyValue propertyValue = new PropertyValue(owner, name, value);
+    return callMapper(
+        () ->
+            writer.without(SerializationFeature.WRAP_ROOT_VALUE).writeValueAsBytes(propertyValue));
+  }
+
+  /** Jackson 3 reports failures as unchecked exceptions. */
+  private static <R> R callMapper(Supplier<R> call) throws IOException {
+    try {
+      return call.get();
+    } catch (JacksonException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  @SuppressWarnings("unchecked") // The innermost serializer of the property accepts valueClass.
+  private static ValueSerializer<Object> findSerializer(
+      SerializationContext context, Class<?> owner, String name, Class<?> valueClass) {
+    for (var properties = context.findValueSerializer(owner).properties(); properties.hasNext(); ) {
+      if (properties.next() instanceof BeanPropertyWriter property
+          && property.getName().equals(name)) {
+        ValueSerializer<?> serializer =
+            property.hasSerializer()
+                ? property.getSerializer()
+                : context.findPrimaryPropertySerializer(property.getType(), property);
+        JavaType type = property.getType();
+        for (;
+            serializer instanceof StdContainerSerializer<?> container;
+            type = type.getContentType()) {
+          serializer = container.getContentSerializer();
+        }
+        return serializer != null && type.isTypeOrSuperTypeOf(valueClass)
+            ? (ValueSerializer<Object>) serializer
+            : context.findPrimaryPropertySerializer(valueClass, property);
+      }
+    }
+    throw DatabindException.from(context, owner.getName() + " has a custom serializer");
+  }
+
+  @Override
+  public ClassDescription describeClass(Class<?> type) {
+    SerializationConfig config = writer.getConfig();
+    ClassIntrospector introspector = config.classIntrospectorInstance();
+    JavaType javaType = config.constructType(type);
+    BeanDescription bean =
+        introspector.introspectForSerialization(
+            javaType, introspector.introspectClassAnnotations(javaType));
+    List<Class<?>> relatedClasses = new ArrayList<>();
+    config
+        .getSubtypeResolver()
+        .collectAndResolveSubtypesByClass(config, bean.getClassInfo())
+        .forEach(subtype -> relatedClasses.add(subtype.getType()));
+    Optional.ofNullable(config.findMixInClassFor(type)).ifPresent(relatedClasses::add);
+    return new ClassDescription(
+        bean.findProperties().stream()
+            .filter(BeanPropertyDefinition::couldSerialize)
+            .map(this::describeProperty)
+            .toList(),
+        relatedClasses,
+        config.isEnabled(MapperFeature.ACCEPT_CASE_INSENSITIVE_PROPERTIES));
+  }
+
+  private Property describeProperty(BeanPropertyDefinition property) {
+    AnnotationIntrospector introspector = writer.getConfig().getAnnotationIntrospector();
+    List<String> aliases =
+        Stream.ofNullable(
+                introspector.findPropertyAliases(writer.getConfig(), property.getAccessor()))
+            .flatMap(List::stream)
+            .map(PropertyName::getSimpleName)
+            .toList();
+    List<Class<?>> classes = new ArrayList<>();
+    Stream.ofNullable(introspector.findSubtypes(writer.getConfig(), property.getAccessor()))
+        .flatMap(List::stream)
+        .forEach(subtype -> classes.add(subtype.getType()));
+    Class<?> valueClass = collectClasses(property.getAccessor().getType(), classes);
+    return new Property(property.getName(), aliases, valueClass, classes);
+  }
+
+  /** Adds the classes in {@code type} to {@code classes}, and returns its innermost value class. */
+  private static Class<?> collectClasses(JavaType type, List<Class<?>> classes) {
+    classes.add(type.getRawClass());
+    type.getBindings().getTypeParameters().stream()
+        .filter(parameter -> !(parameter instanceof ResolvedRecursiveType))
+        .forEach(parameter -> collectClasses(parameter, classes));
+    JavaType contentType = type.getContentType();
+    return contentType == null ? type.getRawClass() : collectClasses(contentType, classes);
+  }
+
+  /** Jackson 3 provides a {@link SerializationContext} only to a value that it is writing. */
+  private record PropertyValue(Class<?> owner, String name, Object value)
+      implements JacksonSerializable {
+    @Override
+    public void serialize(JsonGenerator generator, SerializationContext context) {
+      findSerializer(context, owner, name, value.getClass()).serialize(value, generator, context);
+    }
+
+    @Override
+    public void serializeWithType(
+        JsonGenerator generator, SerializationContext context, TypeSerializer typeSerializer) {
+      serialize(generator, context);
+    }
+  }
+
+  private static final class SourceReporter extends JsonGeneratorDelegate {
+    private final BiConsumer<String, @Nullable Object> listener;
+
+    SourceReporter(JsonGenerator generator, BiConsumer<String, @Nullable Object> listener) {
+      super(generator, false);
+      this.listener = listener;
+    }
+
+    @Override
+    public JsonGenerator writeStartObject(Object source) {
+      super.writeStartObject(source);
+      return reportSource(source);
+    }
+
+    @Override
+    public JsonGenerator writeStartObject(Object source, int size) {
+      super.writeStartObject(source, size);
+      return reportSource(source);
+    }
+
+    @Override
+    public JsonGenerator writeStartArray(Object source, int size) {
+      super.writeStartArray(source, size);
+      return reportSource(source);
+    }
+
+    private JsonGenerator reportSource(Object source) {
+      listener.accept(streamWriteContext().pathAsPointer().toString(), source);
+      return this;
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package io.revmirror.client.internal.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.revmirror.client.internal.codec.jackson2.Jackson2Binding;
+import io.revmirror.client.internal.codec.jackson3.Jackson3Binding;
+import tools.jackson.databind.cfg.EnumFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Codecs that tolerate absent members and unknown enum constants, and single-quoted JSON. */
+final class TestCodecs {
+  private static final ObjectMapper JACKSON_2_MAPPER =
+      new ObjectMapper()
+          .enable(DeserializationFeature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE);
+  private static final JsonMapper JACKSON_3_MAPPER =
+      JsonMapper.builder()
+          .enable(EnumFeature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE)
+          .disable(tools.jackson.databind.DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+          .build();
+
+  private TestCodecs() {}
+
+  static <T> JsonCodec<T> createCodec(JacksonVersion version, Class<T> type) {
+    return new JsonCodec<>(
+        type,
+        version == JacksonVersion.JACKSON_2
+            ? new Jackson2Binding<>(type, JACKSON_2_MAPPER)
+            : new Jackson3Binding<>(type, JACKSON_3_MAPPER));
+  }
+
+  static byte[] toJson(String singleQuoted) {
+    return singleQuoted.replace('\'', '"').getBytes(UTF_8);
+  }
+
+  static String toSingleQuoted(byte[] json) {
+    return new String(json, UTF_8).replace('"', '\'');
+  }
+}
