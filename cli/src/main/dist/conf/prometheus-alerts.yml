@@ -51,14 +51,14 @@ groups:
           summary: "{{ $labels.job }} refuses commits as OVERLOADED. `revmirror status` lists the hottest entries."
 
       - alert: RevmirrorMirrorsNotServing
-        expr: sum by (job) (revmirror_mirrors{state!="READY"}) > 0
+        expr: max by (job, mirror, host, id) (revmirror_mirror_serving) == 0
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "Mirrors of {{ $labels.job }} refuse default reads."
+          summary: "Mirror {{ $labels.mirror }} on {{ $labels.host }} refuses default reads, or is suspended or partitioned."
 
       - alert: RevmirrorIndexBuildFailed
-        expr: count by (job, index) (revmirror_index_build_ratio{state="FAILED"}) > 0
+        expr: count by (job, index) (revmirror_index_build_ratio{state="FAILED"} and on (job, instance) revmirror_ready == 1) > 0
         labels: { severity: warning }
         annotations:
           summary: "The build of index {{ $labels.index }} failed. `revmirror status` names the row."

@@ -7,7 +7,9 @@ import io.revmirror.client.admin.NodeReport;
 import io.revmirror.protocol.admin.CommitLatency;
 import io.revmirror.protocol.admin.HotEntryStatus;
 import io.revmirror.protocol.admin.IndexStatus;
+import io.revmirror.protocol.admin.LogStatus;
 import io.revmirror.protocol.admin.MirrorStatus;
+import io.revmirror.protocol.admin.NodeRole;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.admin.ReplicaStatus;
 import java.util.ArrayList;
@@ -24,24 +26,35 @@ import org.jspecify.annotations.Nullable;
 /**
  * The status of a cluster, as {@code status --json} prints it and the status page reads it.
  *
+ * @param revision the leader's, or else the highest of any node
+ * @param clusterUpgraded whether the rolling upgrade to 0.3.0 has completed; null if no node knows
+ *     the membership
  * @param commitLatency the leader's, over the last seconds
  */
 public record StatusDocument(
     @Nullable UUID clusterId,
     @Nullable Integer leaderId,
     @Nullable Long revision,
+    @Nullable Boolean clusterUpgraded,
     CommitLatency commitLatency,
     List<Node> nodes,
     List<AttachedMirror> mirrors,
     List<IndexStatus> indexes,
     List<HotEntryStatus> hotEntries) {
-  /** One member. The fields of {@code replica} are absent if it did not answer. */
+  /**
+   * One member. The fields of {@code replica} are absent if it did not answer.
+   *
+   * @param revision the applied revision, or that of the log if the node is recovering or has no
+   *     leader and therefore cannot apply it
+   */
   public record Node(
       int id,
       String endpoint,
       String role,
       boolean ready,
       @Nullable Long revision,
+      @Nullable Long appliedRevision,
+      @Nullable LogStatus log,
       @Nullable Long term,
       @JsonUnwrapped @JsonIgnoreProperties("revision") @Nullable ReplicaStatus replica,
       String detail) {}
@@ -58,10 +71,20 @@ public record StatusDocument(
             () ->
                 statuses.stream()
                     .max(Comparator.comparingLong(status -> status.replica().revision())));
+    long storeRevision =
+        leader
+            .map(StatusDocument::getRevision)
+            .orElseGet(
+                () -> statuses.stream().mapToLong(StatusDocument::getRevision).max().orElse(0));
     return new StatusDocument(
         newest.map(NodeStatus::clusterId).orElse(null),
         leader.map(NodeStatus::nodeId).orElse(null),
-        newest.map(status -> status.replica().revision()).orElse(null),
+        statuses.isEmpty() ? null : storeRevision,
+        statuses.stream()
+            .filter(status -> !status.topology().members().isEmpty())
+            .map(NodeStatus::clusterUpgraded)
+            .reduce(Boolean::logicalOr)
+            .orElse(null),
         leader.map(NodeStatus::commitLatency).orElse(CommitLatency.NONE),
         cluster.nodes().stream().map(StatusDocument::toNode).toList(),
         mergeReports(
@@ -69,29 +92,52 @@ public record StatusDocument(
                 .flatMap(
                     status ->
                         status.mirrors().stream()
-                            .map(mirror -> new AttachedMirror(status.nodeId(), mirror)))
+                            .map(
+                                mirror ->
+                                    new AttachedMirror(
+                                        status.nodeId(), mirror.evaluateAt(storeRevision))))
                 .toList()),
         newest.map(NodeStatus::indexes).orElse(List.of()),
         leader.map(NodeStatus::hotEntries).orElse(List.of()));
   }
 
-  /** Keeps, for each name and host, the reports of streams, or else the newest report. */
+  /**
+   * Keeps one report of each mirror: that of its live stream, or else the newest. A node that a
+   * mirror has left during a partition goes on reporting it. Mirrors without an id cannot be
+   * distinguished, so all their streams are kept.
+   */
   static List<AttachedMirror> mergeReports(List<AttachedMirror> reports) {
     Map<String, List<AttachedMirror>> reportsByMirror =
         reports.stream()
             .sorted(Comparator.comparingLong(report -> report.mirror().probeAgeMillis()))
             .collect(
                 Collectors.groupingBy(
-                    report -> report.mirror().name() + " " + report.mirror().address().host(),
+                    report ->
+                        report.mirror().name()
+                            + " "
+                            + report.mirror().address().host()
+                            + " "
+                            + report.mirror().id(),
                     TreeMap::new,
                     Collectors.toList()));
     List<AttachedMirror> mirrors = new ArrayList<>();
     for (List<AttachedMirror> group : reportsByMirror.values()) {
+      boolean hasId = group.getFirst().mirror().id() != 0;
       List<AttachedMirror> streams =
-          group.stream().filter(report -> report.mirror().streaming()).toList();
+          group.stream()
+              .filter(
+                  report -> report.mirror().streaming() && !(hasId && report.mirror().hasExpired()))
+              .limit(hasId ? 1 : group.size())
+              .toList();
       mirrors.addAll(streams.isEmpty() ? List.of(group.getFirst()) : streams);
     }
     return mirrors;
+  }
+
+  private static long getRevision(NodeStatus status) {
+    return status.role() == NodeRole.RECOVERING || status.topology().leaderId() == 0
+        ? status.getLogRevision()
+        : status.replica().revision();
   }
 
   private static Node toNode(NodeReport report) {
@@ -99,13 +145,16 @@ public record StatusDocument(
     String endpoint = report.endpoint().toString();
     String role = report.role().getLabel();
     return status == null
-        ? new Node(report.id(), endpoint, role, false, null, null, null, report.detail())
+        ? new Node(
+            report.id(), endpoint, role, false, null, null, null, null, null, report.detail())
         : new Node(
             report.id(),
             endpoint,
             role,
             status.ready(),
+            getRevision(status),
             status.replica().revision(),
+            status.log(),
             status.topology().term(),
             status.replica(),
             report.detail());

@@ -1,6 +1,7 @@
 package io.revmirror.cli.admin;
 
 import io.revmirror.cli.command.TerminalText;
+import io.revmirror.protocol.admin.LogStatus;
 import io.revmirror.protocol.admin.MirrorStatus;
 import io.revmirror.protocol.admin.ReplicaStatus;
 import java.util.ArrayList;
@@ -22,7 +23,7 @@ final class StatusText {
             : "cluster %s, leader %d, revision %d"
                 .formatted(status.clusterId(), status.leaderId(), status.revision());
     return Stream.of(
-            summary,
+            summary + formatUpgrade(status),
             formatTable(
                 List.of("NODE", "ENDPOINT", "ROLE", "READY", "REVISION", "ROWS", "MEMORY", "DISK"),
                 status.nodes(),
@@ -52,9 +53,31 @@ final class StatusText {
         .collect(Collectors.joining("\n\n"));
   }
 
+  private static String formatUpgrade(StatusDocument status) {
+    if (status.clusterUpgraded() == null) {
+      return "";
+    }
+    if (status.clusterUpgraded()) {
+      return "\ncluster version 0.3.0: every member is upgraded";
+    }
+    List<Integer> outdatedIds =
+        status.nodes().stream()
+            .filter(node -> node.replica() != null && node.log() == null)
+            .map(StatusDocument.Node::id)
+            .toList();
+    return "\ncluster version 0.2.0: the rolling upgrade has not completed"
+        + (outdatedIds.isEmpty() ? "" : "; nodes " + outdatedIds + " run 0.2.0");
+  }
+
   private static String formatDetail(StatusDocument.Node node) {
-    return TerminalText.escapeControlCharacters(
-        (node.id() == 0 ? node.endpoint() : "node " + node.id()) + ": " + node.detail());
+    String label = node.id() == 0 ? node.endpoint() : "node " + node.id();
+    String detail = TerminalText.escapeControlCharacters(label + ": " + node.detail());
+    LogStatus log = node.log();
+    return log == null || node.ready()
+        ? detail
+        : detail
+            + "\n  its log ends at term %d, index %d, revision %d; it has applied revision %d"
+                .formatted(log.term(), log.index(), log.revision(), node.appliedRevision());
   }
 
   private static List<?> getNodeCells(StatusDocument.Node node) {
@@ -79,10 +102,12 @@ final class StatusText {
 
   private static List<?> getMirrorCells(StatusDocument.AttachedMirror attached) {
     MirrorStatus mirror = attached.mirror();
-    String progress =
-        mirror.totalBytes() == 0
-            ? ""
-            : " " + 100 * mirror.loadedBytes() / mirror.totalBytes() + "%";
+    String progress = "";
+    if (mirror.hasExpired()) {
+      progress = " (no probe for " + mirror.probeAgeMillis() / 1000 + " s)";
+    } else if (mirror.totalBytes() != 0) {
+      progress = " " + 100 * mirror.loadedBytes() / mirror.totalBytes() + "%";
+    }
     return List.of(
         mirror.name(),
         mirror.address(),

@@ -37,6 +37,9 @@ final class NodeMetrics implements AutoCloseable {
       registerMultiGauge("follower.lag.entries", "Log entries that a follower has yet to sync");
   private final MultiGauge mirrorCounts =
       registerMultiGauge("mirrors", "Mirrors that probe this node");
+  private final MultiGauge mirrorServing =
+      registerMultiGauge(
+          "mirror.serving", "1 if a mirror has recently reported that it serves default reads");
   private final MultiGauge indexProgress =
       registerMultiGauge(
           "index.build.ratio", "Fraction of the covered rows that an index build has passed");
@@ -77,6 +80,15 @@ final class NodeMetrics implements AutoCloseable {
             .entrySet(),
         count -> MultiGauge.Row.of(Tags.of("state", count.getKey()), count.getValue()));
     setRows(
+        mirrorServing,
+        status.mirrors().stream()
+            .filter(MirrorStatus::holdsCopy)
+            .collect(
+                Collectors.toMap(
+                    NodeMetrics::getMirrorTags, MirrorStatus::servesReads, Boolean::logicalAnd))
+            .entrySet(),
+        mirror -> MultiGauge.Row.of(mirror.getKey(), mirror.getValue() ? 1 : 0));
+    setRows(
         indexProgress,
         status.indexes(),
         index ->
@@ -100,14 +112,19 @@ final class NodeMetrics implements AutoCloseable {
   private void registerStatusGauges() {
     registerGauge(
         "is.leader",
-        "1 if the node is the leader",
-        status -> status.role() == NodeRole.LEADER ? 1 : 0);
+        "1 if the node is the leader and accepts commits",
+        status -> status.acceptsCommits() ? 1 : 0);
     registerGauge(
         "is.recovering",
         "1 until the node has proved that its disk is current",
         status -> status.role() == NodeRole.RECOVERING ? 1 : 0);
     registerGauge("term", "Raft term", status -> status.topology().term());
     registerGauge("revision", "Applied revision", status -> status.replica().revision());
+    registerGauge("log.revision", "Revision at the end of the log", NodeStatus::getLogRevision);
+    registerGauge(
+        "cluster.upgraded",
+        "1 once the rolling upgrade has completed",
+        status -> status.clusterUpgraded() ? 1 : 0);
     registerGauge(
         "oldest.revision",
         "Lowest revision from which a stream can resume",
@@ -131,8 +148,13 @@ final class NodeMetrics implements AutoCloseable {
         status -> status.replica().divergentNodeIds().size());
     registerGauge(
         "mirrors.max.lag.revisions",
-        "Largest lag that a mirror reported in its last probe",
-        status -> status.mirrors().stream().mapToLong(MirrorStatus::lagRevisions).max().orElse(0));
+        "Largest lag of a mirror behind this node",
+        status ->
+            status.mirrors().stream()
+                .filter(MirrorStatus::holdsCopy)
+                .mapToLong(MirrorStatus::lagRevisions)
+                .max()
+                .orElse(0));
   }
 
   private void bindService(StoreService service) {
@@ -155,6 +177,16 @@ final class NodeMetrics implements AutoCloseable {
 
   private MultiGauge registerMultiGauge(String name, String description) {
     return MultiGauge.builder(PREFIX + name).description(description).register(registry);
+  }
+
+  private static Tags getMirrorTags(MirrorStatus mirror) {
+    return Tags.of(
+        "mirror",
+        mirror.name(),
+        "host",
+        mirror.address().host(),
+        "id",
+        String.valueOf(mirror.id()));
   }
 
   private static <T> void setRows(

@@ -11,6 +11,7 @@
  *   failure: string}} IndexStatus
  * @typedef {{index_name: string, key: string, conflict_count: number}} HotEntry
  * @typedef {{cluster_id: string | null, leader_id: number | null, revision: number | null,
+ *   cluster_upgraded: boolean | null,
  *   commit_latency: {p50_micros: number, p99_micros: number}, nodes: NodeStatus[],
  *   mirrors: MirrorStatus[], indexes: IndexStatus[], hot_entries: HotEntry[]}} ClusterStatus
  * @typedef {{timeMillis: number, rate: number, p50: number, p99: number}} Sample
@@ -129,8 +130,9 @@ function updatePlots(status) {
   };
   samples = [...samples.filter((old) => timeMillis - old.timeMillis < PLOT_WINDOW_MILLIS), sample];
   getElement("rate").textContent = formatNumber(sample.rate);
-  getElement("p50").textContent = `p50 ${formatNumber(sample.p50)}`;
-  getElement("p99").textContent = `p99 ${formatNumber(sample.p99)}`;
+  const hasCommits = sample.p99 > 0;
+  getElement("p50").textContent = hasCommits ? `p50 ${formatNumber(sample.p50)}` : "–";
+  getElement("p99").textContent = hasCommits ? `p99 ${formatNumber(sample.p99)}` : "";
   renderPlot("rate-plot", ["rate"], timeMillis);
   renderPlot("latency-plot", ["p50", "p99"], timeMillis);
 }
@@ -176,7 +178,7 @@ function renderTables(status) {
   renderTable(
     "mirrors",
     status.mirrors,
-    (mirror) => mirror.state === "READY",
+    (mirror) => mirror.state === "READY" || mirror.state === "WATCHING",
     (mirror) => ({
       Mirror: mirror.name,
       Address: `${mirror.address.host}:${mirror.address.port}`,
@@ -206,7 +208,9 @@ async function pollStatus() {
     /** @type {ClusterStatus} */
     const status = await response.json();
     getElement("summary").textContent =
-      `Cluster ${status.cluster_id ?? "unknown"}, revision ${formatNumber(status.revision)}`;
+      `Cluster ${status.cluster_id ?? "unknown"}, revision ${formatNumber(status.revision)}` +
+      `, as of ${new Date().toLocaleTimeString()}` +
+      (status.cluster_upgraded === false ? ". The rolling upgrade has not completed." : "");
     showError(status.leader_id === null ? "No leader: the cluster accepts no commits." : "");
     renderTables(status);
     updatePlots(status);

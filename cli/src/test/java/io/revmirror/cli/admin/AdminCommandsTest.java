@@ -42,6 +42,7 @@ class AdminCommandsTest {
         .endsWith("unreachable");
     assertThat(nodes.get(0).get("revision").asLong()).isEqualTo(revision);
     assertThat(CommandRun.start(cluster.getEndpoints(), "status").waitForOutput())
+        .contains("every member is upgraded")
         .containsPattern("\n3 +127.0.0.1:\\d+ +unreachable +no\n");
     assertThat(runForError("safe-to-stop 1")).isEqualTo("NOT_READY");
     assertThat(runForError("ready --timeout 0")).isEqualTo("NOT_READY");

@@ -26,11 +26,35 @@ class StatusDocumentTest {
         .containsExactly(firstStream, secondStream, newestWhileLoading);
   }
 
+  @Test
+  void dropsTheStreamThatAMirrorHasLeftButKeepsASuspendedMirrorOfTheSameName() {
+    AttachedMirror abandoned = createReport(1, "app1", true, 60_000, 7);
+    AttachedMirror current = createReport(2, "app1", true, 50, 7);
+    AttachedMirror suspended = createReport(3, "app1", true, 60_000, 8);
+
+    assertThat(StatusDocument.mergeReports(List.of(abandoned, current, suspended)))
+        .containsExactly(current, suspended);
+  }
+
   private static AttachedMirror createReport(
       int nodeId, String host, boolean streaming, long probeAgeMillis) {
+    return createReport(nodeId, host, streaming, probeAgeMillis, 0);
+  }
+
+  private static AttachedMirror createReport(
+      int nodeId, String host, boolean streaming, long probeAgeMillis, int mirrorId) {
     return new AttachedMirror(
         nodeId,
         new MirrorStatus(
-            "pid-1", new Endpoint(host, nodeId), streaming, "", 0, 0, probeAgeMillis, 0, 0));
+            "pid-1",
+            new Endpoint(host, nodeId),
+            streaming,
+            "",
+            0,
+            0,
+            probeAgeMillis,
+            0,
+            0,
+            mirrorId));
   }
 }

@@ -1,6 +1,5 @@
 package io.revmirror.client.admin;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.internal.Failures;
@@ -35,7 +34,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +44,9 @@ import org.jspecify.annotations.Nullable;
  * leader to begin with. Unlike a failed commit, such an operation may have partly taken effect; all
  * are safe to call again. Futures complete on the client's event loop, and those still pending at
  * {@link #close} may never complete.
+ *
+ * <p>A node has <em>caught up</em> if it is ready and has applied every commit acknowledged before
+ * the call.
  */
 public final class AdminClient implements AutoCloseable {
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(5);
@@ -91,10 +92,18 @@ public final class AdminClient implements AutoCloseable {
     return caller.retryUntil(caller.getDeadlineNanos(timeout), this::findLeader);
   }
 
-  /** Waits until there is a leader and every member is ready. */
+  /** Waits until there is a leader and every member has caught up. */
   public CompletableFuture<ClusterStatus> waitUntilReady(Duration timeout) {
-    return caller.retryUntil(
-        caller.getDeadlineNanos(timeout), () -> getStatus().thenApply(StatusChecks::requireReady));
+    long deadlineNanos = caller.getDeadlineNanos(timeout);
+    return waitForLeader(timeout)
+        .thenApply(StatusChecks::getRevision)
+        .thenCompose(
+            revision ->
+                caller.retryUntil(
+                    deadlineNanos,
+                    () ->
+                        getStatus()
+                            .thenApply(status -> StatusChecks.requireReady(status, revision))));
   }
 
   /**
@@ -114,14 +123,33 @@ public final class AdminClient implements AutoCloseable {
    * up.
    */
   public CompletableFuture<Success> addMember(Member member, Duration timeout) {
-    return callLeader(new AddMemberRequest(member), Success.class, timeout);
+    CompletableFuture<Success> added =
+        callLeader(
+            (status, _) -> {
+              boolean staysVoter =
+                  member.voter() && StatusChecks.getVoterIds(status).contains(member.id());
+              return new AddMemberRequest(new Member(member.id(), member.endpoint(), staysVoter));
+            },
+            Success.class,
+            timeout);
+    long deadlineNanos = caller.getDeadlineNanos(timeout);
+    return member.voter()
+        ? added.thenCompose(
+            _ -> promoteLearner(member, Duration.ofNanos(deadlineNanos - environment.nanoTime())))
+        : added;
   }
 
   /**
-   * Removes a member for good, provided that a healthy majority remains. Stop the node afterward.
+   * Removes a member for good, provided that a caught-up majority remains. Stop the node afterward.
    */
   public CompletableFuture<Success> removeMember(int nodeId, Duration timeout) {
-    return callLeader(new RemoveMemberRequest(nodeId), Success.class, timeout);
+    return callLeader(
+        (status, revision) -> {
+          StatusChecks.requireMajorityWithout(status, nodeId, /* isRemoved= */ true, revision);
+          return new RemoveMemberRequest(nodeId);
+        },
+        Success.class,
+        timeout);
   }
 
   /** Adds {@code newMember}, then removes the current member {@code oldNodeId}. */
@@ -150,10 +178,16 @@ public final class AdminClient implements AutoCloseable {
       return caller
           .retryUntil(
               caller.getDeadlineNanos(timeout),
-              () -> findLeader().thenApply(StatusChecks::selectSuccessor))
+              () -> getStatus().thenApply(StatusChecks::selectSuccessor))
           .thenCompose(successorId -> transferLeadership(successorId, timeout));
     }
-    return callLeader(new TransferLeadershipRequest(nodeId), Success.class, timeout)
+    return callLeader(
+            (status, revision) -> {
+              StatusChecks.requireNodeCaughtUp(status, nodeId, revision);
+              return new TransferLeadershipRequest(nodeId);
+            },
+            Success.class,
+            timeout)
         .thenApply(_ -> nodeId);
   }
 
@@ -162,7 +196,13 @@ public final class AdminClient implements AutoCloseable {
    * nodeId}.
    */
   public CompletableFuture<Success> waitUntilSafeToStop(int nodeId, Duration timeout) {
-    return callLeader(new SafeToStopRequest(nodeId), Success.class, timeout);
+    return callLeader(
+        (status, revision) -> {
+          StatusChecks.requireMajorityWithout(status, nodeId, /* isRemoved= */ false, revision);
+          return new SafeToStopRequest(nodeId);
+        },
+        Success.class,
+        timeout);
   }
 
   /**
@@ -202,7 +242,8 @@ public final class AdminClient implements AutoCloseable {
         .thenCompose(
             status ->
                 callNodes(
-                    status.nodes(), new VerifyRequest(), VerifyReply.class, timeout.toNanos()));
+                    status.nodes(), new VerifyRequest(), VerifyReply.class, timeout.toNanos()))
+        .thenApply(StatusChecks::compareDigests);
   }
 
   /**
@@ -237,26 +278,53 @@ public final class AdminClient implements AutoCloseable {
       CheckpointRequest request,
       Duration timeout,
       BiFunction<ClusterStatus, Long, CompletableFuture<T>> step) {
-    long deadlineNanos = caller.getDeadlineNanos(timeout);
-    return callLeader(request, Committed.class, timeout)
-        .thenCompose(
-            mark ->
-                caller.retryUntil(
-                    deadlineNanos,
-                    () -> getStatus().thenCompose(status -> step.apply(status, mark.revision()))));
+    return retryWithStatus(
+        caller.getDeadlineNanos(timeout),
+        callLeader((_, _) -> request, Committed.class, timeout).thenApply(Committed::revision),
+        step);
   }
 
+  private CompletableFuture<Success> promoteLearner(Member voter, Duration timeout) {
+    return callLeader(
+        (status, revision) -> {
+          StatusChecks.requireNodeCaughtUp(status, voter.id(), revision);
+          return new AddMemberRequest(voter);
+        },
+        Success.class,
+        timeout);
+  }
+
+  /**
+   * Repeats a request to the current leader.
+   *
+   * @param requestFactory receives the status before each attempt and the leader's revision at the
+   *     start of this call, and fails the attempt by throwing
+   */
   private <T extends Message> CompletableFuture<T> callLeader(
-      AdminRequest request, Class<T> replyType, Duration timeout) {
-    long deadlineNanos = caller.getDeadlineNanos(timeout);
-    Supplier<CompletableFuture<T>> attempt =
-        () ->
-            findLeader()
-                .thenCompose(
-                    leader ->
-                        caller.callNode(leader.endpoint(), request, replyType, CALL_TIMEOUT_NANOS));
-    return waitForLeader(Collections.min(List.of(timeout, FAILOVER_TIMEOUT)))
-        .thenCompose(_ -> caller.retryUntil(deadlineNanos, attempt));
+      BiFunction<ClusterStatus, Long, AdminRequest> requestFactory,
+      Class<T> replyType,
+      Duration timeout) {
+    return retryWithStatus(
+        caller.getDeadlineNanos(timeout),
+        waitForLeader(Collections.min(List.of(timeout, FAILOVER_TIMEOUT)))
+            .thenApply(StatusChecks::getRevision),
+        (status, revision) ->
+            caller.callNode(
+                StatusChecks.requireLeader(status).endpoint(),
+                requestFactory.apply(status, revision),
+                replyType,
+                CALL_TIMEOUT_NANOS));
+  }
+
+  private <T> CompletableFuture<T> retryWithStatus(
+      long deadlineNanos,
+      CompletableFuture<Long> startRevision,
+      BiFunction<ClusterStatus, Long, CompletableFuture<T>> step) {
+    return startRevision.thenCompose(
+        revision ->
+            caller.retryUntil(
+                deadlineNanos,
+                () -> getStatus().thenCompose(status -> step.apply(status, revision))));
   }
 
   private <T extends Message> CompletableFuture<List<T>> callNodes(
@@ -269,9 +337,7 @@ public final class AdminClient implements AutoCloseable {
 
   private CompletableFuture<SnapshotManifest> downloadSnapshot(
       ClusterStatus status, long minRevision, Path backupFile) {
-    Hello hello =
-        NodeCaller.createHello(
-            requireNonNull(StatusChecks.requireLeader(status).status()).clusterId());
+    Hello hello = NodeCaller.createHello(StatusChecks.getLeaderStatus(status).clusterId());
     DownloadOptions options =
         new DownloadOptions(
             status.getReachableNodes().stream().map(NodeReport::endpoint).toList(),

@@ -16,7 +16,7 @@ public record ClusterStatus(List<NodeReport> nodes) {
   /** Returns the node that accepts commits; if several claim to, the one with the highest term. */
   public Optional<NodeReport> findLeader() {
     return nodes.stream()
-        .filter(node -> node.status() != null && node.status().topology().leaderId() == node.id())
+        .filter(node -> node.status() != null && node.status().acceptsCommits())
         .max(Comparator.comparingLong(node -> requireNonNull(node.status()).topology().term()));
   }
 
@@ -29,7 +29,7 @@ public record ClusterStatus(List<NodeReport> nodes) {
   public String describeUnreadyNodes() {
     return nodes.stream()
         .filter(node -> !node.isReady())
-        .map(node -> node.endpoint() + " (" + node.role().getLabel() + "): " + node.detail())
+        .map(NodeReport::describeState)
         .collect(Collectors.joining("; "));
   }
 }

@@ -18,4 +18,8 @@ public record NodeReport(
   public boolean isReady() {
     return status != null && status.ready();
   }
+
+  String describeState() {
+    return endpoint + " (" + role.getLabel() + "): " + detail;
+  }
 }

@@ -72,6 +72,11 @@ public final class ChangeBatch {
     return batch;
   }
 
+  /** Returns {@link #getRevision} of the batch in {@code bytes}, without checking its hash. */
+  public static long readRevision(byte[] bytes) {
+    return new ChangeBatch(bytes).getRevision();
+  }
+
   static long computeHistoryHash(byte[] bytes, int metadataOffset) {
     return HASHER.hashBytesToLong(
         bytes, HASHED_REGION_OFFSET, metadataOffset - HASHED_REGION_OFFSET);

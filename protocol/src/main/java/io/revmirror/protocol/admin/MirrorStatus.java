@@ -3,14 +3,17 @@ package io.revmirror.protocol.admin;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.read.Probe;
 
 /**
  * A mirror as of its last probe.
  *
  * @param streaming false if the mirror only probes on this connection, as it does on several nodes
  *     while it loads
- * @param lagRevisions how far the mirror was behind the node when the probe arrived
+ * @param lagRevisions how far the mirror was behind the node when the probe arrived, or see {@link
+ *     #evaluateAt}
  * @param totalBytes the size of the snapshot that the mirror is loading, or 0
+ * @param id see {@link Probe#mirrorId}; {@link NodeStatus} encodes it
  */
 public record MirrorStatus(
     String name,
@@ -21,7 +24,17 @@ public record MirrorStatus(
     long lagRevisions,
     long probeAgeMillis,
     long loadedBytes,
-    long totalBytes) {
+    long totalBytes,
+    int id) {
+  /** Replaces the reported state of a mirror that has stopped probing. */
+  public static final String UNRESPONSIVE = "UNRESPONSIVE";
+
+  /** The staleness bound: an older probe no longer lets its mirror serve default reads. */
+  private static final long PROBE_EXPIRY_MILLIS = 2000;
+
+  /** Several probe intervals. */
+  private static final long PROBE_OVERDUE_MILLIS = 500;
+
   public static MirrorStatus readFrom(ByteReader reader) {
     return new MirrorStatus(
         reader.readString(),
@@ -32,7 +45,58 @@ public record MirrorStatus(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarLong(),
-        reader.readVarLong());
+        reader.readVarLong(),
+        0);
+  }
+
+  /** Returns whether the last probe is too old to describe the state of the mirror. */
+  public boolean hasExpired() {
+    return probeAgeMillis > PROBE_EXPIRY_MILLIS;
+  }
+
+  /** Returns false for {@code revmirror watch}, which only follows the stream. */
+  public boolean holdsCopy() {
+    return !state.equals(Probe.WATCHING);
+  }
+
+  public boolean servesReads() {
+    return state.equals("READY") && !hasExpired();
+  }
+
+  /**
+   * Returns the state and lag given that the store has reached {@code storeRevision}. A mirror that
+   * serves reads and probes on time keeps the lag measured at its probe, because it may have
+   * applied the commits since then.
+   */
+  public MirrorStatus evaluateAt(long storeRevision) {
+    if (servesReads() && probeAgeMillis <= PROBE_OVERDUE_MILLIS) {
+      return this;
+    }
+    return new MirrorStatus(
+        name,
+        address,
+        streaming,
+        hasExpired() && holdsCopy() ? UNRESPONSIVE : state,
+        revision,
+        Math.max(lagRevisions, storeRevision - revision),
+        probeAgeMillis,
+        loadedBytes,
+        totalBytes,
+        id);
+  }
+
+  MirrorStatus withId(int newId) {
+    return new MirrorStatus(
+        name,
+        address,
+        streaming,
+        state,
+        revision,
+        lagRevisions,
+        probeAgeMillis,
+        loadedBytes,
+        totalBytes,
+        newId);
   }
 
   public void writeTo(ByteWriter writer) {

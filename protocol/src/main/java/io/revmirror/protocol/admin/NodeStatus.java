@@ -4,8 +4,10 @@ import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.Topology;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one node reports about itself.
@@ -15,6 +17,8 @@ import java.util.UUID;
  * @param followers empty unless the node leads
  * @param mirrors the mirrors that probe this node
  * @param hotEntries empty unless the node leads
+ * @param log null if the node runs 0.2.0
+ * @param clusterUpgraded whether the node knows that every member runs 0.3.0 or later
  */
 public record NodeStatus(
     UUID clusterId,
@@ -28,22 +32,56 @@ public record NodeStatus(
     List<FollowerProgress> followers,
     List<MirrorStatus> mirrors,
     List<IndexStatus> indexes,
-    List<HotEntryStatus> hotEntries)
+    List<HotEntryStatus> hotEntries,
+    @Nullable LogStatus log,
+    boolean clusterUpgraded)
     implements Message {
   public static NodeStatus readFrom(ByteReader reader) {
+    UUID clusterId = reader.readUuid();
+    int nodeId = reader.readVarInt();
+    NodeRole role = reader.readEnum(NodeRole.values());
+    boolean ready = reader.readBoolean();
+    String detail = reader.readString();
+    Topology topology = Topology.readFrom(reader);
+    ReplicaStatus replica = ReplicaStatus.readFrom(reader);
+    CommitLatency commitLatency = CommitLatency.readFrom(reader);
+    List<FollowerProgress> followers = reader.readList(FollowerProgress::readFrom);
+    List<MirrorStatus> mirrors = new ArrayList<>(reader.readList(MirrorStatus::readFrom));
+    List<IndexStatus> indexes = reader.readList(IndexStatus::readFrom);
+    List<HotEntryStatus> hotEntries = reader.readList(HotEntryStatus::readFrom);
+
+    LogStatus log = null;
+    boolean clusterUpgraded = false;
+    if (reader.hasRemaining()) {
+      log = LogStatus.readFrom(reader);
+      clusterUpgraded = reader.readBoolean();
+      mirrors.replaceAll(mirror -> mirror.withId(reader.readInt()));
+    }
     return new NodeStatus(
-        reader.readUuid(),
-        reader.readVarInt(),
-        reader.readEnum(NodeRole.values()),
-        reader.readBoolean(),
-        reader.readString(),
-        Topology.readFrom(reader),
-        ReplicaStatus.readFrom(reader),
-        CommitLatency.readFrom(reader),
-        reader.readList(FollowerProgress::readFrom),
-        reader.readList(MirrorStatus::readFrom),
-        reader.readList(IndexStatus::readFrom),
-        reader.readList(HotEntryStatus::readFrom));
+        clusterId,
+        nodeId,
+        role,
+        ready,
+        detail,
+        topology,
+        replica,
+        commitLatency,
+        followers,
+        List.copyOf(mirrors),
+        indexes,
+        hotEntries,
+        log,
+        clusterUpgraded);
+  }
+
+  /** Returns whether the node leads and a majority has confirmed its log. */
+  public boolean acceptsCommits() {
+    return topology.leaderId() == nodeId;
+  }
+
+  /** Returns {@link LogStatus#revision}, or the applied revision if {@code log} is null. */
+  public long getLogRevision() {
+    return log == null ? replica.revision() : log.revision();
   }
 
   @Override
@@ -60,5 +98,15 @@ public record NodeStatus(
     writer.writeList(mirrors, MirrorStatus::writeTo);
     writer.writeList(indexes, IndexStatus::writeTo);
     writer.writeList(hotEntries, HotEntryStatus::writeTo);
+  }
+
+  @Override
+  public void writeExtensionTo(ByteWriter writer) {
+    if (log == null) {
+      return;
+    }
+    log.writeTo(writer);
+    writer.writeBoolean(clusterUpgraded);
+    mirrors.forEach(mirror -> writer.writeInt(mirror.id()));
   }
 }

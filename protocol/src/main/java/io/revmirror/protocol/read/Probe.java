@@ -10,12 +10,25 @@ import io.revmirror.protocol.Message;
  * @param state the name of the state of the mirror
  * @param loadedBytes snapshot bytes loaded so far, or 0
  * @param totalBytes the size of the snapshot being loaded, or 0
+ * @param mirrorId a random number that distinguishes mirrors of the same name and host, or 0
  */
-public record Probe(long appliedRevision, String state, long loadedBytes, long totalBytes)
+public record Probe(
+    long appliedRevision, String state, long loadedBytes, long totalBytes, int mirrorId)
     implements Message {
+  /** The state of a sender that follows the stream without holding a copy. */
+  public static final String WATCHING = "WATCHING";
+
+  public Probe(long appliedRevision, String state, long loadedBytes, long totalBytes) {
+    this(appliedRevision, state, loadedBytes, totalBytes, 0);
+  }
+
   public static Probe readFrom(ByteReader reader) {
     return new Probe(
-        reader.readVarLong(), reader.readString(), reader.readVarLong(), reader.readVarLong());
+        reader.readVarLong(),
+        reader.readString(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.hasRemaining() ? reader.readInt() : 0);
   }
 
   @Override
@@ -25,5 +38,10 @@ public record Probe(long appliedRevision, String state, long loadedBytes, long t
         .writeString(state)
         .writeVarLong(loadedBytes)
         .writeVarLong(totalBytes);
+  }
+
+  @Override
+  public void writeExtensionTo(ByteWriter writer) {
+    writer.writeInt(mirrorId);
   }
 }

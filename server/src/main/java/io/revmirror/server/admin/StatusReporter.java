@@ -6,14 +6,18 @@ import io.revmirror.engine.model.KeyRange;
 import io.revmirror.protocol.admin.CommitLatency;
 import io.revmirror.protocol.admin.FollowerProgress;
 import io.revmirror.protocol.admin.IndexStatus;
+import io.revmirror.protocol.admin.LogStatus;
 import io.revmirror.protocol.admin.MirrorStatus;
 import io.revmirror.protocol.admin.NodeRole;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.admin.ReplicaStatus;
 import io.revmirror.raft.RaftStatus;
 import io.revmirror.raft.model.DiskState;
+import io.revmirror.raft.model.LogPosition;
 import io.revmirror.raft.model.Membership;
 import io.revmirror.server.consensus.RaftDriver;
+import io.revmirror.server.log.LogIndex;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -45,14 +49,19 @@ final class StatusReporter {
     RaftStatus raft = driver.getRaft().getStatus();
     ReplicaStatus replica = createReplicaStatus(view);
     boolean isReady = driver.getReadBarrier().isCurrent();
-    String warning =
-        replica.divergentNodeIds().isEmpty() ? "" : describeDivergence(replica.divergentNodeIds());
+    List<String> details = new ArrayList<>();
+    if (!replica.divergentNodeIds().isEmpty()) {
+      details.add(describeDivergence(replica.divergentNodeIds()));
+    }
+    if (!isReady) {
+      details.add(describeWait(raft));
+    }
     return new NodeStatus(
         driver.getContext().clusterId(),
         driver.getContext().getNodeId(),
         NodeRole.valueOf(raft.role().name()),
         isReady,
-        isReady ? warning : describeWait(raft),
+        String.join("; ", details),
         driver.getTopology(),
         replica,
         commitLatency,
@@ -71,7 +80,17 @@ final class StatusReporter {
             .toList(),
         driver.getLeadership().hasPipeline()
             ? driver.getLeadership().requirePipeline().getHotEntries()
-            : List.of());
+            : List.of(),
+        createLogStatus(view.getRevision()),
+        driver.isClusterUpgraded());
+  }
+
+  /** The log has no batch right after a checkpoint was installed or restored. */
+  private LogStatus createLogStatus(long appliedRevision) {
+    LogIndex log = driver.getStorage().getLogIndex();
+    LogPosition last = log.getLastPosition();
+    return new LogStatus(
+        last.term(), last.index(), Math.max(appliedRevision, log.getLastRevision()));
   }
 
   private ReplicaStatus createReplicaStatus(EngineView view) {

@@ -37,6 +37,7 @@ public final class LogIndex {
   private final NavigableMap<Long, Long> indexesByBaseRevision = new TreeMap<>();
 
   private final NavigableMap<Long, Long> termsByFirstIndex = new TreeMap<>(Map.of(0L, 0L));
+  private final TailRevisions tailRevisions = new TailRevisions();
   private long baseIndex;
   private long lastIndex;
 
@@ -45,6 +46,15 @@ public final class LogIndex {
   /** Returns the base revision of the oldest batch, or {@link Long#MAX_VALUE} if there is none. */
   public synchronized long getFirstRevision() {
     return indexesByBaseRevision.isEmpty() ? Long.MAX_VALUE : indexesByBaseRevision.firstKey();
+  }
+
+  /** Returns the revision of the newest batch, or 0 if there is none. */
+  public synchronized long getLastRevision() {
+    return tailRevisions.getLastRevision();
+  }
+
+  public synchronized LogPosition getLastPosition() {
+    return getPosition(lastIndex);
   }
 
   public synchronized long getFileBytes() {
@@ -169,7 +179,11 @@ public final class LogIndex {
     if (entry.term() != termsByFirstIndex.lastEntry().getValue()) {
       termsByFirstIndex.put(entry.index(), entry.term());
     }
-    if (entry.type() == EntryType.COMMAND && getLastIndexedBatch() < extent.firstIndex()) {
+    if (entry.type() != EntryType.COMMAND) {
+      return;
+    }
+    tailRevisions.addBatch(entry.index(), ChangeBatch.readRevision(entry.payload()));
+    if (getLastIndexedBatch() < extent.firstIndex()) {
       ChangeBatch batch = ChangeBatch.decode(entry.payload());
       if (batch.hasCommits()) {
         indexesByBaseRevision.put(batch.getBaseRevision(), entry.index());
@@ -183,6 +197,7 @@ public final class LogIndex {
 
   private void discardEntriesAfter(long index) {
     segments.forEach(segment -> segment.lastIndex = Math.min(segment.lastIndex, index));
+    tailRevisions.discardBatchesAfter(index);
     termsByFirstIndex.tailMap(index, false).clear();
     extentsByFirstIndex.tailMap(index, false).clear();
     Extent last = findExtent(index);

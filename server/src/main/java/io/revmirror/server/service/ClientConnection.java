@@ -1,8 +1,5 @@
 package io.revmirror.server.service;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.revmirror.engine.EngineView;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
@@ -34,22 +31,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Authorizes and dispatches the requests of one client. Confined to the loop of its connection. */
 final class ClientConnection {
-  private static final int MAX_LABEL_LENGTH = 100;
-  private static final long PROBE_EXPIRY_NANOS = SECONDS.toNanos(2);
-
-  private record ReceivedProbe(Probe probe, long nodeRevision, long timeNanos) {}
 
   private final StoreService store;
   private final RaftDriver driver;
   private final CommitDispatcher dispatcher;
   private final Connection connection;
   private final Requester requester;
-  private final String clientName;
+  private final ProbeTracker probes;
   private final InFlightRequests inFlight;
   private final AccessPolicy accessPolicy;
   private final ConnectionViews views;
   private volatile @Nullable Subscription subscription;
-  private volatile @Nullable ReceivedProbe lastProbe;
 
   ClientConnection(
       StoreService store,
@@ -60,9 +52,9 @@ final class ClientConnection {
     this.store = store;
     this.connection = connection;
     this.requester = Requester.of(clientId, connection.getIdentity());
-    this.clientName = truncateLabel(clientName);
     this.inFlight = inFlight;
     driver = store.getDriver();
+    probes = new ProbeTracker(driver, clientName, connection.getRemoteEndpoint());
     dispatcher = store.getCommitDispatcher();
     accessPolicy = new AccessPolicy(connection.getIdentity(), store::getCatalog);
     views = new ConnectionViews(store, connection);
@@ -121,27 +113,9 @@ final class ClientConnection {
         .execute(() -> connection.send(Connection.PUSH_REQUEST_ID, driver.getTopology()));
   }
 
-  /**
-   * Thread-safe. Returns null unless the client is a mirror that streams from this node or still
-   * probes it; mirrors also send single probes to other nodes.
-   */
+  /** Thread-safe. */
   @Nullable MirrorStatus getMirrorStatus() {
-    ReceivedProbe received = lastProbe;
-    if (received == null
-        || (subscription == null && getNanoTime() - received.timeNanos() > PROBE_EXPIRY_NANOS)) {
-      return null;
-    }
-    Probe probe = received.probe();
-    return new MirrorStatus(
-        clientName,
-        connection.getRemoteEndpoint(),
-        subscription != null,
-        probe.state(),
-        probe.appliedRevision(),
-        Math.max(0, received.nodeRevision() - probe.appliedRevision()),
-        NANOSECONDS.toMillis(getNanoTime() - received.timeNanos()),
-        probe.loadedBytes(),
-        probe.totalBytes());
+    return probes.getMirrorStatus(subscription != null);
   }
 
   private void submitCommit(long requestId, CommitRequest commit) {
@@ -169,13 +143,7 @@ final class ClientConnection {
   }
 
   private void answerProbe(Probe probe, Consumer<Message> receiver) {
-    Probe boundedProbe =
-        new Probe(
-            probe.appliedRevision(),
-            truncateLabel(probe.state()),
-            probe.loadedBytes(),
-            probe.totalBytes());
-    lastProbe = new ReceivedProbe(boundedProbe, driver.getEngine().getRevision(), getNanoTime());
+    probes.recordProbe(probe);
     driver
         .getReadBarrier()
         .waitUntilCurrent(
@@ -237,9 +205,5 @@ final class ClientConnection {
 
   private long getNanoTime() {
     return driver.getContext().getNanoTime();
-  }
-
-  private static String truncateLabel(String label) {
-    return label.substring(0, Math.min(label.length(), MAX_LABEL_LENGTH));
   }
 }

@@ -241,6 +241,10 @@ public final class NodeStorage {
     return feed;
   }
 
+  public LogIndex getLogIndex() {
+    return log.getIndex();
+  }
+
   public SnapshotService getSnapshotService() {
     return snapshotService;
   }

@@ -17,7 +17,9 @@ import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.admin.MirrorStatus;
 import io.revmirror.protocol.admin.NodeRole;
+import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.admin.VerifyReply;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.read.CatalogRequest;
@@ -102,9 +104,12 @@ class ClusterOperationsTest {
     int oldId = cluster.waitUntilReady();
     Endpoint oldEndpoint = cluster.getNode(oldId).getEndpoint();
 
+    long revision = load.getMirror().put(Keys.fromString("last"), new byte[0]).revision();
     admin
         .replaceMember(oldId, new Member(4, cluster.startNode(4).getEndpoint(), true), TIMEOUT)
         .join();
+    assertThat(cluster.getNode(4).getService().join().getFeed().getRevision())
+        .isGreaterThanOrEqualTo(revision);
     cluster.stopNode(oldId);
 
     assertThat(admin.waitForLeader(TIMEOUT).join().status().topology().members())
@@ -145,6 +150,8 @@ class ClusterOperationsTest {
 
   @Test
   void coldStartWithoutAMemberWaitsForAnOperator() throws IOException {
+    long savedRevision = load.getMirror().put(Keys.fromString("last"), new byte[0]).revision();
+    admin.waitUntilReady(TIMEOUT).join();
     IntStream.of(3, 2, 1).forEach(cluster::stopNode);
     Files.move(directory.resolve("markers"), directory.resolve("markers-before-reboot"));
     cluster.startNode(1);
@@ -165,6 +172,9 @@ class ClusterOperationsTest {
                                 .detail()
                                 .contains("revmirror vouch --absent 3")));
     assertThat(getReport(1).role()).isEqualTo(NodeRole.RECOVERING);
+    assertThat(List.of(getReport(1).status(), getReport(2).status()))
+        .allMatch(status -> status.replica().revision() < savedRevision)
+        .anyMatch(status -> status.getLogRevision() >= savedRevision);
     try (RawClient client = new RawClient(cluster.getNode(1).getEndpoint())) {
       assertThat(
               Stream.<Message>of(new Probe(0, "", 0, 0), new CatalogRequest(1), new Subscribe(1, 0))
@@ -234,6 +244,32 @@ class ClusterOperationsTest {
                   .matches(
                       index -> index.state() == IndexState.READY && index.indexedRowCount() > 0);
             });
+  }
+
+  @Test
+  void mirrorThatStopsProbingIsUnresponsiveAndItsLagGrows() {
+    StoreNode node = cluster.getNode(1);
+    try (RawClient client = new RawClient(node.getEndpoint())) {
+      long revision = node.getStatus().join().replica().revision();
+      client.sendRequest(new Subscribe(revision, 0, Subscribe.Mode.WATCH));
+      client.sendRequest(new Probe(revision, "READY", 0, 0, 7));
+      load.waitForCommits();
+
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () -> {
+                NodeStatus status = getReport(1).status();
+                assertThat(status.mirrors())
+                    .filteredOn(mirror -> mirror.id() == 7)
+                    .singleElement()
+                    .matches(mirror -> mirror.state().equals(MirrorStatus.UNRESPONSIVE))
+                    .matches(
+                        mirror ->
+                            mirror.lagRevisions()
+                                >= Math.max(1, status.replica().revision() - revision));
+              });
+    }
   }
 
   private NodeReport getReport(int nodeId) {

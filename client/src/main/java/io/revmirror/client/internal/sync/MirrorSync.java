@@ -196,7 +196,8 @@ public final class MirrorSync implements Replica.Observer, StreamFollower.Observ
         replica.getRevision(),
         replica.getState(context.getNanoTime()).name(),
         loader.getLoadedBytes(),
-        loader.getTotalBytes());
+        loader.getTotalBytes(),
+        Long.hashCode(follower.getSeed()));
   }
 
   private void onProbeAnswered(AnsweredProbe probe) {
