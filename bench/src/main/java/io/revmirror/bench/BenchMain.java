@@ -4,6 +4,7 @@ import io.revmirror.bench.bulk.BulkCommand;
 import io.revmirror.bench.echo.EchoCommand;
 import io.revmirror.bench.failover.FailoverCommand;
 import io.revmirror.bench.fleet.FleetCommand;
+import io.revmirror.bench.heavy.HeavyCommand;
 import io.revmirror.bench.hot.HotCommand;
 import io.revmirror.bench.operations.OperationsCommand;
 import io.revmirror.bench.plot.PlotCommand;
@@ -38,6 +39,7 @@ import picocli.CommandLine.Option;
       OperationsCommand.class,
       HotCommand.class,
       BulkCommand.class,
+      HeavyCommand.class,
       WorkerCommand.class,
       EchoCommand.class,
       PlotCommand.class,

@@ -116,7 +116,8 @@ public record ContentDigests(Map<String, Long> rowDigests, Map<String, Long> ind
 
   private void readEntries(EntryRange range, TargetView view) {
     range.addDigest(
-        this, entryId -> Digests.digestEntry(view, range.table(), entryId, Integer.MAX_VALUE));
+        this,
+        entryId -> Digests.digestEntry(view, range.table(), entryId, Integer.MAX_VALUE, _ -> {}));
     // The count reveals a member of an entry that the data set does not have.
     RecordType type = range.table().getType();
     if (range.endEntryId() == range.table().getEndEntryId()) {

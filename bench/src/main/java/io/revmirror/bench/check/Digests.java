@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.revmirror.bench.data.TableLayout;
 import io.revmirror.bench.driver.TargetView;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The 64-bit hashes that stand for values and query results in a history. */
@@ -28,14 +29,21 @@ public final class Digests {
     return HASHER.hashLongLongLongToLong(digest, HASHER.hashBytesToLong(key), valueHash);
   }
 
-  /** Returns the digest of the first {@code limit} rows that {@code view} has in an entry. */
-  public static long digestEntry(TargetView view, TableLayout table, int entryId, int limit) {
+  /**
+   * Returns the digest of the first {@code limit} rows that {@code view} has in an entry, and
+   * passes their keys to {@code keyVisitor}.
+   */
+  public static long digestEntry(
+      TargetView view, TableLayout table, int entryId, int limit, Consumer<byte[]> keyVisitor) {
     long[] digest = {ABSENT};
     view.findRows(
         table.getType(),
         table.getEntryName(entryId),
         limit,
-        (key, value) -> digest[0] = appendRow(digest[0], key, value));
+        (key, value) -> {
+          digest[0] = appendRow(digest[0], key, value);
+          keyVisitor.accept(key);
+        });
     return digest[0];
   }
 }

@@ -61,8 +61,8 @@ public final class StoreModel {
   }
 
   /**
-   * Returns the last revision that changed the row, the counted entry or a found row of {@code
-   * read}.
+   * Returns the last revision that changed the row, the counted or wholly found entry or a found
+   * row of {@code read}.
    */
   long getChangeRevision(Operation read) {
     return switch (read.kind()) {
@@ -71,8 +71,11 @@ public final class StoreModel {
       case FIND ->
           Arrays.stream(getFoundRowIds(read))
               .mapToLong(rowId -> rowChangeRevisions[rowId])
-              .max()
-              .orElse(0);
+              .reduce(
+                  entryMembers[read.id()].size() < read.argument()
+                      ? entryChangeRevisions[read.id()]
+                      : 0,
+                  Math::max);
       case PUT, DELETE -> throw new IllegalArgumentException("not a read: " + read);
     };
   }

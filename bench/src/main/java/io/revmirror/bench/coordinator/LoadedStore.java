@@ -25,4 +25,11 @@ public record LoadedStore(
   public AdminClient openAdminClient() {
     return AdminClient.create(Endpoint.parseList(endpoints), tls);
   }
+
+  /** Starts the nodes of a local cluster that have exited, and waits until all are ready. */
+  public void restoreLocalNodes() throws Exception {
+    if (cluster.isPresent()) {
+      cluster.get().startNodes();
+    }
+  }
 }

@@ -83,6 +83,10 @@ public final class ScenarioOptions {
     return endpoints == null;
   }
 
+  public int getRecordCount() {
+    return recordCount;
+  }
+
   public int getReadRate() {
     return readRate;
   }

@@ -29,9 +29,9 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
- * The connected workers of a run. Direct writers and paused mirrors always run on the coordinator's
- * machine; the others do too, unless {@code --listen} makes the pool wait for those of other
- * machines.
+ * The connected workers of a run. Direct writers, heavy clients and paused mirrors always run on
+ * the coordinator's machine; the others do too, unless {@code --listen} makes the pool wait for
+ * those of other machines.
  */
 final class WorkerPool implements AutoCloseable {
   private static final Duration JOIN_TIMEOUT = Duration.ofMinutes(10);
@@ -64,7 +64,8 @@ final class WorkerPool implements AutoCloseable {
         options.listenAddress == null
             ? totalCount
             : workerCounts.getOrDefault(WorkerRole.DIRECT_WRITER, 0)
-                + workerCounts.getOrDefault(WorkerRole.PAUSED_MIRROR, 0);
+                + workerCounts.getOrDefault(WorkerRole.PAUSED_MIRROR, 0)
+                + workerCounts.getOrDefault(WorkerRole.HEAVY_CLIENT, 0);
     localProcesses =
         new WorkerProcesses(
             new Endpoint(localHost.getHostAddress(), listener.getLocalPort()),

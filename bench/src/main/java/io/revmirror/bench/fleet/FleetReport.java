@@ -27,6 +27,7 @@ public final class FleetReport {
     CommitSummary directWrites = result.getCommitSummary(FleetWorkload.DIRECT_WRITE_SERIES);
     report.putNumber("direct_committed_per_second", directWrites.getCommittedPerSecond());
     report.putNumber("direct_p99_ms", directWrites.getLatencies().getPercentileMillis(99));
+    report.putValue("direct_failures_by_code", directWrites.getFailureCounts());
     report.putValue("read_rate", workload.readRate());
     report.putNumber(
         "reads_per_second",

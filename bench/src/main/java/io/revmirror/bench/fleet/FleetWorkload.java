@@ -32,7 +32,7 @@ public record FleetWorkload(int transactionRate, int readRate) implements Worklo
         DirectWriteLoad writes = new DirectWriteLoad(worker, recorder, transactionRate);
         yield List.of(writes::submitWrites, writes::submitRacingWrites);
       }
-      case PASSIVE_MIRROR, PAUSED_MIRROR, COLD_MIRROR -> List.of();
+      case PASSIVE_MIRROR, PAUSED_MIRROR, HEAVY_CLIENT, COLD_MIRROR -> List.of();
     };
   }
 }

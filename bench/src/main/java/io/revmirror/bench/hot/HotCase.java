@@ -1,6 +1,6 @@
 package io.revmirror.bench.hot;
 
-/** A kind of contention. Each but {@link #GUARDED} counts an entry and then changes it. */
+/** A kind of contention. Each but {@link #GUARDED} reads an entry and then changes it. */
 public enum HotCase {
   LIGHT(0.3),
   SATURATED(1),
@@ -15,13 +15,25 @@ public enum HotCase {
   BLIND_WRITERS(2),
   /** The first mirror never sends its retries, like a client that dies after a conflict. */
   ABANDONED(2),
+  /** 20 transactions a second, and in the first mirror one of 300 ms about every 2 s. */
+  SLOW_BODY(0),
   /** Writes under a count guard, at the rate of the fleet. */
   GUARDED(0);
 
+  private static final int SLOW_BODY_RATE = 20;
+
   /** The offered read-modify-write rate, as a multiple of 1 / (uncontended latency). */
-  final double loadFactor;
+  private final double loadFactor;
 
   HotCase(double loadFactor) {
     this.loadFactor = loadFactor;
+  }
+
+  int getReadModifyWriteRate(double saturationRate) {
+    return this == SLOW_BODY ? SLOW_BODY_RATE : (int) Math.ceil(loadFactor * saturationRate);
+  }
+
+  int getEntryCount() {
+    return this == SEVERAL ? (int) loadFactor : 1;
   }
 }

@@ -4,6 +4,7 @@ import io.revmirror.bench.coordinator.Coordinator;
 import io.revmirror.bench.coordinator.PhaseResult;
 import io.revmirror.bench.coordinator.ScenarioCommand;
 import io.revmirror.bench.coordinator.ScenarioOptions;
+import io.revmirror.bench.fleet.ControlPhase;
 import io.revmirror.bench.fleet.FleetReport;
 import io.revmirror.bench.fleet.FleetWorkload;
 import io.revmirror.bench.report.CommitSummary;
@@ -27,7 +28,7 @@ import picocli.CommandLine.Option;
     name = "hot",
     description = "All mirrors contend for one index entry during the fleet load.")
 public final class HotCommand extends ScenarioCommand {
-  private static final int UNCONTENDED_RATE = 50;
+
   private static final int MAX_UNCONTENDED_SECONDS = 10;
 
   @Option(
@@ -50,40 +51,88 @@ public final class HotCommand extends ScenarioCommand {
       description = "The hot rate that the cases multiply. Default: 1 / (uncontended latency).")
   private int saturationRate;
 
+  @Option(
+      names = "--reads",
+      split = ",",
+      paramLabel = "CALL",
+      defaultValue = "COUNT",
+      description =
+          "How transactions read the entry: ${COMPLETION-CANDIDATES}. The cases run for each.")
+  private List<HotEntry.Read> reads = List.of();
+
+  @Option(
+      names = "--entry-rows",
+      split = ",",
+      paramLabel = "N",
+      defaultValue = "1",
+      description = "Rows of the hot entry. The cases run for each size.")
+  private List<Integer> entryRowCounts = List.of();
+
   @Override
   protected void validateOptions() {
     ScenarioOptions.requireAtLeast("--saturation-rate", saturationRate, 0);
     ScenarioOptions.requireAtLeast("--rate", rate, 1);
+    int entryCount = hotCases.stream().mapToInt(HotCase::getEntryCount).max().orElseThrow();
+    for (int rowCount : entryRowCounts) {
+      ScenarioOptions.requireAtLeast("--entry-rows", rowCount, 1);
+      // The entries may take half of the spare devices, which are two fifths of the records.
+      ScenarioOptions.requireAtLeast(
+          "with --entry-rows " + rowCount + ", --records",
+          getOptions().getRecordCount(),
+          5L * rowCount * entryCount);
+    }
   }
 
   @Override
   protected Report runScenario(Coordinator coordinator) throws Exception {
     FleetWorkload fleet = new FleetWorkload(rate, getOptions().getReadRate());
-    PhaseResult uncontended =
-        coordinator.runPhase(
-            List.of(fleet, new HotWorkload(HotCase.LIGHT, UNCONTENDED_RATE, 0)),
-            Duration.ofSeconds(
-                Math.min(getOptions().getMeasuredSeconds(), MAX_UNCONTENDED_SECONDS)),
-            _ -> {});
-    Latencies latencies =
-        uncontended.getCommitSummary(FleetWorkload.TRANSACTION_SERIES).getLatencies();
-    double uncontendedMillis =
-        uncontended.getCommitSummary(HotWorkload.HOT_SERIES).getLatencies().getPercentileMillis(50);
-
-    double baseRate = saturationRate > 0 ? saturationRate : 1000 / uncontendedMillis;
+    ControlPhase control = ControlPhase.runPhase(coordinator, fleet);
     List<Report> phases = new ArrayList<>();
-    for (HotCase hotCase : hotCases) {
-      int hotRate = (int) Math.ceil(hotCase.loadFactor * baseRate);
-      phases.add(runCase(coordinator, fleet, new HotWorkload(hotCase, hotRate, rate)));
+    for (HotEntry.Read read : reads) {
+      for (int rowCount : entryRowCounts) {
+        HotEntry entry = new HotEntry(read, rowCount);
+        double uncontendedMillis = measureUncontendedMillis(coordinator, fleet, entry);
+        double baseRate = saturationRate > 0 ? saturationRate : 1000 / uncontendedMillis;
+        for (HotCase hotCase : hotCases) {
+          Report report =
+              runCase(
+                  coordinator,
+                  fleet,
+                  new HotWorkload(hotCase, entry, hotCase.getReadModifyWriteRate(baseRate), rate));
+          report.putNumber("uncontended_hot_p50_ms", uncontendedMillis);
+          report.putNumber(
+              "hot_efficiency",
+              report.getNumber("hot_committed_per_second") * uncontendedMillis / 1000);
+          control.addToReport(report);
+          Progress.printLine(
+              report.formatFields(
+                  "case",
+                  "read",
+                  "entry_rows",
+                  "hot_rate",
+                  "hot_committed_per_second",
+                  "hot_efficiency",
+                  "hot_attempts_per_commit",
+                  "hot_committed_p99_ms",
+                  "hot_min_mirror_share",
+                  "p99_ms",
+                  "p99_ratio"));
+          phases.add(report);
+        }
+      }
     }
-    Report summary = new Report();
-    summary.putNumber("uncontended_hot_p50_ms", uncontendedMillis);
-    summary.putNumber("uncontended_p99_ms", latencies.getPercentileMillis(99));
-    summary.putAll(phases.getLast());
-    if (phases.size() > 1) {
-      summary.putValue("phases", phases);
-    }
-    return summary;
+    return Report.combinePhases(phases.getLast(), phases);
+  }
+
+  private double measureUncontendedMillis(
+      Coordinator coordinator, FleetWorkload fleet, HotEntry entry) throws Exception {
+    Duration measured =
+        Duration.ofSeconds(Math.min(getOptions().getMeasuredSeconds(), MAX_UNCONTENDED_SECONDS));
+    return coordinator
+        .runPhase(List.of(fleet, new HotCalibration(entry)), measured, _ -> {})
+        .getCommitSummary(HotWorkload.HOT_SERIES)
+        .getLatencies()
+        .getPercentileMillis(50);
   }
 
   private static Report runCase(Coordinator coordinator, FleetWorkload fleet, HotWorkload hot)
@@ -91,6 +140,8 @@ public final class HotCommand extends ScenarioCommand {
     PhaseResult result = coordinator.runPhase(List.of(fleet, hot));
     Report report = new Report();
     report.putValue("case", hot.hotCase().name());
+    report.putValue("read", hot.entry().read().name());
+    report.putValue("entry_rows", hot.entry().rowCount());
     report.putValue(
         "hot_rate", hot.hotCase() == HotCase.GUARDED ? hot.writeRate() : hot.readModifyWriteRate());
     CommitSummary hotSummary = result.getCommitSummary(HotWorkload.HOT_SERIES);
@@ -100,16 +151,10 @@ public final class HotCommand extends ScenarioCommand {
     if (hot.hotCase() == HotCase.BLIND_WRITERS) {
       result.getCommitSummary(HotWorkload.BLIND_SERIES).addToReport(report, "blind_");
     }
+    if (hot.hotCase() == HotCase.SLOW_BODY) {
+      result.getCommitSummary(HotWorkload.SLOW_SERIES).addToReport(report, "slow_");
+    }
     report.putAll(FleetReport.createReport(fleet, result));
-    Progress.printLine(
-        report.formatFields(
-            "case",
-            "hot_rate",
-            "hot_committed_per_second",
-            "hot_attempts_per_commit",
-            "hot_committed_p99_ms",
-            "hot_min_mirror_share",
-            "p99_ms"));
     return report;
   }
 

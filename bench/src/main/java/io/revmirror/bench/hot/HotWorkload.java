@@ -13,22 +13,26 @@ import java.util.List;
  * @param readModifyWriteRate transactions a second, in the whole fleet, that read a hot entry
  * @param writeRate guarded or blind writes a second, for the cases that have them
  */
-public record HotWorkload(HotCase hotCase, int readModifyWriteRate, int writeRate)
+public record HotWorkload(HotCase hotCase, HotEntry entry, int readModifyWriteRate, int writeRate)
     implements Workload {
   static final String HOT_SERIES = "hot";
   static final String BLIND_SERIES = "blind";
+  static final String SLOW_SERIES = "slow";
 
   @Override
   public List<Tasks.Task> createTasks(Worker worker, PhaseRecorder recorder) {
-    HotLoad load = new HotLoad(worker, recorder, hotCase);
-    WorkerRole role = worker.getSetup().role();
-    if (role == WorkerRole.MIRROR) {
-      return hotCase == HotCase.GUARDED
-          ? List.of(() -> load.submitGuardedWrites(writeRate))
-          : List.of(() -> load.submitReadModifyWrites(readModifyWriteRate));
+    HotLoad load = new HotLoad(worker, recorder, hotCase, entry);
+    if (worker.getSetup().role() == WorkerRole.DIRECT_WRITER) {
+      return hotCase == HotCase.BLIND_WRITERS
+          ? List.of(load::fillEntries, () -> load.submitBlindWrites(writeRate))
+          : List.of(load::fillEntries);
     }
-    return role == WorkerRole.DIRECT_WRITER && hotCase == HotCase.BLIND_WRITERS
-        ? List.of(() -> load.submitBlindWrites(writeRate))
-        : List.of();
+    if (hotCase == HotCase.GUARDED) {
+      return List.of(() -> load.submitGuardedWrites(writeRate));
+    }
+    Tasks.Task readModifyWrites = () -> load.submitReadModifyWrites(readModifyWriteRate);
+    return hotCase == HotCase.SLOW_BODY && worker.getSetup().roleIndex() == 0
+        ? List.of(readModifyWrites, load::submitSlowBodies)
+        : List.of(readModifyWrites);
   }
 }

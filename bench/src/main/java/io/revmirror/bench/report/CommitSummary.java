@@ -73,6 +73,10 @@ public final class CommitSummary {
     return window;
   }
 
+  public Map<String, Long> getFailureCounts() {
+    return failureCounts;
+  }
+
   public double getCommittedPerSecond() {
     return (double) finishedCommitCount / phase.getMeasuredSeconds();
   }

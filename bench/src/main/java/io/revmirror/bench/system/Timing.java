@@ -2,6 +2,8 @@ package io.revmirror.bench.system;
 
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 
@@ -42,5 +44,12 @@ public final class Timing {
 
   public static double getSecondsSince(long startNanos) {
     return (double) (System.nanoTime() - startNanos) / NANOS_PER_SECOND;
+  }
+
+  /** Sleeps where no checked exception may be thrown, such as in the body of a transaction. */
+  public static void sleepUninterruptibly(Duration duration) {
+    new CompletableFuture<>()
+        .completeOnTimeout(duration, duration.toNanos(), TimeUnit.NANOSECONDS)
+        .join();
   }
 }

@@ -28,10 +28,13 @@ public sealed class RecordingView permits RecordingTransaction {
     return value;
   }
 
-  /** Reads the first {@code limit} rows of {@code entryId}. */
-  public void findRows(int entryId, int limit) {
-    long digest = Digests.digestEntry(view, dataset.getTableOfEntry(entryId), entryId, limit);
+  /** Reads the first {@code limit} rows of {@code entryId}, and returns their keys. */
+  public List<byte[]> findRows(int entryId, int limit) {
+    List<byte[]> keys = new ArrayList<>();
+    long digest =
+        Digests.digestEntry(view, dataset.getTableOfEntry(entryId), entryId, limit, keys::add);
     recordRead(Operation.ofFind(entryId, limit, digest));
+    return keys;
   }
 
   public long countRows(int entryId) {

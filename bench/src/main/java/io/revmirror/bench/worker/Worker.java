@@ -38,7 +38,8 @@ public final class Worker {
     client =
         switch (setup.role()) {
           case DIRECT_WRITER -> system.openWriter(setup.endpoints(), tls);
-          case MIRROR, PASSIVE_MIRROR, PAUSED_MIRROR -> system.openMirror(setup.endpoints(), tls);
+          case MIRROR, PASSIVE_MIRROR, PAUSED_MIRROR, HEAVY_CLIENT ->
+              system.openMirror(setup.endpoints(), tls);
           case COLD_MIRROR -> null;
         };
   }
@@ -54,6 +55,10 @@ public final class Worker {
   /** Returns the address from which this worker reaches the coordinator. */
   public String getLocalHost() {
     return localHost;
+  }
+
+  public @Nullable TlsConfig getTls() {
+    return tls;
   }
 
   public EchoClient getEchoClient() {

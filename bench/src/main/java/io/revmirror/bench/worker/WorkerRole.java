@@ -6,6 +6,8 @@ public enum WorkerRole {
   DIRECT_WRITER,
   /** A mirror on the coordinator's machine, which the coordinator pauses with a signal. */
   PAUSED_MIRROR,
+  /** A mirror on the coordinator's machine that sends expensive requests. */
+  HEAVY_CLIENT,
   /** A mirror that receives the read and transaction load. */
   MIRROR,
   /** A mirror that only follows the stream, which shows the cost of following. */

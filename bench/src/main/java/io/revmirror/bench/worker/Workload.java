@@ -5,6 +5,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.revmirror.bench.bulk.BulkTable;
 import io.revmirror.bench.failover.SourceNodeSampling;
 import io.revmirror.bench.fleet.FleetWorkload;
+import io.revmirror.bench.heavy.HeavyWorkload;
+import io.revmirror.bench.hot.HotCalibration;
 import io.revmirror.bench.hot.HotWorkload;
 import io.revmirror.bench.reload.ReloadWorkload;
 import io.revmirror.bench.system.Tasks;
@@ -18,7 +20,9 @@ import java.util.List;
 @JsonSubTypes({
   @JsonSubTypes.Type(FleetWorkload.class),
   @JsonSubTypes.Type(HotWorkload.class),
+  @JsonSubTypes.Type(HotCalibration.class),
   @JsonSubTypes.Type(BulkTable.class),
+  @JsonSubTypes.Type(HeavyWorkload.class),
   @JsonSubTypes.Type(SourceNodeSampling.class),
   @JsonSubTypes.Type(ReloadWorkload.class),
 })

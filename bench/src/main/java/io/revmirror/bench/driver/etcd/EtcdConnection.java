@@ -10,10 +10,10 @@ import io.etcd.jetcd.api.TxnRequest;
 import io.etcd.jetcd.api.TxnResponse;
 import io.grpc.ChannelCredentials;
 import io.grpc.ConnectivityState;
-import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.TlsChannelCredentials;
+import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.StreamObserver;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.security.TlsConfig;
@@ -27,7 +27,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The gRPC channel to one etcd node, chosen at random and replaced by the next when it fails. */
-final class EtcdConnection implements AutoCloseable {
+public final class EtcdConnection implements AutoCloseable {
   /** Equal to the default commit timeout of Revmirror's client. */
   static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(10);
 
@@ -37,20 +37,22 @@ final class EtcdConnection implements AutoCloseable {
   private final List<ManagedChannel> channels;
   private int channelIndex;
 
-  EtcdConnection(String endpoints, @Nullable TlsConfig tls) {
-    ChannelCredentials credentials =
-        tls == null ? InsecureChannelCredentials.create() : readCredentials(tls);
+  public EtcdConnection(String endpoints, @Nullable TlsConfig tls) {
     // A channel connects on first use.
     channels =
         Endpoint.parseList(endpoints).stream()
-            .map(
-                endpoint ->
-                    Grpc.newChannelBuilderForAddress(endpoint.host(), endpoint.port(), credentials)
-                        .directExecutor()
-                        .maxInboundMessageSize(Integer.MAX_VALUE)
-                        .build())
+            .map(endpoint -> createChannelBuilder(endpoint, tls).build())
             .toList();
     channelIndex = new SplittableRandom().nextInt(channels.size());
+  }
+
+  public static NettyChannelBuilder createChannelBuilder(
+      Endpoint endpoint, @Nullable TlsConfig tls) {
+    ChannelCredentials credentials =
+        tls == null ? InsecureChannelCredentials.create() : readCredentials(tls);
+    return NettyChannelBuilder.forAddress(endpoint.host(), endpoint.port(), credentials)
+        .directExecutor()
+        .maxInboundMessageSize(Integer.MAX_VALUE);
   }
 
   private static ChannelCredentials readCredentials(TlsConfig tls) {
@@ -71,7 +73,7 @@ final class EtcdConnection implements AutoCloseable {
     return channels.get(channelIndex);
   }
 
-  CompletableFuture<TxnResponse> sendTxn(TxnRequest request) {
+  public CompletableFuture<TxnResponse> sendTxn(TxnRequest request) {
     CompletableFuture<TxnResponse> response = new CompletableFuture<>();
     KVGrpc.newStub(getChannel())
         .withDeadlineAfter(COMMIT_TIMEOUT)
@@ -97,10 +99,12 @@ final class EtcdConnection implements AutoCloseable {
     };
   }
 
-  RangeResponse readRange(RangeRequest.Builder request) {
-    return KVGrpc.newBlockingStub(getChannel())
-        .withDeadlineAfter(READ_TIMEOUT)
-        .range(request.build());
+  public KVGrpc.KVBlockingStub createBlockingStub() {
+    return KVGrpc.newBlockingStub(getChannel()).withDeadlineAfter(READ_TIMEOUT);
+  }
+
+  public RangeResponse readRange(RangeRequest.Builder request) {
+    return createBlockingStub().range(request.build());
   }
 
   /** Returns the store's revision, by a linearizable read. */

@@ -43,7 +43,8 @@ class RevmirrorView implements TargetView {
   @Override
   public void findRows(
       RecordType type, String entryName, int limit, BiConsumer<byte[], byte[]> visitor) {
-    for (Row<byte[]> row : view.find(selectEntry(type, entryName).limit(limit))) {
+    Query<byte[]> entry = selectEntry(type, entryName);
+    for (Row<byte[]> row : view.find(limit == Integer.MAX_VALUE ? entry : entry.limit(limit))) {
       visitor.accept(row.rawKey(), row.value());
     }
   }
