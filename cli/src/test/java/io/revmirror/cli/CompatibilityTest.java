@@ -1,6 +1,7 @@
 package io.revmirror.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.revmirror.server.embedded.EmbeddedCluster;
@@ -14,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Opens files that earlier versions wrote, and expects the results that those versions gave. At
@@ -44,6 +46,47 @@ class CompatibilityTest {
   @FieldSource("VERSIONS")
   void restoresTheBackup(String version) throws IOException {
     extractArchive(version);
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(restoreBackup(), 1)) {
+      assertRecordedContent(cluster);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void indexesGainTheEntriesThatTheyOmitted(boolean isRestored) throws IOException {
+    extractArchive("0.2.0-omitted-entries");
+    Path clusterDirectory = isRestored ? restoreBackup() : directory;
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(clusterDirectory, 1)) {
+      await()
+          .untilAsserted(
+              () ->
+                  assertThat(getIndexFailures(cluster))
+                      .contains(
+                          "d/1 shares entry [shared]",
+                          "d/2 shares entry [shared]",
+                          "d/3: /emails has type string"));
+      runForJson(cluster, "verify");
+      runForJson(cluster, "compact");
+    }
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(clusterDirectory, 1)) {
+      assertThat(runForJson(cluster, "index query by_owner acme").findValuesAsText("key"))
+          .containsExactly("d/2", "d/4", "d/1", "d/3");
+      assertThat(runForJson(cluster, "index query by_address shared").findValuesAsText("key"))
+          .containsExactly("d/1", "d/2");
+      assertThat(getIndexFailures(cluster)).contains("d/1", "d/2", "d/3");
+      runForJson(cluster, "delete d/1");
+      runForJson(cluster, "put d/3 {}");
+      await().untilAsserted(() -> assertThat(getIndexFailures(cluster)).isEmpty());
+      runForJson(cluster, "verify");
+    }
+  }
+
+  private static String getIndexFailures(EmbeddedCluster cluster) {
+    return String.join(
+        "", runForJson(cluster, "status").get("indexes").findValuesAsText("failure"));
+  }
+
+  private Path restoreBackup() {
     Path restored = directory.resolve("restored");
     CommandRun.startWithJson(
             List.of(),
@@ -52,9 +95,7 @@ class CompatibilityTest {
             "--data-dir=" + restored.resolve("node-1/data"),
             "--marker-dir=" + restored.resolve("markers"))
         .waitForJson(0);
-    try (EmbeddedCluster cluster = EmbeddedCluster.start(restored, 1)) {
-      assertRecordedContent(cluster);
-    }
+    return restored;
   }
 
   private void assertRecordedContent(EmbeddedCluster cluster) throws IOException {

@@ -5,7 +5,8 @@ package io.revmirror.client;
  * so it stays valid across reloads.
  *
  * <p>Rows are ordered by their index fields, then by key. A row with an array field occurs once for
- * each element that matches.
+ * each element that matches. A missing field after the first is null: it sorts last, and no value
+ * or bound matches it.
  */
 public final class Index<T> {
   private final Table<T> table;

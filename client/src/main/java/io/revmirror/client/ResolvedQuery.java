@@ -9,7 +9,9 @@ import io.revmirror.engine.model.IndexKeyBuilder;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.NullEncoding;
 import io.revmirror.protocol.ErrorCode;
+import java.util.Arrays;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +67,24 @@ record ResolvedQuery(int space, KeyRange range) {
             KeyRange.ofPrefix(prefix),
             bound ->
                 KeyRange.ofPrefix(Keys.concat(prefix, encodeFields(spec, values.length, bound))));
-    return new ResolvedQuery(index.id(), range);
+    return new ResolvedQuery(index.id(), excludeNulls(query, spec, values, range));
+  }
+
+  /**
+   * Ends {@code range} before the nulls of each field that the query constrains. It reaches them if
+   * the field has a bound, or equals {@code Long.MAX_VALUE}, whose encoding is a prefix of null.
+   */
+  private static KeyRange excludeNulls(
+      Query<?> query, IndexSpec spec, Object[] values, KeyRange range) {
+    boolean hasBound = query.lowerBound != null || query.upperBound != null;
+    int lastFieldIndex = hasBound ? values.length : values.length - 1;
+    if (lastFieldIndex < 1 || !(hasBound || values[lastFieldIndex].equals(Long.MAX_VALUE))) {
+      return range;
+    }
+    // The nulls of the last constrained field precede those of the fields before it.
+    byte[] prefix = encodeFields(spec, 0, Arrays.copyOf(values, lastFieldIndex));
+    byte[] firstNull = Keys.concat(prefix, NullEncoding.encodeNull(spec, lastFieldIndex));
+    return range.intersectWith(new KeyRange(range.from(), firstNull));
   }
 
   /** Applies the bounds and the cursor; {@code toEqualRange} gives the positions of one value. */

@@ -1,155 +1,181 @@
 package io.revmirror.engine.extract;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
+import com.fasterxml.jackson.core.JsonPointer;
+import io.revmirror.engine.model.FieldType;
+import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexField;
-import io.revmirror.engine.model.IndexKeyBuilder;
 import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.IndexUpgrade;
+import io.revmirror.engine.model.IndexUpgrade.Phase;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
+import io.revmirror.engine.model.NullEncoding;
+import io.revmirror.engine.model.StoredRow;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
-/** Computes the keys of the entries of one index that a row belongs to. Thread-safe. */
+/**
+ * Computes the keys of the entries of one index that a row belongs to, sorted and distinct. Rows
+ * must be under the index's prefix and come from a {@link RowParser} that includes the index.
+ * Thread-safe.
+ */
 public final class IndexKeyExtractor {
-  private final IndexSpec spec;
-  private final JsonFieldReader jsonReader;
+  /** Keeps a repaired row small enough for one commit of the default size to delete it. */
+  private static final int MAX_REPAIRED_BYTES = Limits.DEFAULT_MAX_COMMIT_BYTES / 2;
 
-  public IndexKeyExtractor(IndexSpec spec) {
-    this.spec = spec;
-    this.jsonReader = new JsonFieldReader(spec.fields());
+  private final IndexDefinition index;
+  private final IndexSpec spec;
+  private final List<FieldPath> paths = new ArrayList<>();
+
+  public IndexKeyExtractor(IndexDefinition index) {
+    this.index = index;
+    this.spec = index.spec();
+    for (int fieldIndex = 0; fieldIndex < spec.fields().size(); fieldIndex++) {
+      if (spec.fields().get(fieldIndex) instanceof IndexField.Json field) {
+        paths.add(new FieldPath(fieldIndex, field, JsonPointer.compile(field.pointer())));
+      }
+    }
+  }
+
+  public IndexDefinition getIndex() {
+    return index;
   }
 
   /**
-   * Returns the row's index keys, sorted and distinct: one for each combination of its field
-   * values. There is none if the key is outside the prefix or a field is missing or null.
+   * Returns the keys of a row that is being written or backfilled.
    *
    * @throws InvalidValueException if the index cannot interpret the row
    */
-  public List<byte[]> extractIndexKeys(byte[] key, byte[] value) {
-    return extractKeys(key, value, /* isAccepted= */ false);
+  public List<byte[]> extractNewKeys(ParsedRow row) {
+    boolean isLegacy = index.upgrade().phase() == Phase.PENDING;
+    return extractKeys(row, isLegacy ? IndexRules.LEGACY : IndexRules.CURRENT);
   }
 
-  /** A faster {@link #extractIndexKeys} for a row that it has accepted before. */
-  public List<byte[]> extractAcceptedIndexKeys(byte[] key, byte[] value) {
-    return extractKeys(key, value, /* isAccepted= */ true);
-  }
-
-  private List<byte[]> extractKeys(byte[] key, byte[] value, boolean isAccepted) {
-    if (!spec.coversKey(key)) {
-      return List.of();
+  /** Returns the keys under which the index holds a stored row. */
+  public List<byte[]> extractStoredKeys(ParsedRow row) {
+    IndexUpgrade upgrade = index.upgrade();
+    if (upgrade.phase() == Phase.PENDING || row.getRow().modRevision() > upgrade.startRevision()) {
+      return extractNewKeys(row);
+    }
+    if (upgrade.phase() == Phase.REPAIRING && !index.isBelowCursor(row.getRow().key())) {
+      return extractKeys(row, IndexRules.LEGACY);
     }
     try {
-      List<List<byte[]>> valuesByField = readFields(key, value, isAccepted);
-      if (valuesByField.contains(List.of())) {
-        return List.of();
-      }
-      List<byte[]> indexKeys = List.of(new byte[0]);
-      for (List<byte[]> fieldValues : valuesByField) {
-        indexKeys = appendField(indexKeys, sortDistinct(fieldValues), key.length);
+      return extractRepairedKeys(row);
+    } catch (InvalidValueException e) {
+      return extractKeys(row, IndexRules.LEGACY);
+    }
+  }
+
+  /**
+   * Returns the keys of a stored row once the upgrade has passed it.
+   *
+   * @throws InvalidValueException if the row violates the index, and so keeps its legacy entries
+   */
+  public List<byte[]> extractRepairedKeys(ParsedRow row) {
+    List<byte[]> indexKeys = extractKeys(row, IndexRules.CURRENT);
+    long memberBytes = KeyProduct.sumMemberBytes(indexKeys, row.getRow().key().length);
+    if (memberBytes > MAX_REPAIRED_BYTES
+        && row.getRow().modRevision() <= index.upgrade().startRevision()
+        && indexKeys.size() > extractKeys(row, IndexRules.LEGACY).size()) {
+      throw createFailure(
+          row,
+          new InvalidValueException("its index entries exceed " + MAX_REPAIRED_BYTES + " bytes"));
+    }
+    return indexKeys;
+  }
+
+  private List<byte[]> extractKeys(ParsedRow row, IndexRules rules) {
+    try {
+      List<byte[]> indexKeys = combineFields(row, readFields(row, rules), rules);
+      for (byte[] indexKey : indexKeys) {
+        if (indexKey.length > Limits.MAX_INDEX_KEY_BYTES) {
+          throw new InvalidValueException(
+              "an index key has "
+                  + indexKey.length
+                  + " bytes, limit "
+                  + Limits.MAX_INDEX_KEY_BYTES);
+        }
       }
       return indexKeys;
     } catch (InvalidValueException e) {
-      throw new InvalidValueException(
-          "index %s cannot interpret key %s: %s"
-              .formatted(spec.name(), Keys.toDisplayString(key), e.getMessage()),
-          e);
+      throw createFailure(row, e);
     }
   }
 
-  private List<List<byte[]>> readFields(byte[] key, byte[] value, boolean isAccepted) {
+  /** Returns the sorted, distinct, non-null values of each field. */
+  private List<List<byte[]>> readFields(ParsedRow parsed, IndexRules rules) {
+    StoredRow row = parsed.getRow();
     List<List<byte[]>> valuesByField = new ArrayList<>(spec.fields().size());
+    int pathIndex = 0;
     for (IndexField field : spec.fields()) {
-      List<byte[]> fieldValues = new ArrayList<>(1);
-      if (field instanceof IndexField.KeySegment segmentField) {
-        byte[] segment = findSegment(key, segmentField.segmentIndex());
-        if (segment != null) {
-          fieldValues.add(encodeSegment(segment, segmentField));
-        }
+      if (field instanceof IndexField.KeySegment segment) {
+        byte[] encoding = FieldEncoder.encodeSegment(row.key(), spec.keyPrefix().length, segment);
+        valuesByField.add(encoding == null ? List.of() : List.of(encoding));
+      } else {
+        valuesByField.add(paths.get(pathIndex++).readValues(row.value(), parsed.getRoot(), rules));
       }
-      valuesByField.add(fieldValues);
     }
-    jsonReader.collectValues(value, isAccepted, valuesByField);
     return valuesByField;
   }
 
-  private byte @Nullable [] findSegment(byte[] key, int segmentIndex) {
-    int start = spec.keyPrefix().length;
-    int currentIndex = 0;
-    for (int end = start; end <= key.length; end++) {
-      if (end == key.length || key[end] == '/') {
-        if (currentIndex++ == segmentIndex) {
-          return Arrays.copyOfRange(key, start, end);
-        }
-        start = end + 1;
+  private List<byte[]> combineFields(
+      ParsedRow row, List<List<byte[]>> valuesByField, IndexRules rules) {
+    if (valuesByField.size() == 1 && valuesByField.getFirst().size() == 1) {
+      return valuesByField.getFirst();
+    }
+    byte[] key = row.getRow().key();
+    boolean hasNull = valuesByField.contains(List.of());
+    if (rules == IndexRules.LEGACY || valuesByField.getFirst().isEmpty()) {
+      return hasNull ? List.of() : KeyProduct.multiplyFields(valuesByField, key.length);
+    }
+    checkReservedPrefixes(key, valuesByField);
+    if (hasSharedArray(row)) {
+      return new ElementJoin(spec, row.getRow()).buildKeys(row.getRoot(), paths, valuesByField);
+    }
+    for (int fieldIndex = 1; fieldIndex < valuesByField.size(); fieldIndex++) {
+      if (valuesByField.get(fieldIndex).isEmpty()) {
+        valuesByField.set(fieldIndex, List.of(NullEncoding.encodeNull(spec, fieldIndex)));
       }
     }
-    return null;
+    List<byte[]> indexKeys = KeyProduct.multiplyFields(valuesByField, key.length);
+    return hasNull ? indexKeys.stream().map(NullEncoding::terminateKey).toList() : indexKeys;
   }
 
-  private static byte[] encodeSegment(byte[] segment, IndexField.KeySegment field) {
-    IndexKeyBuilder builder = new IndexKeyBuilder();
-    return switch (field.type()) {
-      case STRING -> builder.appendUtf8(segment, 0, segment.length).build();
-      case INTEGER -> builder.appendInteger(parseInteger(segment, field)).build();
-      case BOOLEAN -> builder.appendBoolean(parseBoolean(segment, field)).build();
-    };
-  }
-
-  private static long parseInteger(byte[] segment, IndexField.KeySegment field) {
-    try {
-      return Long.parseLong(new String(segment, US_ASCII));
-    } catch (NumberFormatException e) {
-      throw new InvalidValueException(describeMismatch(segment, field, "a 64-bit integer"), e);
-    }
-  }
-
-  private static boolean parseBoolean(byte[] segment, IndexField.KeySegment field) {
-    return switch (new String(segment, US_ASCII)) {
-      case "true" -> true;
-      case "false" -> false;
-      default -> throw new InvalidValueException(describeMismatch(segment, field, "true or false"));
-    };
-  }
-
-  private static String describeMismatch(
-      byte[] segment, IndexField.KeySegment field, String expected) {
-    return "key segment %d is '%s', expected %s"
-        .formatted(field.segmentIndex(), Keys.toDisplayString(segment), expected);
-  }
-
-  private static List<byte[]> sortDistinct(List<byte[]> values) {
-    if (values.size() == 1) {
-      return values;
-    }
-    TreeSet<byte[]> distinct = new TreeSet<>(Keys.ORDER);
-    distinct.addAll(values);
-    return List.copyOf(distinct);
-  }
-
-  /** Returns the Cartesian product, which is sorted because field encodings are prefix-free. */
-  private static List<byte[]> appendField(
-      List<byte[]> prefixes, List<byte[]> fieldValues, int keyLength) {
-    List<byte[]> product = new ArrayList<>(fieldValues.size());
-    long memberBytes = 0;
-    for (byte[] prefix : prefixes) {
-      for (byte[] fieldValue : fieldValues) {
-        int length = prefix.length + fieldValue.length;
-        if (length > Limits.MAX_INDEX_KEY_BYTES) {
-          throw new InvalidValueException(
-              "an index key has " + length + " bytes, limit " + Limits.MAX_INDEX_KEY_BYTES);
+  private boolean hasSharedArray(ParsedRow row) {
+    List<JsonValue> arrays = new ArrayList<>();
+    for (FieldPath path : paths) {
+      JsonValue array = path.findTraversedArray(row.getRoot());
+      if (array != null) {
+        if (arrays.contains(array)) {
+          return true;
         }
-        memberBytes += length + keyLength;
-        if (memberBytes > Limits.MAX_COMMIT_BYTES) {
-          throw new InvalidValueException(
-              "its index entries exceed " + Limits.MAX_COMMIT_BYTES + " bytes");
-        }
-        product.add(prefix.length == 0 ? fieldValue : Keys.concat(prefix, fieldValue));
+        arrays.add(array);
       }
     }
-    return product;
+    return false;
+  }
+
+  private void checkReservedPrefixes(byte[] key, List<List<byte[]>> valuesByField) {
+    boolean isReserved =
+        spec.fields().getLast().type() == FieldType.INTEGER && NullEncoding.hasReservedPrefix(key);
+    for (int fieldIndex = 1; fieldIndex < valuesByField.size(); fieldIndex++) {
+      List<byte[]> values = valuesByField.get(fieldIndex);
+      isReserved |=
+          spec.fields().get(fieldIndex).type() == FieldType.STRING
+              && !values.isEmpty()
+              && NullEncoding.hasReservedPrefix(values.getLast());
+    }
+    if (isReserved) {
+      throw new InvalidValueException(
+          "the key or an indexed segment starts with eight 0xFF bytes, which are reserved for null");
+    }
+  }
+
+  private InvalidValueException createFailure(ParsedRow row, InvalidValueException cause) {
+    return new InvalidValueException(
+        "index %s cannot interpret key %s: %s"
+            .formatted(spec.name(), Keys.toDisplayString(row.getRow().key()), cause.getMessage()),
+        cause);
   }
 }

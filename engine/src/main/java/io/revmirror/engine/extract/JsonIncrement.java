@@ -12,8 +12,6 @@ import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Adds to an integer member of a JSON value and leaves every other byte unchanged. */
@@ -35,9 +33,7 @@ public final class JsonIncrement {
     byte[] document = value != null ? value : new byte[] {'{', '}'};
     try {
       JsonPointer path = compilePointer(pointer);
-      List<Edit> edits = new ArrayList<>(1);
-      StrictJson.parseDocument(document, parser -> edits.add(findEdit(parser, path, delta)));
-      Edit edit = edits.getFirst();
+      Edit edit = StrictJson.parseDocument(document, parser -> findEdit(parser, path, delta));
       return new ByteWriter(document.length + edit.text().length())
           .writeRaw(document, 0, edit.start())
           .writeRaw(edit.text().getBytes(UTF_8))
@@ -73,14 +69,14 @@ public final class JsonIncrement {
     }
     if (path.matches()) {
       if (token != JsonToken.VALUE_NUMBER_INT) {
-        throw StrictJson.createTypeError("the member", parser, "integer");
+        throw StrictJson.createTypeError("the member", token, "integer");
       }
       return replaceToken(parser, Long.toString(Math.addExact(parser.getLongValue(), delta)));
     }
     return switch (token) {
       case START_OBJECT -> findEditInObject(parser, path, delta);
       case START_ARRAY -> findEditInArray(parser, path, delta);
-      default -> throw StrictJson.createTypeError("the parent of " + path, parser, "object");
+      default -> throw StrictJson.createTypeError("the parent of " + path, token, "object");
     };
   }
 
@@ -97,7 +93,7 @@ public final class JsonIncrement {
         parser.skipChildren();
       }
     }
-    int end = getTokenOffset(parser);
+    int end = StrictJson.getTokenOffset(parser);
     return edit != null ? edit : new Edit(end, end, separator + formatNewMember(path, delta));
   }
 
@@ -118,12 +114,8 @@ public final class JsonIncrement {
   }
 
   private static Edit replaceToken(JsonParser parser, String text) throws IOException {
-    int start = getTokenOffset(parser);
+    int start = StrictJson.getTokenOffset(parser);
     return new Edit(start, start + parser.getTextLength(), text);
-  }
-
-  private static int getTokenOffset(JsonParser parser) {
-    return (int) parser.currentTokenLocation().getByteOffset();
   }
 
   private static String formatNewValue(JsonPointer path, long number) {

@@ -3,6 +3,7 @@ package io.revmirror.engine.extract;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import io.revmirror.engine.model.Limits;
@@ -25,22 +26,46 @@ final class StrictJson {
 
   /** Consumes the JSON value that starts at the parser's current token. */
   @FunctionalInterface
-  interface ValueReader {
-    void readValue(JsonParser parser) throws IOException;
+  interface ValueReader<T> {
+    T readValue(JsonParser parser) throws IOException;
   }
 
   private StrictJson() {}
 
-  static void parseDocument(byte[] document, ValueReader rootReader) {
-    try (JsonParser parser = FACTORY.createParser(document)) {
-      if (parser.nextToken() == null) {
-        throw new InvalidValueException("invalid JSON: the value is empty");
-      }
-      rootReader.readValue(parser);
-      if (parser.nextToken() != null) {
-        throw new InvalidValueException("invalid JSON: content follows the root value");
-      }
+  static <T> T parseDocument(byte[] document, ValueReader<T> rootReader) {
+    return runParser(
+        document,
+        0,
+        parser -> {
+          if (parser.nextToken() == null) {
+            throw new InvalidValueException("invalid JSON: the value is empty");
+          }
+          T result = rootReader.readValue(parser);
+          if (parser.nextToken() != null) {
+            throw new InvalidValueException("invalid JSON: content follows the root value");
+          }
+          return result;
+        });
+  }
 
+  /** Parses what {@code reader} consumes of the value at {@code offset} in a valid document. */
+  static <T> T parseFragment(byte[] document, int offset, ValueReader<T> reader) {
+    return runParser(
+        document,
+        offset,
+        parser -> {
+          parser.disable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION).nextToken();
+          return reader.readValue(parser);
+        });
+  }
+
+  static int getTokenOffset(JsonParser parser) {
+    return (int) parser.currentTokenLocation().getByteOffset();
+  }
+
+  private static <T> T runParser(byte[] document, int offset, ValueReader<T> reader) {
+    try (JsonParser parser = FACTORY.createParser(document, offset, document.length - offset)) {
+      return reader.readValue(parser);
     } catch (JsonProcessingException e) {
       throw new InvalidValueException("invalid JSON: " + e.getOriginalMessage(), e);
     } catch (IOException e) {
@@ -48,19 +73,9 @@ final class StrictJson {
     }
   }
 
-  /** Parses only what {@code rootReader} consumes of a document that was accepted before. */
-  static void parseAcceptedDocument(byte[] document, ValueReader rootReader) {
-    try (JsonParser parser = FACTORY.createParser(document)) {
-      parser.disable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION).nextToken();
-      rootReader.readValue(parser);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  static InvalidValueException createTypeError(String pointer, JsonParser parser, String expected) {
+  static InvalidValueException createTypeError(String pointer, JsonToken token, String expected) {
     String actual =
-        switch (parser.currentToken()) {
+        switch (token) {
           case START_OBJECT -> "object";
           case START_ARRAY -> "array";
           case VALUE_STRING -> "string";

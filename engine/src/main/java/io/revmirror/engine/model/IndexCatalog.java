@@ -29,7 +29,23 @@ public record IndexCatalog(List<IndexDefinition> definitions, int nextIndexId) {
     writer.writeList(definitions, IndexDefinition::writeTo).writeVarInt(nextIndexId);
   }
 
-  public @Nullable IndexDefinition findById(int indexId) {
+  /** Reads the result of {@link #writeTreesTo}. */
+  public static IndexCatalog readTreesFrom(ByteReader reader) {
+    List<IndexDefinition> trees =
+        reader.readList(2 * Limits.MAX_INDEX_COUNT, IndexDefinition::readFrom);
+    return new IndexCatalog(
+        trees.stream().filter(tree -> !IndexTrees.isNullTreeId(tree.id())).toList(),
+        reader.readVarInt());
+  }
+
+  /** Writes the catalog of a snapshot, in which each null tree has a definition too. */
+  public void writeTreesTo(ByteWriter writer) {
+    new IndexCatalog(IndexTrees.describeTrees(this), nextIndexId).writeTo(writer);
+  }
+
+  /** Returns the index that {@code id}, which may be any of {@link IndexTrees}, refers to. */
+  public @Nullable IndexDefinition findById(int id) {
+    int indexId = IndexTrees.getIndexId(id);
     for (IndexDefinition definition : definitions) {
       if (definition.id() == indexId) {
         return definition;
@@ -49,6 +65,9 @@ public record IndexCatalog(List<IndexDefinition> definitions, int nextIndexId) {
 
   /** Returns a catalog in which {@code definition} is added, or replaces the one with its id. */
   public IndexCatalog withIndex(IndexDefinition definition) {
+    if (IndexTrees.isNullTreeId(definition.id())) {
+      return this; // The definition of its index implies a null tree.
+    }
     List<IndexDefinition> updated = new ArrayList<>(withoutIndex(definition.id()).definitions);
     updated.add(definition);
     updated.sort(Comparator.comparingInt(IndexDefinition::id));

@@ -9,36 +9,81 @@ import java.util.Objects;
  * An index as replicated state.
  *
  * @param id positive and never reused
- * @param backfillCursor while BUILDING, the smallest key that the backfill has not yet covered
+ * @param backfillCursor during a build or an upgrade, the smallest key that the backfill has not
+ *     yet covered
  * @param failure when FAILED, the row and the cause; otherwise empty
  */
 public record IndexDefinition(
-    int id, IndexSpec spec, IndexState state, byte[] backfillCursor, String failure) {
+    int id,
+    IndexSpec spec,
+    IndexState state,
+    byte[] backfillCursor,
+    String failure,
+    IndexUpgrade upgrade) {
+  /** Stored as the failure of a building index whose cursor field also holds {@code upgrade}. */
+  private static final String BUILD_MARKER = "format 2";
 
   public static IndexDefinition ofBuilding(int id, IndexSpec spec, byte[] backfillCursor) {
-    return new IndexDefinition(id, spec, IndexState.BUILDING, backfillCursor, "");
+    return new IndexDefinition(
+        id, spec, IndexState.BUILDING, backfillCursor, "", IndexUpgrade.NONE);
   }
 
   public static IndexDefinition ofReady(int id, IndexSpec spec) {
-    return new IndexDefinition(id, spec, IndexState.READY, new byte[0], "");
+    return new IndexDefinition(id, spec, IndexState.READY, new byte[0], "", IndexUpgrade.NONE);
   }
 
   public static IndexDefinition ofFailed(int id, IndexSpec spec, String failure) {
-    return new IndexDefinition(id, spec, IndexState.FAILED, new byte[0], failure);
+    return new IndexDefinition(
+        id, spec, IndexState.FAILED, new byte[0], failure, IndexUpgrade.PENDING);
   }
 
   public static IndexDefinition readFrom(ByteReader reader) {
-    return new IndexDefinition(
-        reader.readVarInt(),
-        IndexSpec.readFrom(reader),
-        reader.readEnum(IndexState.values()),
-        reader.readBytes(),
-        reader.readString());
+    int id = reader.readVarInt();
+    IndexSpec spec = IndexSpec.readFrom(reader);
+    IndexState state = reader.readEnum(IndexState.values());
+    byte[] cursorField = reader.readBytes();
+    String failure = reader.readString();
+    boolean hasUpgrade =
+        switch (state) {
+          case BUILDING -> failure.equals(BUILD_MARKER);
+          case READY -> cursorField.length > 0;
+          case FAILED -> false;
+        };
+    if (!hasUpgrade) {
+      return new IndexDefinition(id, spec, state, cursorField, failure, IndexUpgrade.PENDING);
+    }
+    ByteReader progress = new ByteReader(cursorField);
+    IndexUpgrade upgrade = IndexUpgrade.readFrom(progress);
+    return new IndexDefinition(id, spec, state, progress.readBytes(), "", upgrade);
   }
 
+  /** Nests {@code upgrade} in the cursor field, which a 0.2.0 mirror stores without reading it. */
   public void writeTo(ByteWriter writer) {
     spec.writeTo(writer.writeVarInt(id));
-    writer.writeEnum(state).writeBytes(backfillCursor).writeString(failure);
+    writer.writeEnum(state);
+    if (upgrade.phase() == IndexUpgrade.Phase.PENDING) {
+      writer.writeBytes(backfillCursor).writeString(failure);
+    } else {
+      writer.writeBytes(upgrade.writeTo(new ByteWriter()).writeBytes(backfillCursor).toByteArray());
+      writer.writeString(isReady() ? "" : BUILD_MARKER);
+    }
+  }
+
+  public IndexDefinition withProgress(byte[] newCursor, IndexUpgrade newUpgrade) {
+    return new IndexDefinition(id, spec, state, newCursor, failure, newUpgrade);
+  }
+
+  public IndexDefinition withUpgrade(IndexUpgrade newUpgrade) {
+    return withProgress(backfillCursor, newUpgrade);
+  }
+
+  /** Returns whether the index holds the members of the row at {@code key}, under its prefix. */
+  public boolean hasIndexed(byte[] key) {
+    return isReady() || (state == IndexState.BUILDING && isBelowCursor(key));
+  }
+
+  public boolean isBelowCursor(byte[] key) {
+    return Keys.ORDER.compare(key, backfillCursor) < 0;
   }
 
   public boolean isReady() {
@@ -52,7 +97,8 @@ public record IndexDefinition(
         && spec.equals(definition.spec)
         && state == definition.state
         && Arrays.equals(backfillCursor, definition.backfillCursor)
-        && failure.equals(definition.failure);
+        && failure.equals(definition.failure)
+        && upgrade.equals(definition.upgrade);
   }
 
   @Override

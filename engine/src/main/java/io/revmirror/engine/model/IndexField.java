@@ -36,7 +36,8 @@ public sealed interface IndexField {
   }
 
   /**
-   * A member of the JSON value. An array there gives one index entry for each distinct element.
+   * A member of the JSON value. An array there, or on the way there, gives one index entry for each
+   * distinct value in its elements. A numeric segment selects one element.
    *
    * @param pointer an RFC 6901 JSON Pointer, such as {@code /owner}
    */

@@ -6,6 +6,7 @@ import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes field values so that byte order equals value order.
@@ -17,6 +18,7 @@ import java.util.List;
  *   <li>String: UTF-8 with each 0x00 written as 0x00 0xFF, then the terminator 0x00 0x01.
  *   <li>Integer: eight big-endian bytes with the sign bit inverted.
  *   <li>Boolean: 0x00 or 0x01.
+ *   <li>Null: see {@link NullEncoding}.
  * </ul>
  */
 public final class IndexKeyBuilder {
@@ -58,21 +60,27 @@ public final class IndexKeyBuilder {
     return writer.toByteArray();
   }
 
-  /** Returns the String, Long and Boolean field values at the start of an index key or position. */
-  public static List<Object> decodeValues(IndexSpec spec, byte[] position) {
-    return readValues(spec, new ByteReader(position));
+  /** Returns the String, Long, Boolean and null values at the start of an index key or position. */
+  public static List<@Nullable Object> decodeValues(IndexSpec spec, byte[] position) {
+    return readValues(spec, position, new ByteReader(position));
   }
 
   /** Returns the length of the index key at the start of {@code position}; the row key follows. */
   public static int getIndexKeyLength(IndexSpec spec, byte[] position) {
     ByteReader reader = new ByteReader(position);
-    readValues(spec, reader);
-    return reader.getPosition();
+    boolean hasTerminator =
+        readValues(spec, position, reader).contains(null) && reader.hasRemaining();
+    return reader.getPosition() + (hasTerminator ? 1 : 0);
   }
 
-  private static List<Object> readValues(IndexSpec spec, ByteReader reader) {
-    List<Object> values = new ArrayList<>();
+  private static List<@Nullable Object> readValues(
+      IndexSpec spec, byte[] position, ByteReader reader) {
+    List<@Nullable Object> values = new ArrayList<>();
     for (IndexField field : spec.fields()) {
+      if (NullEncoding.skipNull(spec, values.size(), position, reader)) {
+        values.add(null);
+        continue;
+      }
       values.add(
           switch (field.type()) {
             case STRING -> readString(reader);

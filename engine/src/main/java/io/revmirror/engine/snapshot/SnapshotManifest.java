@@ -52,7 +52,7 @@ public record SnapshotManifest(
             reader.readLong(),
             reader.readLong(),
             reader.readLong(),
-            IndexCatalog.readFrom(reader),
+            IndexCatalog.readTreesFrom(reader),
             reader.readList(ChunkDescriptor::readFrom),
             reader.readBytes());
     reader.requireEnd();
@@ -63,7 +63,7 @@ public record SnapshotManifest(
     ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION).writeInt(0);
     int bodyOffset = writer.getSize();
     writer.writeUuid(clusterId).writeLong(revision).writeLong(historyHash).writeLong(digest);
-    catalog.writeTo(writer);
+    catalog.writeTreesTo(writer);
     writer.writeList(chunks, ChunkDescriptor::writeTo).writeBytes(attachment);
     int checksum = computeChecksum(writer.getBuffer(), bodyOffset, writer.getSize());
     writer.setInt(bodyOffset - Integer.BYTES, checksum);

@@ -4,6 +4,7 @@ import io.revmirror.engine.EngineView;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.codec.Sha256;
 import io.revmirror.engine.memory.ResourceGuard;
+import io.revmirror.engine.model.IndexTrees;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.snapshot.ChunkCodec.Compressor;
 import io.revmirror.engine.store.StateExporter;
@@ -47,7 +48,8 @@ public final class SnapshotWriter implements AutoCloseable {
     this.targetChunkBytes = targetChunkBytes;
     exporter = new StateExporter(view);
     exporterGuard = new ResourceGuard("snapshot writer", exporter::freeMemory);
-    view.getCatalog().definitions().forEach(definition -> remainingSpaces.add(definition.id()));
+    IndexTrees.describeTrees(view.getCatalog())
+        .forEach(definition -> remainingSpaces.add(definition.id()));
   }
 
   /** Delimits the next chunk, or returns null after the last. */

@@ -5,16 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.revmirror.engine.model.FieldType;
+import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexKeyBuilder;
 import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.IndexUpgrade;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
+import io.revmirror.engine.model.StoredRow;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class IndexKeyExtractorTest {
@@ -44,15 +49,15 @@ class IndexKeyExtractorTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"{}", "{\"owner\":null}", "{\"owner\":[]}", "{\"x\":{\"owner\":1}}", "7"})
+  @ValueSource(
+      strings = {"{}", "{\"owner\":null}", "{\"owner\":[]}", "{\"x\":{\"owner\":1}}", "null"})
   void missingOrNullFieldGivesNoEntry(String value) {
     assertThat(extractValues(BY_OWNER, "d/1", value)).isEmpty();
   }
 
   @Test
-  void valuesAreOpaqueOutsideThePrefixAndForKeySegmentIndexes() {
+  void valuesAreOpaqueForKeySegmentIndexes() {
     IndexSpec bySegment = IndexSpec.of("s", "d/", IndexField.ofKeySegment(1, FieldType.STRING));
-    assertThat(extractValues(BY_OWNER, "e/1", "not JSON")).isEmpty();
     assertThat(extractValues(bySegment, "d/a/b/c", "not JSON")).containsExactly(List.of("b"));
     assertThat(extractValues(bySegment, "d/a", "not JSON")).isEmpty();
   }
@@ -68,6 +73,8 @@ class IndexKeyExtractorTest {
           {"owner":"a"} {}                | content follows
           {"owner":"a","owner":"b"}       | Duplicate
           {"owner":"a","x":{"y":1,"y":1}} | Duplicate
+          7                               | the value has type integer, expected object
+          [{"owner":"a"},"b"]             | the value has type string
           {"owner":7}                     | /owner has type integer, expected string
           {"owner":{}}                    | /owner has type object
           {"owner":[["a"]]}               | /owner has type array
@@ -82,8 +89,7 @@ class IndexKeyExtractorTest {
   @Test
   void rejectsOtherEncodingsThanUtf8() {
     byte[] value = "{\"owner\":\"a\"}".getBytes(UTF_16BE);
-    IndexKeyExtractor extractor = new IndexKeyExtractor(BY_OWNER);
-    assertThatThrownBy(() -> extractor.extractIndexKeys(Keys.fromString("d/1"), value))
+    assertThatThrownBy(() -> extractKeys(BY_OWNER, Keys.fromString("d/1"), value))
         .isInstanceOf(InvalidValueException.class);
   }
 
@@ -105,13 +111,119 @@ class IndexKeyExtractorTest {
         .hasMessageContaining("index entries exceed");
   }
 
-  private static List<List<Object>> extractValues(IndexSpec spec, String key, String value) {
-    List<byte[]> indexKeys =
-        new IndexKeyExtractor(spec).extractIndexKeys(Keys.fromString(key), Keys.fromString(value));
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          /a /b        | {"a":1}                                   | [[1, null]]
+          /a /b        | {"a":1,"b":null}                          | [[1, null]]
+          /a /b        | {"a":[2,1],"b":[]}                        | [[1, null], [2, null]]
+          /a /b        | {"a":1,"b":[null]}                        | [[1, null]]
+          /a /b        | {"b":1}                                   | []
+          /a /b/c /d   | {"a":1,"b":null,"d":2}                    | [[1, null, 2]]
+          /a           | [{"a":1},{"a":[2]}]                       | [[1], [2]]
+          /a/b         | {"a":[{"b":2},null,{},{"b":[1,2]}]}       | [[1], [2]]
+          /a/b/c       | {"a":[[{"b":[{"c":1}]}],{"b":{"c":2}}]}   | [[1], [2]]
+          /a/b/1       | {"a":[{"b":[1,2]},{"b":[3]},{"b":{"1":4}}]} | [[2], [4]]
+          /a /b/1      | {"a":1,"b":[2]}                           | [[1, null]]
+          /a/01        | {"a":[{"01":1},{"01":2}]}                 | [[1], [2]]
+          /a /b/c      | {"a":1,"b":[{"c":2},{}]}                  | [[1, 2]]
+          /a /b/c /b/d | {"a":1,"b":[{},{}]}                       | [[1, null, null]]
+          /a/b /a/c    | {"a":[{"b":1,"c":2},{"b":3,"c":4}]}       | [[1, 2], [3, 4]]
+          /a/b /a/c    | {"a":[{"b":1},{"c":2},{"b":1}]}           | [[1, null]]
+          /a/b /d /a/c | {"a":[{"b":1,"c":[2,3]},{"b":4}],"d":5}   | [[1, 5, 2], [1, 5, 3], [4, 5, null]]
+          /a/b /c/b    | {"a":[{"b":1},{"b":2}],"c":[{"b":3}]}     | [[1, 3], [2, 3]]
+          /a/b /a/0/c  | {"a":[{"b":1,"c":2},{"b":3,"c":4}]}       | [[1, 2], [3, 2]]
+          /a/b/c /a/b/d | {"a":[{"b":[{"c":1,"d":2},{"c":3,"d":4}]}]} | [[1, 2], [3, 4]]
+          """)
+  void indexesTheEntriesThatTheLegacyRulesOmit(String pointers, String value, String expected) {
+    IndexSpec spec = createIntegerSpec(pointers);
+    IndexDefinition legacy = IndexDefinition.ofReady(1, spec).withUpgrade(IndexUpgrade.PENDING);
+    StoredRow row = new StoredRow(Keys.fromString("d/1"), Keys.fromString(value), 2, 2, 1);
+
+    assertThat(extractValues(spec, "d/1", value)).hasToString(expected);
     assertThat(
-            new IndexKeyExtractor(spec)
-                .extractAcceptedIndexKeys(Keys.fromString(key), Keys.fromString(value)))
+            new IndexKeyExtractor(legacy)
+                .extractNewKeys(new RowParser(List.of(spec)).openNewRow(row)))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void missingLaterFieldOfEveryTypeIsNull(FieldType type) {
+    IndexSpec spec =
+        IndexSpec.of(
+            "sparse",
+            "d/",
+            IndexField.ofKeySegment(0, FieldType.STRING),
+            IndexField.ofKeySegment(1, type),
+            IndexField.ofJson("/a/b", type),
+            IndexField.ofJson("/a/c"));
+
+    assertThat(extractValues(spec, "d/x", "{}")).hasToString("[[x, null, null, null]]");
+    assertThat(extractValues(spec, "d/x", "{\"a\":[{\"c\":\"\\u00e9\"}, { \"c\" : \"ö\"}]}"))
+        .hasToString("[[x, null, null, é], [x, null, null, ö]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          /a/b    | {"a":"x"}                 | /a has type string, expected object or array for /a/b
+          /a/0    | {"a":1}                   | /a has type integer
+          /c /a/b | {"a":[{"b":1},true]}      | /a has type boolean
+          /a/b    | {"a":[{"b":"1"}]}         | /a/b has type string, expected integer
+          /a      | {"a":9223372036854775808} | /a is out of range
+          """)
+  void rejectsWhatAPathCannotInterpret(String pointers, String value, String expectedCause) {
+    assertThatThrownBy(() -> extractValues(createIntegerSpec(pointers), "d/1", value))
+        .isInstanceOf(InvalidValueException.class)
+        .hasMessageContaining(expectedCause);
+  }
+
+  @Test
+  void refusesAProductWithinOneElementBeforeBuildingIt() {
+    String numbers = IntStream.range(0, 30_000).boxed().toList().toString();
+    String value = "{\"a\":[{\"b\":%s,\"c\":%s,\"d\":%s}]}".formatted(numbers, numbers, numbers);
+
+    assertThatThrownBy(() -> extractValues(createIntegerSpec("/a/b /a/c /a/d"), "d/1", value))
+        .hasMessageContaining("index entries exceed");
+  }
+
+  @Test
+  void rejectsAKeyThatWouldSortAmongNulls() {
+    IndexSpec spec = createIntegerSpec("/a /b");
+    byte[] key = {-1, -1, -1, -1, -1, -1, -1, -1, 1};
+
+    assertThatThrownBy(() -> extractKeys(spec, key, Keys.fromString("{\"a\":1}")))
+        .hasMessageContaining("reserved for null");
+  }
+
+  private static IndexSpec createIntegerSpec(String pointers) {
+    return IndexSpec.of(
+        "integers",
+        "",
+        Stream.of(pointers.split(" ", -1))
+            .map(pointer -> IndexField.ofJson(pointer, FieldType.INTEGER))
+            .toArray(IndexField[]::new));
+  }
+
+  private static List<List<Object>> extractValues(IndexSpec spec, String key, String value) {
+    return extractKeys(spec, Keys.fromString(key), Keys.fromString(value)).stream()
+        .map(bytes -> IndexKeyBuilder.decodeValues(spec, bytes))
+        .toList();
+  }
+
+  /** Also checks that the stored row, parsed for two indexes at once, has the same keys. */
+  private static List<byte[]> extractKeys(IndexSpec spec, byte[] key, byte[] value) {
+    IndexKeyExtractor extractor = new IndexKeyExtractor(IndexDefinition.ofReady(1, spec));
+    StoredRow row = new StoredRow(key, value, 2, 2, 1);
+    List<byte[]> indexKeys = extractor.extractNewKeys(new RowParser(List.of(spec)).openNewRow(row));
+    assertThat(
+            extractor.extractStoredKeys(new RowParser(List.of(spec, BY_OWNER)).openIndexedRow(row)))
         .containsExactlyElementsOf(indexKeys);
-    return indexKeys.stream().map(bytes -> IndexKeyBuilder.decodeValues(spec, bytes)).toList();
+    return indexKeys;
   }
 }

@@ -43,6 +43,20 @@ public record CommitRequest(
         reader.readBoolean());
   }
 
+  public CommitRequest withGuards(List<Guard> newGuards) {
+    return new CommitRequest(
+        transactionId,
+        acknowledgedSequence,
+        unresolvedSequences,
+        readRevision,
+        readKeys,
+        readRanges,
+        newGuards,
+        writes,
+        grantToken,
+        allowsDelayedReply);
+  }
+
   @Override
   public void writeTo(ByteWriter writer) {
     transactionId.writeTo(writer);

@@ -1,11 +1,8 @@
 package io.revmirror.server.admin;
 
 import io.revmirror.engine.EngineView;
-import io.revmirror.engine.model.IndexDefinition;
-import io.revmirror.engine.model.KeyRange;
 import io.revmirror.protocol.admin.CommitLatency;
 import io.revmirror.protocol.admin.FollowerProgress;
-import io.revmirror.protocol.admin.IndexStatus;
 import io.revmirror.protocol.admin.LogStatus;
 import io.revmirror.protocol.admin.MirrorStatus;
 import io.revmirror.protocol.admin.NodeRole;
@@ -16,6 +13,7 @@ import io.revmirror.raft.model.DiskState;
 import io.revmirror.raft.model.LogPosition;
 import io.revmirror.raft.model.Membership;
 import io.revmirror.server.consensus.RaftDriver;
+import io.revmirror.server.index.IndexStatuses;
 import io.revmirror.server.log.LogIndex;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,7 +74,7 @@ final class StatusReporter {
             .toList(),
         mirrorSupplier.get(),
         view.getCatalog().definitions().stream()
-            .map(index -> createIndexStatus(view, index))
+            .map(index -> IndexStatuses.createStatus(view, index))
             .toList(),
         driver.getLeadership().hasPipeline()
             ? driver.getLeadership().requirePipeline().getHotEntries()
@@ -104,21 +102,6 @@ final class StatusReporter {
         driver.getStorage().getDiskBytes(),
         driver.getStorage().getSnapshotService().getServedBytes(),
         driver.getReplica().getDigestMonitor().getDivergentNodeIds());
-  }
-
-  private static IndexStatus createIndexStatus(EngineView view, IndexDefinition index) {
-    KeyRange coveredRange = KeyRange.ofPrefix(index.spec().keyPrefix());
-    long coveredRowCount = view.countRows(coveredRange);
-    long indexedRowCount =
-        switch (index.state()) {
-          case BUILDING ->
-              view.countRows(
-                  coveredRange.intersectWith(new KeyRange(new byte[0], index.backfillCursor())));
-          case READY -> coveredRowCount;
-          case FAILED -> 0;
-        };
-    return new IndexStatus(
-        index.spec().name(), index.state(), indexedRowCount, coveredRowCount, index.failure());
   }
 
   private String describeWait(RaftStatus raft) {

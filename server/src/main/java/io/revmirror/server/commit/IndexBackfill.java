@@ -3,16 +3,14 @@ package io.revmirror.server.commit;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.engine.model.IndexDefinition;
-import io.revmirror.engine.model.IndexState;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.server.batch.Batcher;
 import io.revmirror.server.validation.BackfillStep;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.PendingState;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Drives the building indexes, oldest first.
+ * Drives the builds and upgrades of indexes.
  *
  * <p>Liveness: a build gets as many paced bytes as all clients' large commits together, and is
  * charged less for a row than any write is. Its cursor therefore advances faster than bulk jobs add
@@ -36,7 +34,7 @@ public final class IndexBackfill {
   }
 
   public boolean hasWork() {
-    return findBuildingIndex() != null;
+    return pending.findIndexToBackfill() != null;
   }
 
   /** Returns whether a step must precede the next large commit of a client. */
@@ -53,20 +51,11 @@ public final class IndexBackfill {
    * Adds the next step to the open batch and returns its cost in bytes. Requires {@link #hasWork}.
    */
   public long executeStep() {
-    IndexDefinition index = requireNonNull(findBuildingIndex());
+    IndexDefinition index = requireNonNull(pending.findIndexToBackfill());
     ChangeSet changes =
         pending.readState(() -> new BackfillStep(pending, index, maxCommitBytes).buildChangeSet());
     batcher.addCommit(TransactionId.NONE, changes);
     creditBytes = Math.max(0, creditBytes - STEP_COST_BYTES);
     return STEP_COST_BYTES;
-  }
-
-  private @Nullable IndexDefinition findBuildingIndex() {
-    for (IndexDefinition index : pending.getCatalog().definitions()) {
-      if (index.state() == IndexState.BUILDING) {
-        return index;
-      }
-    }
-    return null;
   }
 }

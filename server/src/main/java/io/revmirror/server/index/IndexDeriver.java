@@ -2,76 +2,92 @@ package io.revmirror.server.index;
 
 import io.revmirror.engine.extract.IndexKeyExtractor;
 import io.revmirror.engine.extract.InvalidValueException;
+import io.revmirror.engine.extract.ParsedRow;
+import io.revmirror.engine.extract.RowParser;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.IndexState;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Derives the members of one index from rows.
+ * Derives the member changes of all indexes from a row change, parsing each value at most once.
+ * Thread-safe.
  *
- * <p>Invariant: at every revision an index holds exactly the members of its <em>indexed</em> rows.
- * Those are all rows under its prefix if it is ready, the rows below the backfill cursor if it is
- * building, and none if it has failed. A write can therefore compute the members to remove from the
- * row's old value alone.
+ * <p>Invariant: at every revision an index holds exactly the {@linkplain
+ * IndexKeyExtractor#extractStoredKeys stored keys} of the rows that it {@linkplain
+ * IndexDefinition#hasIndexed has indexed}. A write can therefore compute the members to remove from
+ * the definition and the old row alone.
  */
 public final class IndexDeriver {
-  private final IndexDefinition index;
-  private final IndexKeyExtractor extractor;
+  /** The indexes that cover every key with {@code keyPrefix}. */
+  private record IndexGroup(
+      byte[] keyPrefix, List<IndexKeyExtractor> extractors, RowParser parser) {}
 
-  public IndexDeriver(IndexDefinition index) {
-    this.index = index;
-    this.extractor = new IndexKeyExtractor(index.spec());
-  }
+  /** Descending by prefix, so the first group that matches a key has all of its indexes. */
+  private final List<IndexGroup> groups = new ArrayList<>();
 
-  public static List<IndexDeriver> createDerivers(IndexCatalog catalog) {
-    return catalog.definitions().stream().map(IndexDeriver::new).toList();
-  }
-
-  /** Returns the sorted index keys of {@code row}, whether or not it is indexed yet. */
-  public List<byte[]> extractIndexKeys(@Nullable StoredRow row) {
-    return row == null ? List.of() : extractor.extractIndexKeys(row.key(), row.value());
+  public IndexDeriver(IndexCatalog catalog) {
+    List<IndexKeyExtractor> extractors = new ArrayList<>();
+    Set<byte[]> keyPrefixes = new TreeSet<>(Keys.ORDER.reversed());
+    for (IndexDefinition index : catalog.definitions()) {
+      if (index.state() != IndexState.FAILED) {
+        extractors.add(new IndexKeyExtractor(index));
+        keyPrefixes.add(index.spec().keyPrefix());
+      }
+    }
+    for (byte[] keyPrefix : keyPrefixes) {
+      List<IndexKeyExtractor> covering =
+          extractors.stream()
+              .filter(extractor -> extractor.getIndex().spec().coversKey(keyPrefix))
+              .toList();
+      List<IndexSpec> specs =
+          covering.stream().map(extractor -> extractor.getIndex().spec()).toList();
+      groups.add(new IndexGroup(keyPrefix, covering, new RowParser(specs)));
+    }
   }
 
   /**
    * Emits the member changes for replacing {@code oldRow} with {@code newRow}, where null is an
    * absent row. An entry that both rows belong to does not change.
    *
-   * @throws InvalidValueException if the index cannot interpret {@code newRow}, even if the
-   *     backfill has yet to reach it
+   * @throws InvalidValueException if an index cannot interpret {@code newRow}, even if its backfill
+   *     has yet to reach the key
    */
   public void deriveChanges(
       byte[] key,
       @Nullable StoredRow oldRow,
       @Nullable StoredRow newRow,
       Consumer<MemberChange> sink) {
-    if (!index.spec().coversKey(key) || index.state() == IndexState.FAILED) {
+    IndexGroup group = findGroup(key);
+    if (group == null) {
       return;
     }
-    List<byte[]> newKeys = extractIndexKeys(newRow);
-    if (isIndexed(key)) {
-      List<byte[]> oldKeys =
-          oldRow == null ? List.of() : extractor.extractAcceptedIndexKeys(key, oldRow.value());
-      emitDifference(oldKeys, newKeys, key, -1, sink);
-      emitDifference(newKeys, oldKeys, key, 1, sink);
+    ParsedRow oldParsed = oldRow == null ? null : group.parser().openIndexedRow(oldRow);
+    ParsedRow newParsed = newRow == null ? null : group.parser().openNewRow(newRow);
+    for (IndexKeyExtractor extractor : group.extractors()) {
+      IndexDefinition index = extractor.getIndex();
+      List<byte[]> newKeys = newParsed == null ? List.of() : extractor.extractNewKeys(newParsed);
+      if (index.hasIndexed(key)) {
+        List<byte[]> oldKeys =
+            oldParsed == null ? List.of() : extractor.extractStoredKeys(oldParsed);
+        emitDifference(index, oldKeys, newKeys, key, -1, sink);
+        emitDifference(index, newKeys, oldKeys, key, 1, sink);
+      }
     }
   }
 
-  /** Returns whether a row under the index's prefix is indexed. */
-  boolean isIndexed(byte[] key) {
-    return switch (index.state()) {
-      case READY -> true;
-      case BUILDING -> Keys.ORDER.compare(key, index.backfillCursor()) < 0;
-      case FAILED -> false;
-    };
-  }
-
-  private void emitDifference(
+  /** Emits a change for each of {@code indexKeys} that the sorted {@code excludedKeys} lack. */
+  public static void emitDifference(
+      IndexDefinition index,
       List<byte[]> indexKeys,
       List<byte[]> excludedKeys,
       byte[] key,
@@ -82,5 +98,14 @@ public final class IndexDeriver {
         sink.accept(new MemberChange(index, indexKey, key, delta));
       }
     }
+  }
+
+  private @Nullable IndexGroup findGroup(byte[] key) {
+    for (IndexGroup group : groups) {
+      if (Keys.hasPrefix(key, group.keyPrefix())) {
+        return group;
+      }
+    }
+    return null;
   }
 }

@@ -1,7 +1,9 @@
 package io.revmirror.server.index;
 
 import io.revmirror.engine.EngineView;
+import io.revmirror.engine.extract.IndexKeyExtractor;
 import io.revmirror.engine.extract.InvalidValueException;
+import io.revmirror.engine.extract.RowParser;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexKeyBuilder;
 import io.revmirror.engine.model.KeyRange;
@@ -16,14 +18,16 @@ public final class IndexVerifier {
 
   private final EngineView view;
   private final IndexDefinition index;
-  private final IndexDeriver deriver;
+  private final RowParser parser;
+  private final IndexKeyExtractor extractor;
   private final List<String> mismatches = new ArrayList<>();
   private long expectedMemberCount;
 
   private IndexVerifier(EngineView view, IndexDefinition index) {
     this.view = view;
     this.index = index;
-    this.deriver = new IndexDeriver(index);
+    this.parser = new RowParser(List.of(index.spec()));
+    this.extractor = new IndexKeyExtractor(index);
   }
 
   /** Describes the first mismatches of each index. Reads all rows, so run it on a worker thread. */
@@ -45,11 +49,11 @@ public final class IndexVerifier {
   }
 
   private boolean verifyRow(StoredRow row) {
-    if (!deriver.isIndexed(row.key())) {
+    if (!index.hasIndexed(row.key())) {
       return false;
     }
     try {
-      for (byte[] indexKey : deriver.extractIndexKeys(row)) {
+      for (byte[] indexKey : extractor.extractStoredKeys(parser.openNewRow(row))) {
         expectedMemberCount++;
         if (view.countIndex(index.id(), KeyRange.ofKey(Keys.concat(indexKey, row.key()))) != 1) {
           mismatches.add(

@@ -60,7 +60,11 @@ final class ClientConnection {
     views = new ConnectionViews(store, connection);
   }
 
-  void handleRequest(long requestId, Message request) {
+  void handleRequest(long requestId, Message received) {
+    Message request =
+        connection.usesPreviousVersion()
+            ? PreviousVersionRequests.excludeNulls(received)
+            : received;
     Failure denial = accessPolicy.checkRequest(request);
     if (denial != null) {
       connection.send(requestId, denial);

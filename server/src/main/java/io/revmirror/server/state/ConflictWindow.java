@@ -6,6 +6,7 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.IndexTrees;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import java.util.Arrays;
@@ -115,7 +116,7 @@ public final class ConflictWindow {
   }
 
   private void recordChange(ChangeCursor cursor, int hashedLength) {
-    int space = cursor.getIndexId();
+    int space = IndexTrees.getIndexId(cursor.getIndexId());
     int start = cursor.getPositionOffset();
     int hash = hashPrefix(space, cursor.getBuffer(), start, hashedLength);
     ring.append(

@@ -1,17 +1,16 @@
 package io.revmirror.server.validation;
 
+import io.revmirror.engine.extract.IndexKeyExtractor;
 import io.revmirror.engine.extract.InvalidValueException;
+import io.revmirror.engine.extract.RowParser;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexSpec;
-import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.IndexUpgrade;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.protocol.ErrorCode;
-import io.revmirror.server.index.IndexDeriver;
 import io.revmirror.server.index.MemberChange;
-import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One index-only commit that indexes the next rows after a building index's cursor. It reads the
@@ -19,58 +18,60 @@ import org.jspecify.annotations.Nullable;
  * the new cursor. The cursor is replicated, so any leader can take the next step.
  */
 public final class BackfillStep {
-  /** The row and member bytes after which a step ends. */
-  private static final int STEP_BYTES = 64 << 10;
-
   public static final int MAX_ROW_COUNT = 384;
 
   private final PendingState pending;
   private final IndexDefinition index;
-  private final IndexDeriver deriver;
+  private final RowParser parser;
+  private final IndexKeyExtractor extractor;
   private final int maxCommitBytes;
-  private final List<MemberChange> memberChanges = new ArrayList<>();
-  private long processedBytes;
-  private int rowCount;
-  private byte @Nullable [] nextCursor;
+  private final BackfillScan scan = new BackfillScan();
 
+  /** Takes an {@code index} that {@link PendingState#findIndexToBackfill} has returned. */
   public BackfillStep(PendingState pending, IndexDefinition index, int maxCommitBytes) {
     this.pending = pending;
     this.index = index;
-    this.deriver = new IndexDeriver(index);
+    this.parser = new RowParser(List.of(index.spec()));
+    this.extractor = new IndexKeyExtractor(index);
     this.maxCommitBytes = maxCommitBytes;
   }
 
-  /** Returns a commit that advances the cursor, completes the build or fails it. */
+  /** Returns a commit that advances, completes or fails the build, or advances the upgrade. */
   public ChangeSet buildChangeSet() {
+    if (index.isReady()) {
+      return new UpgradeStep(pending, index).buildChangeSet();
+    }
     long revision = pending.getRevision() + 1;
     IndexSpec spec = index.spec();
-    KeyRange remaining = new KeyRange(index.backfillCursor(), Keys.getPrefixEnd(spec.keyPrefix()));
+    if (index.upgrade().phase() == IndexUpgrade.Phase.PENDING && pending.isClusterUpgraded()) {
+      // Nothing has read the index yet, so its build restarts under the current rules.
+      IndexDefinition restarted =
+          IndexDefinition.ofBuilding(pending.getCatalog().nextIndexId(), spec, spec.keyPrefix());
+      return new ChangeSet(revision, List.of(), List.of(), new CatalogChange(index, restarted));
+    }
     try {
-      pending.getRows().scanRows(remaining, false, MAX_ROW_COUNT + 1, this::indexRow);
-      new IndexCounts(pending, memberChanges).checkUniqueIndexes();
+      byte[] nextCursor = scan.scanRows(pending, index, this::indexRow);
+      new IndexCounts(pending, scan.getMemberChanges()).checkUniqueIndexes();
+      IndexDefinition advanced =
+          nextCursor == null
+              ? IndexDefinition.ofReady(index.id(), spec).withUpgrade(index.upgrade())
+              : index.withProgress(nextCursor, index.upgrade());
+      return new ChangeSet(
+          revision, List.of(), scan.getMemberChanges(), new CatalogChange(null, advanced));
     } catch (InvalidValueException | CommitException e) {
       // The engine drops the members of a failed index, so writes need not maintain it.
       IndexDefinition failed =
           IndexDefinition.ofFailed(index.id(), spec, String.valueOf(e.getMessage()));
       return new ChangeSet(revision, List.of(), List.of(), new CatalogChange(null, failed));
     }
-    IndexDefinition advanced =
-        nextCursor == null
-            ? IndexDefinition.ofReady(index.id(), spec)
-            : IndexDefinition.ofBuilding(index.id(), spec, nextCursor);
-    return new ChangeSet(revision, List.of(), memberChanges, new CatalogChange(null, advanced));
   }
 
   private boolean indexRow(StoredRow row) {
-    if (rowCount++ == MAX_ROW_COUNT || processedBytes >= STEP_BYTES) {
-      nextCursor = row.key();
-      return false;
+    long previousBytes = scan.getMemberBytes();
+    for (byte[] indexKey : extractor.extractNewKeys(parser.openNewRow(row))) {
+      scan.addMember(new MemberChange(index, indexKey, row.key(), 1));
     }
-    long memberBytes = 0;
-    for (byte[] indexKey : deriver.extractIndexKeys(row)) {
-      memberChanges.add(new MemberChange(index, indexKey, row.key(), 1));
-      memberBytes += CommitBudget.CHANGE_OVERHEAD_BYTES + indexKey.length + row.key().length;
-    }
+    long memberBytes = scan.getMemberBytes() - previousBytes;
     if (memberBytes > maxCommitBytes) {
       throw new CommitException(
           ErrorCode.COMMIT_TOO_LARGE,
@@ -81,7 +82,6 @@ public final class BackfillStep {
                   memberBytes,
                   maxCommitBytes));
     }
-    processedBytes += row.key().length + row.value().length + memberBytes;
     return true;
   }
 }

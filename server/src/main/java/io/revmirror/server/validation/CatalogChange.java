@@ -5,6 +5,8 @@ import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.IndexState;
+import io.revmirror.engine.model.IndexTrees;
+import io.revmirror.engine.model.IndexUpgrade;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
 import io.revmirror.protocol.ErrorCode;
@@ -20,7 +22,7 @@ public record CatalogChange(@Nullable IndexDefinition dropped, @Nullable IndexDe
   static final CatalogChange NONE = new CatalogChange(null, null);
 
   /** Starts a build. It replaces a failed index of that name; an identical index is a no-op. */
-  static CatalogChange ofCreate(IndexCatalog catalog, IndexSpec spec) {
+  static CatalogChange ofCreate(IndexCatalog catalog, IndexSpec spec, boolean isClusterUpgraded) {
     IndexDefinition existing = catalog.findByName(spec.name());
     if (existing != null && existing.state() != IndexState.FAILED) {
       if (existing.spec().equals(spec)) {
@@ -35,8 +37,10 @@ public record CatalogChange(@Nullable IndexDefinition dropped, @Nullable IndexDe
           "cannot create index %s: the limit is %d indexes"
               .formatted(spec.name(), Limits.MAX_INDEX_COUNT));
     }
+    IndexDefinition created =
+        IndexDefinition.ofBuilding(catalog.nextIndexId(), spec, spec.keyPrefix());
     return new CatalogChange(
-        existing, IndexDefinition.ofBuilding(catalog.nextIndexId(), spec, spec.keyPrefix()));
+        existing, isClusterUpgraded ? created : created.withUpgrade(IndexUpgrade.PENDING));
   }
 
   static CatalogChange ofDrop(IndexCatalog catalog, String name) {
@@ -61,9 +65,22 @@ public record CatalogChange(@Nullable IndexDefinition dropped, @Nullable IndexDe
   void writeTo(ChangeBatchBuilder builder) {
     if (dropped != null) {
       builder.dropIndex(dropped.id());
+      dropNullTree(dropped, builder);
     }
     if (stored != null) {
       builder.putIndex(stored);
+      if (IndexTrees.hasNullTree(stored)) {
+        builder.putIndex(IndexTrees.describeNullTree(stored));
+      } else if (stored.state() == IndexState.FAILED) {
+        dropNullTree(stored, builder);
+      }
+    }
+  }
+
+  /** Every version ignores the drop of a tree that does not exist. */
+  private static void dropNullTree(IndexDefinition index, ChangeBatchBuilder builder) {
+    if (index.spec().fields().size() > 1) {
+      builder.dropIndex(IndexTrees.getNullTreeId(index.id()));
     }
   }
 }

@@ -31,11 +31,12 @@ public record ChangeSet(
     return new ChangeSet(newRevision, renumbered, memberChanges, catalogChange);
   }
 
-  /** Encodes the changes in the order that keeps every index member's row present. */
+  /** Encodes the changes in the order that keeps every index member's row and tree present. */
   public void writeTo(ChangeBatchBuilder builder) {
+    catalogChange.writeTo(builder);
     for (MemberChange change : memberChanges) {
       if (change.delta() < 0) {
-        builder.removeIndexMember(change.index().id(), change.indexKey(), change.key());
+        builder.removeIndexMember(change.getTreeId(), change.indexKey(), change.key());
       }
     }
     for (RowChange change : rowChanges) {
@@ -48,9 +49,8 @@ public record ChangeSet(
     }
     for (MemberChange change : memberChanges) {
       if (change.delta() > 0) {
-        builder.addIndexMember(change.index().id(), change.indexKey(), change.key());
+        builder.addIndexMember(change.getTreeId(), change.indexKey(), change.key());
       }
     }
-    catalogChange.writeTo(builder);
   }
 }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Any method may throw {@link CommitException} for a limit. A scan's visitor must not write.
  */
 public final class CommitDraft implements RowReader {
-  private final List<IndexDeriver> derivers;
+  private final IndexDeriver deriver;
   private final CommitBudget budget;
   private final RowOverlay rows;
   private final long commitRevision;
@@ -31,8 +31,8 @@ public final class CommitDraft implements RowReader {
   /** Each written key with its row before this commit, in the order of first write. */
   private final List<RowChange> replacedRows = new ArrayList<>();
 
-  CommitDraft(RowReader base, List<IndexDeriver> derivers, int maxCommitBytes) {
-    this.derivers = derivers;
+  CommitDraft(RowReader base, IndexDeriver deriver, int maxCommitBytes) {
+    this.deriver = deriver;
     this.budget = new CommitBudget(maxCommitBytes);
     this.rows = new RowOverlay(() -> base, base.getRevision());
     this.commitRevision = base.getRevision() + 1;
@@ -129,9 +129,7 @@ public final class CommitDraft implements RowReader {
       RowChange replaced, @Nullable StoredRow newRow, Consumer<MemberChange> sink) {
 
     try {
-      for (IndexDeriver deriver : derivers) {
-        deriver.deriveChanges(replaced.key(), replaced.row(), newRow, sink);
-      }
+      deriver.deriveChanges(replaced.key(), replaced.row(), newRow, sink);
     } catch (InvalidValueException e) {
       throw new CommitException(e);
     }

@@ -1,7 +1,9 @@
 package io.revmirror.server.validation;
 
+import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexKeyBuilder;
 import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.IndexTrees;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.ErrorCode;
@@ -35,18 +37,28 @@ final class IndexCounts {
   /** Checks only the final state, so rows may swap their values within one commit. */
   void checkUniqueIndexes() {
     for (MemberChange change : changes) {
-      IndexSpec spec = change.index().spec();
-      if (spec.unique()
-          && change.delta() > 0
-          && countMembers(change.index().id(), KeyRange.ofPrefix(change.indexKey())) > 1) {
-        throw new CommitException(
-            ErrorCode.UNIQUE_VIOLATION,
-            "key %s shares entry %s of unique index %s with another row"
-                .formatted(
-                    Keys.toDisplayString(change.key()),
-                    IndexKeyBuilder.decodeValues(spec, change.indexKey()),
-                    spec.name()));
+      if (isDuplicate(change)) {
+        throw new CommitException(ErrorCode.UNIQUE_VIOLATION, describeDuplicate(change));
       }
     }
+  }
+
+  /** Returns whether a row joins another in a unique entry. Entries with a null are not unique. */
+  boolean isDuplicate(MemberChange change) {
+    IndexDefinition index = change.index();
+    return index.spec().unique()
+        && change.delta() > 0
+        && !change.hasNullField()
+        && countMembers(IndexTrees.getNonNullId(index.id()), KeyRange.ofPrefix(change.indexKey()))
+            > 1;
+  }
+
+  static String describeDuplicate(MemberChange change) {
+    IndexSpec spec = change.index().spec();
+    return "key %s shares entry %s of unique index %s with another row"
+        .formatted(
+            Keys.toDisplayString(change.key()),
+            IndexKeyBuilder.decodeValues(spec, change.indexKey()),
+            spec.name());
   }
 }

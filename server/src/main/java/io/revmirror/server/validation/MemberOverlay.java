@@ -1,5 +1,6 @@
 package io.revmirror.server.validation;
 
+import io.revmirror.engine.model.IndexTrees;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.server.index.MemberChange;
@@ -22,14 +23,14 @@ final class MemberOverlay {
   /**
    * The sum of a position's changes, and the revision of the newest. A sum of 0 still conflicts.
    */
-  private record NetChange(int delta, long revision) {
+  private record NetChange(int delta, long revision, boolean hasNullField) {
     NetChange add(NetChange later) {
-      return new NetChange(delta + later.delta, later.revision);
+      return new NetChange(delta + later.delta, later.revision, hasNullField);
     }
 
     @Nullable NetChange subtract(QueuedChange oldest) {
       return revision > oldest.revision()
-          ? new NetChange(delta - oldest.change().delta(), revision)
+          ? new NetChange(delta - oldest.change().delta(), revision, hasNullField)
           : null;
     }
   }
@@ -42,7 +43,9 @@ final class MemberOverlay {
 
     NavigableMap<byte[], NetChange> sortChanges() {
       for (QueuedChange queued = unsorted.poll(); queued != null; queued = unsorted.poll()) {
-        NetChange net = new NetChange(queued.change().delta(), queued.revision());
+        NetChange net =
+            new NetChange(
+                queued.change().delta(), queued.revision(), queued.change().hasNullField());
         netChanges.merge(queued.change().buildPosition(), net, NetChange::add);
         sorted.add(queued);
       }
@@ -79,7 +82,9 @@ final class MemberOverlay {
   long sumDeltas(int indexId, KeyRange positions) {
     long sum = 0;
     for (NetChange change : selectChanges(indexId, positions).values()) {
-      sum += change.delta();
+      if (!change.hasNullField() || !IndexTrees.isNonNullId(indexId)) {
+        sum += change.delta();
+      }
     }
     return sum;
   }
@@ -97,7 +102,7 @@ final class MemberOverlay {
   }
 
   private NavigableMap<byte[], NetChange> selectChanges(int indexId, KeyRange positions) {
-    IndexChanges changes = changesByIndexId.get(indexId);
+    IndexChanges changes = changesByIndexId.get(IndexTrees.getIndexId(indexId));
     return changes == null
         ? Collections.emptyNavigableMap()
         : SortedMaps.selectRange(changes.sortChanges(), positions);

@@ -11,7 +11,6 @@ import io.revmirror.engine.model.KeyRange;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.server.index.IndexDeriver;
 import io.revmirror.server.index.MemberChange;
-import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +24,9 @@ public final class PendingState {
   private final RowOverlay rows;
   private final MemberOverlay members = new MemberOverlay();
 
+  private final BackfillQueue backfillQueue;
   private IndexCatalog catalog;
-  private List<IndexDeriver> derivers;
+  private IndexDeriver deriver;
   private @Nullable EngineView view;
   private long discardedRevision;
   private boolean isClusterUpgraded = true;
@@ -36,7 +36,8 @@ public final class PendingState {
     this.engine = engine;
     this.rows = new RowOverlay(this::getView, engine.getRevision());
     this.catalog = engine.getWriterView().getCatalog();
-    this.derivers = IndexDeriver.createDerivers(catalog);
+    this.deriver = new IndexDeriver(catalog);
+    this.backfillQueue = new BackfillQueue(catalog);
   }
 
   public long getRevision() {
@@ -72,8 +73,18 @@ public final class PendingState {
     }
     if (!commit.catalogChange().isEmpty()) {
       catalog = commit.catalogChange().applyTo(catalog);
-      derivers = IndexDeriver.createDerivers(catalog);
+      deriver = new IndexDeriver(catalog);
     }
+    backfillQueue.recordCommit(commit, catalog);
+  }
+
+  /** Returns the index that needs the next {@link BackfillStep}, or null if none does. */
+  public @Nullable IndexDefinition findIndexToBackfill() {
+    return backfillQueue.findNextIndex(isClusterUpgraded);
+  }
+
+  BackfillQueue getBackfillQueue() {
+    return backfillQueue;
   }
 
   /** Drops the commits that the engine has published. */
@@ -103,7 +114,7 @@ public final class PendingState {
   }
 
   public CommitDraft createDraft(int maxCommitBytes) {
-    return new CommitDraft(rows, derivers, maxCommitBytes);
+    return new CommitDraft(rows, deriver, maxCommitBytes);
   }
 
   /** Throws a {@link CommitException} if {@code changes} would violate a unique index. */

@@ -2,7 +2,7 @@ package io.revmirror.server.validation;
 
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
-import io.revmirror.engine.model.IndexState;
+import io.revmirror.engine.model.KeyRange;
 import java.util.List;
 
 /**
@@ -16,7 +16,7 @@ import java.util.List;
  */
 public record PreparedWrites(
     long baseRevision, IndexCatalog catalog, List<byte[]> keys, ChangeSet changes) {
-  /** An index id fixes the specification, so only a state or a backfill cursor can differ. */
+  /** An index id fixes the specification, so only a state, a phase or a cursor can differ. */
   boolean isValidFor(IndexCatalog laterCatalog) {
     List<IndexDefinition> definitions = laterCatalog.definitions();
     if (definitions.size() != catalog.definitions().size()) {
@@ -25,10 +25,13 @@ public record PreparedWrites(
     for (int position = 0; position < definitions.size(); position++) {
       IndexDefinition earlier = catalog.definitions().get(position);
       IndexDefinition later = definitions.get(position);
-      if (later.id() != earlier.id() || later.state() != earlier.state()) {
+      if (later.id() != earlier.id()
+          || later.state() != earlier.state()
+          || later.upgrade().phase() != earlier.upgrade().phase()) {
         return false;
       }
-      if (later.state() == IndexState.BUILDING && keys.stream().anyMatch(later.spec()::coversKey)) {
+      KeyRange backfilled = new KeyRange(earlier.backfillCursor(), later.backfillCursor());
+      if (!backfilled.isEmpty() && keys.stream().anyMatch(backfilled::contains)) {
         return false;
       }
     }

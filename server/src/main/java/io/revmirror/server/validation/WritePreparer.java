@@ -17,10 +17,11 @@ public final class WritePreparer {
   /** Keeps the memory of queued results proportional to the request bytes, which are bounded. */
   private static final int MAX_CHANGE_BYTES_PER_REQUEST_BYTE = 2;
 
-  private record CachedDerivers(IndexCatalog catalog, List<IndexDeriver> derivers) {}
+  private record CachedDeriver(IndexCatalog catalog, IndexDeriver deriver) {}
 
   private final int maxCommitBytes;
-  private volatile CachedDerivers cache = new CachedDerivers(IndexCatalog.EMPTY, List.of());
+  private volatile CachedDeriver cache =
+      new CachedDeriver(IndexCatalog.EMPTY, new IndexDeriver(IndexCatalog.EMPTY));
 
   public WritePreparer(int maxCommitBytes) {
     this.maxCommitBytes = maxCommitBytes;
@@ -35,7 +36,7 @@ public final class WritePreparer {
     }
     int maxBytes = (int) Math.min(maxCommitBytes, MAX_CHANGE_BYTES_PER_REQUEST_BYTE * requestBytes);
     try (EngineView view = engine.openView()) {
-      CommitDraft draft = new CommitDraft(view, getDerivers(view.getCatalog()), maxBytes);
+      CommitDraft draft = new CommitDraft(view, getDeriver(view.getCatalog()), maxBytes);
       RowWrites.executeWrites(writes, view, draft);
       return new PreparedWrites(
           view.getRevision(), view.getCatalog(), keys, draft.buildChangeSet());
@@ -45,12 +46,12 @@ public final class WritePreparer {
   }
 
   @SuppressWarnings("ReferenceEquality") // Views share a catalog until it changes.
-  private List<IndexDeriver> getDerivers(IndexCatalog catalog) {
-    CachedDerivers cached = cache;
+  private IndexDeriver getDeriver(IndexCatalog catalog) {
+    CachedDeriver cached = cache;
     if (cached.catalog() != catalog) {
-      cached = new CachedDerivers(catalog, IndexDeriver.createDerivers(catalog));
+      cached = new CachedDeriver(catalog, new IndexDeriver(catalog));
       cache = cached;
     }
-    return cached.derivers();
+    return cached.deriver();
   }
 }

@@ -19,9 +19,11 @@ import io.revmirror.systemtests.client.ClientFixture.ClientKind;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
@@ -32,13 +34,19 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Compares random queries, interleaved with a transaction's own writes, with a plain map. */
 class QueryModelTest {
-  record Item(List<String> tags, long rank) {}
+  record Item(List<String> tags, Long rank) {}
 
-  private record Member(String tag, long rank, String key, Item item) {}
+  private record Member(String tag, Long rank, String key, Item item) {
+    boolean hasRankUnder(String expectedTag) {
+      return tag.equals(expectedTag) && rank != null;
+    }
+  }
 
   private static final Table<Item> ITEMS = Table.ofJson("items/", Item.class);
   private static final Index<Item> BY_TAG = ITEMS.getIndex("by_tag_and_rank");
   private static final List<String> TAGS = List.of("", "a", "a\0", "ab");
+  private static final List<Long> SPECIAL_RANKS =
+      Arrays.asList(null, null, Long.MIN_VALUE, Long.MAX_VALUE);
 
   @ParameterizedTest
   @EnumSource
@@ -78,11 +86,16 @@ class QueryModelTest {
       transaction.delete(ITEMS, key);
       model.remove(key);
     } else if (choice == 1 && model.containsKey(key)) {
-      transaction.increment(ITEMS, key, "/rank", -1);
-      model.compute(key, (_, item) -> new Item(item.tags(), item.rank() - 1));
+      long rank = Objects.requireNonNullElse(model.get(key).rank(), 0L);
+      long delta = rank == Long.MIN_VALUE ? 1 : -1;
+      transaction.increment(ITEMS, key, "/rank", delta);
+      model.compute(key, (_, item) -> new Item(item.tags(), rank + delta));
     } else {
-      Item item =
-          new Item(TAGS.stream().filter(_ -> random.nextBoolean()).toList(), random.nextInt(-3, 4));
+      Long rank =
+          random.nextBoolean()
+              ? SPECIAL_RANKS.get(random.nextInt(SPECIAL_RANKS.size()))
+              : Long.valueOf(random.nextInt(-3, 4));
+      Item item = new Item(TAGS.stream().filter(_ -> random.nextBoolean()).toList(), rank);
       transaction.put(ITEMS, key, item);
       model.put(key, item);
     }
@@ -94,7 +107,7 @@ class QueryModelTest {
     long low = random.nextInt(-4, 2);
     long high = random.nextInt(-1, 5);
     Stream<Member> rows =
-        model.entrySet().stream().map(row -> new Member("", 0, row.getKey(), row.getValue()));
+        model.entrySet().stream().map(row -> new Member("", 0L, row.getKey(), row.getValue()));
     Stream<Member> members =
         model.entrySet().stream()
             .flatMap(
@@ -106,10 +119,10 @@ class QueryModelTest {
                                     rowTag, row.getValue().rank(), row.getKey(), row.getValue())))
             .sorted(
                 Comparator.comparing(Member::tag)
-                    .thenComparingLong(Member::rank)
+                    .thenComparing(Member::rank, Comparator.nullsLast(Long::compare))
                     .thenComparing(Member::key));
     Map.Entry<Query<Item>, Stream<Member>> testCase =
-        switch (random.nextInt(6)) {
+        switch (random.nextInt(10)) {
           case 0 ->
               Map.entry(ITEMS.selectPrefix("k1"), rows.filter(row -> row.key().startsWith("k1")));
           case 1 ->
@@ -125,12 +138,25 @@ class QueryModelTest {
               Map.entry(
                   BY_TAG.select(tag).atLeast(low).lessThan(high),
                   members.filter(
-                      row -> row.tag().equals(tag) && row.rank() >= low && row.rank() < high));
+                      row -> row.hasRankUnder(tag) && row.rank() >= low && row.rank() < high));
+          case 5 -> Map.entry(BY_TAG.select(tag), members.filter(row -> row.tag().equals(tag)));
+          case 6 ->
+              Map.entry(
+                  BY_TAG.select(tag).atLeast(low),
+                  members.filter(row -> row.hasRankUnder(tag) && row.rank() >= low));
+          case 7 ->
+              Map.entry(
+                  BY_TAG.select(tag).atMost(Long.MAX_VALUE),
+                  members.filter(row -> row.hasRankUnder(tag)));
+          case 8 ->
+              Map.entry(
+                  BY_TAG.select(tag, Long.MAX_VALUE),
+                  members.filter(row -> row.hasRankUnder(tag) && row.rank() == Long.MAX_VALUE));
           default ->
               Map.entry(
                   BY_TAG.select(tag).greaterThan(low).atMost(high),
                   members.filter(
-                      row -> row.tag().equals(tag) && row.rank() > low && row.rank() <= high));
+                      row -> row.hasRankUnder(tag) && row.rank() > low && row.rank() <= high));
         };
     boolean reverse = random.nextBoolean();
     Query<Item> query = reverse ? testCase.getKey().reverse() : testCase.getKey();

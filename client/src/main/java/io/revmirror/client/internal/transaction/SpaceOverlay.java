@@ -6,7 +6,8 @@ import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.read.RowSource;
 import io.revmirror.engine.extract.IndexKeyExtractor;
 import io.revmirror.engine.extract.InvalidValueException;
-import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.extract.RowParser;
+import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
@@ -18,7 +19,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +38,7 @@ final class SpaceOverlay {
 
   private final int space;
   private final KeyRange coveredKeys;
-  private final BiFunction<byte[], byte[], List<byte[]>> indexKeyExtractor;
+  private final Function<StoredRow, List<byte[]>> indexKeyExtractor;
   private final RowSource base;
   private final WrittenRows writtenRows;
 
@@ -58,11 +59,17 @@ final class SpaceOverlay {
     this.writtenRows = writtenRows;
     if (space == Keys.ROW_SPACE) {
       coveredKeys = KeyRange.ALL;
-      indexKeyExtractor = (_, _) -> List.of(RowSource.NO_INDEX_KEY);
+      indexKeyExtractor = _ -> List.of(RowSource.NO_INDEX_KEY);
     } else {
-      IndexSpec spec = requireNonNull(base.getCatalog().findById(space)).spec();
-      coveredKeys = KeyRange.ofPrefix(spec.keyPrefix());
-      indexKeyExtractor = new IndexKeyExtractor(spec)::extractIndexKeys;
+      IndexDefinition index = requireNonNull(base.getCatalog().findById(space));
+      coveredKeys = KeyRange.ofPrefix(index.spec().keyPrefix());
+      RowParser parser = new RowParser(List.of(index.spec()));
+      IndexKeyExtractor extractor = new IndexKeyExtractor(index);
+      indexKeyExtractor =
+          row ->
+              row.modRevision() == 0
+                  ? extractor.extractNewKeys(parser.openNewRow(row))
+                  : extractor.extractStoredKeys(parser.openIndexedRow(row));
     }
   }
 
@@ -146,11 +153,11 @@ final class SpaceOverlay {
   }
 
   private List<Member> deriveMembers(@Nullable StoredRow row) {
-    if (row == null) {
+    if (row == null || !coveredKeys.contains(row.key())) {
       return List.of();
     }
     try {
-      return indexKeyExtractor.apply(row.key(), row.value()).stream()
+      return indexKeyExtractor.apply(row).stream()
           .map(indexKey -> new Member(indexKey, row))
           .toList();
     } catch (InvalidValueException e) {

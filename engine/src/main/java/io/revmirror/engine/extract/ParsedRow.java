@@ -1,0 +1,29 @@
+package io.revmirror.engine.extract;
+
+import io.revmirror.engine.model.StoredRow;
+import org.jspecify.annotations.Nullable;
+
+/** A row whose value is parsed when an index first reads a JSON field. Not thread-safe. */
+public final class ParsedRow {
+  private final RowParser parser;
+  private final StoredRow row;
+  private final boolean isValidJson;
+  private @Nullable JsonValue root;
+
+  ParsedRow(RowParser parser, StoredRow row, boolean isValidJson) {
+    this.parser = parser;
+    this.row = row;
+    this.isValidJson = isValidJson;
+  }
+
+  StoredRow getRow() {
+    return row;
+  }
+
+  JsonValue getRoot() {
+    if (root == null) {
+      root = parser.parseValue(row.value(), isValidJson);
+    }
+    return root;
+  }
+}

@@ -1,0 +1,91 @@
+package io.revmirror.engine.extract;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.core.JsonToken;
+import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.StoredRow;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Parses a value once for a set of indexes, retaining the members that they name. Thread-safe. */
+public final class RowParser {
+  private final Set<String> rootNames = new HashSet<>();
+  private final Set<String> allNames = new HashSet<>();
+
+  public RowParser(List<IndexSpec> specs) {
+    for (IndexSpec spec : specs) {
+      for (IndexField field : spec.fields()) {
+        if (field instanceof IndexField.Json json) {
+          addNames(JsonPointer.compile(json.pointer()));
+        }
+      }
+    }
+  }
+
+  /** Returns a row whose whole value is validated when it is parsed. */
+  public ParsedRow openNewRow(StoredRow row) {
+    return new ParsedRow(this, row, /* isValidJson= */ false);
+  }
+
+  /**
+   * Returns a row for indexes that already hold it. Parsing stops after the last indexed member.
+   */
+  public ParsedRow openIndexedRow(StoredRow row) {
+    return new ParsedRow(this, row, /* isValidJson= */ true);
+  }
+
+  JsonValue parseValue(byte[] document, boolean isValidJson) {
+    return isValidJson
+        ? StrictJson.parseFragment(document, 0, parser -> readRoot(parser, rootNames.size()))
+        : StrictJson.parseDocument(document, parser -> readRoot(parser, Integer.MAX_VALUE));
+  }
+
+  private void addNames(JsonPointer pointer) {
+    rootNames.add(pointer.getMatchingProperty());
+    for (JsonPointer path = pointer; !path.matches(); path = path.tail()) {
+      allNames.add(path.getMatchingProperty());
+    }
+  }
+
+  private JsonValue readRoot(JsonParser parser, int maxMemberCount) throws IOException {
+    return parser.isExpectedStartObjectToken()
+        ? readObject(parser, "", rootNames, maxMemberCount)
+        : readValue(parser, "");
+  }
+
+  private JsonValue readValue(JsonParser parser, String name) throws IOException {
+    JsonToken token = parser.currentToken();
+    return switch (token) {
+      case START_OBJECT -> readObject(parser, name, allNames, Integer.MAX_VALUE);
+      case START_ARRAY -> {
+        List<JsonValue> elements = new ArrayList<>();
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          elements.add(readValue(parser, ""));
+        }
+        yield new JsonValue(name, token, 0, elements);
+      }
+      default -> new JsonValue(name, token, StrictJson.getTokenOffset(parser), List.of());
+    };
+  }
+
+  private JsonValue readObject(
+      JsonParser parser, String name, Set<String> retainedNames, int maxMemberCount)
+      throws IOException {
+    List<JsonValue> members = new ArrayList<>();
+    while (members.size() < maxMemberCount && parser.nextFieldName() != null) {
+      String memberName = parser.currentName();
+      parser.nextToken();
+      if (retainedNames.contains(memberName)) {
+        members.add(readValue(parser, memberName));
+      } else {
+        parser.skipChildren();
+      }
+    }
+    return new JsonValue(name, JsonToken.START_OBJECT, 0, members);
+  }
+}

@@ -1,0 +1,67 @@
+package io.revmirror.engine.model;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The ids of the trees that store an index.
+ *
+ * <p>The <em>main tree</em> has the id of the index. A compound index keeps the entries that have a
+ * null field in a <em>null tree</em>, and views merge the two. Batches and snapshots describe the
+ * null tree as an index of its own, so a 0.2.0 mirror stores it and has the same digest, but does
+ * not return its rows for a range on the null field (journal/index-nulls.md).
+ */
+public final class IndexTrees {
+  private static final int NULL_TREE_FLAG = 1 << 27;
+  private static final int NON_NULL_FLAG = 1 << 26;
+
+  private IndexTrees() {}
+
+  public static int getNullTreeId(int indexId) {
+    return indexId | NULL_TREE_FLAG;
+  }
+
+  public static boolean isNullTreeId(int id) {
+    return (id & NULL_TREE_FLAG) != 0;
+  }
+
+  /** Returns the id with which a scan or count reads only the entries without a null field. */
+  public static int getNonNullId(int indexId) {
+    return indexId | NON_NULL_FLAG;
+  }
+
+  public static boolean isNonNullId(int id) {
+    return (id & NON_NULL_FLAG) != 0;
+  }
+
+  /** Inverts {@link #getNullTreeId} and {@link #getNonNullId}. */
+  public static int getIndexId(int id) {
+    return id & ~(NULL_TREE_FLAG | NON_NULL_FLAG);
+  }
+
+  /** Returns a definition for each tree of the indexes in {@code catalog}, ascending by id. */
+  public static List<IndexDefinition> describeTrees(IndexCatalog catalog) {
+    List<IndexDefinition> indexes = catalog.definitions();
+    return Stream.concat(
+            indexes.stream(),
+            indexes.stream().filter(IndexTrees::hasNullTree).map(IndexTrees::describeNullTree))
+        .toList();
+  }
+
+  public static boolean hasNullTree(IndexDefinition index) {
+    return index.spec().fields().size() > 1
+        && index.state() != IndexState.FAILED
+        && index.upgrade().phase() != IndexUpgrade.Phase.PENDING;
+  }
+
+  public static IndexDefinition describeNullTree(IndexDefinition index) {
+    IndexSpec spec = index.spec();
+    return new IndexDefinition(
+        getNullTreeId(index.id()),
+        new IndexSpec("revmirror.nulls." + index.id(), spec.keyPrefix(), spec.fields(), false),
+        IndexState.READY,
+        new byte[0],
+        "",
+        IndexUpgrade.PENDING);
+  }
+}

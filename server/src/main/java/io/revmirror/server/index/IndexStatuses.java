@@ -1,0 +1,44 @@
+package io.revmirror.server.index;
+
+import io.revmirror.engine.EngineView;
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.IndexState;
+import io.revmirror.engine.model.IndexUpgrade;
+import io.revmirror.engine.model.IndexUpgrade.Phase;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.protocol.admin.IndexStatus;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Describes the progress and the violations of an index to operators. */
+public final class IndexStatuses {
+  private IndexStatuses() {}
+
+  public static IndexStatus createStatus(EngineView view, IndexDefinition index) {
+    KeyRange coveredRange = KeyRange.ofPrefix(index.spec().keyPrefix());
+    long coveredRowCount = view.countRows(coveredRange);
+    String name = index.spec().name();
+    if (index.state() == IndexState.FAILED) {
+      return new IndexStatus(name, index.state(), 0, coveredRowCount, index.failure());
+    }
+    long indexedRowCount =
+        index.isReady() && index.upgrade().phase() != Phase.REPAIRING
+            ? coveredRowCount
+            : view.countRows(new KeyRange(coveredRange.from(), index.backfillCursor()));
+    return new IndexStatus(
+        name, index.state(), indexedRowCount, coveredRowCount, describeUpgrade(index.upgrade()));
+  }
+
+  private static String describeUpgrade(IndexUpgrade upgrade) {
+    List<String> parts = new ArrayList<>();
+    upgrade.violations().forEach(violation -> parts.add(violation.message()));
+    switch (upgrade.phase()) {
+      case PENDING ->
+          parts.add("omits null fields and paths through arrays until every node is upgraded");
+      case REPAIRING -> parts.add("adding the entries that an earlier version omitted");
+      case CHECKING -> parts.add("further rows may violate the index");
+      case COMPLETE -> {}
+    }
+    return String.join("; ", parts);
+  }
+}

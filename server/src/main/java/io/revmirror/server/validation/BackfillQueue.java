@@ -1,0 +1,96 @@
+package io.revmirror.server.validation;
+
+import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.IndexUpgrade;
+import io.revmirror.engine.model.IndexUpgrade.Phase;
+import io.revmirror.engine.model.IndexViolation;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Selects the index for the next {@link BackfillStep} of one leader. */
+final class BackfillQueue {
+  /** The indexes with a listed violation that a commit may have resolved. */
+  private final Set<Integer> recheckIds = new HashSet<>();
+
+  private List<IndexDefinition> unfinishedIndexes = List.of();
+
+  BackfillQueue(IndexCatalog catalog) {
+    setCatalog(catalog);
+    unfinishedIndexes.forEach(index -> recheckIds.add(index.id()));
+  }
+
+  /** Records {@code commit}, which has resulted in {@code catalog}. */
+  void recordCommit(ChangeSet commit, IndexCatalog catalog) {
+    if (!commit.catalogChange().isEmpty()) {
+      setCatalog(catalog);
+      IndexDefinition stored = commit.catalogChange().stored();
+      if (stored != null) {
+        recheckIds.remove(stored.id());
+      }
+      return;
+    }
+    for (IndexDefinition index : unfinishedIndexes) {
+      for (IndexViolation violation : index.upgrade().violations()) {
+        if (mayResolve(commit, violation)) {
+          recheckIds.add(index.id());
+        }
+      }
+    }
+  }
+
+  boolean needsRecheck(IndexDefinition index) {
+    return recheckIds.contains(index.id());
+  }
+
+  /**
+   * Starts every upgrade first, because new writes follow the current rules only from then on.
+   * Builds come next, because applications wait for them.
+   */
+  @Nullable IndexDefinition findNextIndex(boolean isClusterUpgraded) {
+    IndexDefinition next = null;
+    for (IndexDefinition index : unfinishedIndexes) {
+      if (isClusterUpgraded && index.upgrade().phase() == Phase.PENDING) {
+        return index;
+      }
+      if (hasWork(index) && (next == null || (next.isReady() && !index.isReady()))) {
+        next = index;
+      }
+    }
+    return next;
+  }
+
+  private boolean hasWork(IndexDefinition index) {
+    IndexUpgrade upgrade = index.upgrade();
+    return !index.isReady()
+        || switch (upgrade.phase()) {
+          case PENDING -> false;
+          case REPAIRING -> true;
+          case CHECKING ->
+              upgrade.violations().size() < IndexUpgrade.MAX_VIOLATION_COUNT || needsRecheck(index);
+          case COMPLETE -> needsRecheck(index);
+        };
+  }
+
+  private void setCatalog(IndexCatalog catalog) {
+    unfinishedIndexes = catalog.definitions().stream().filter(BackfillQueue::isUnfinished).toList();
+  }
+
+  private static boolean isUnfinished(IndexDefinition index) {
+    return switch (index.state()) {
+      case BUILDING -> true;
+      case READY ->
+          index.upgrade().phase() != Phase.COMPLETE || !index.upgrade().violations().isEmpty();
+      case FAILED -> false;
+    };
+  }
+
+  private static boolean mayResolve(ChangeSet commit, IndexViolation violation) {
+    return commit.rowChanges().stream().anyMatch(row -> Arrays.equals(row.key(), violation.key()))
+        || commit.memberChanges().stream()
+            .anyMatch(member -> Arrays.equals(member.indexKey(), violation.indexKey()));
+  }
+}

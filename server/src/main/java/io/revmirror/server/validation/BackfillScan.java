@@ -1,0 +1,61 @@
+package io.revmirror.server.validation;
+
+import io.revmirror.engine.RowVisitor;
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.StoredRow;
+import io.revmirror.server.index.MemberChange;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Visits the pending rows of one backfill step, and collects the members that it adds. */
+final class BackfillScan {
+  /** The row and member bytes after which a step ends. */
+  private static final int STEP_BYTES = 64 << 10;
+
+  private final List<MemberChange> memberChanges = new ArrayList<>();
+  private long rowBytes;
+  private long memberBytes;
+  private int rowCount;
+  private byte @Nullable [] nextCursor;
+
+  /**
+   * Visits rows from the cursor of {@code index} until the step is full or {@code visitor} declines
+   * one by returning false. Returns the key of the first row not processed, or null at the end.
+   */
+  byte @Nullable [] scanRows(PendingState pending, IndexDefinition index, RowVisitor visitor) {
+    KeyRange remaining =
+        new KeyRange(index.backfillCursor(), Keys.getPrefixEnd(index.spec().keyPrefix()));
+    pending
+        .getRows()
+        .scanRows(remaining, false, BackfillStep.MAX_ROW_COUNT + 1, row -> visitRow(row, visitor));
+    return nextCursor;
+  }
+
+  void addMember(MemberChange change) {
+    memberChanges.add(change);
+    memberBytes +=
+        CommitBudget.CHANGE_OVERHEAD_BYTES + change.indexKey().length + change.key().length;
+  }
+
+  List<MemberChange> getMemberChanges() {
+    return memberChanges;
+  }
+
+  long getMemberBytes() {
+    return memberBytes;
+  }
+
+  private boolean visitRow(StoredRow row, RowVisitor visitor) {
+    boolean isFull =
+        rowCount++ == BackfillStep.MAX_ROW_COUNT || rowBytes + memberBytes >= STEP_BYTES;
+    if (isFull || !visitor.visitRow(row)) {
+      nextCursor = row.key();
+      return false;
+    }
+    rowBytes += row.key().length + row.value().length;
+    return true;
+  }
+}

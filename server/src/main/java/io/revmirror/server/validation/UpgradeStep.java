@@ -1,0 +1,124 @@
+package io.revmirror.server.validation;
+
+import io.revmirror.engine.extract.IndexKeyExtractor;
+import io.revmirror.engine.extract.InvalidValueException;
+import io.revmirror.engine.extract.ParsedRow;
+import io.revmirror.engine.extract.RowParser;
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.IndexUpgrade;
+import io.revmirror.engine.model.IndexUpgrade.Phase;
+import io.revmirror.engine.model.IndexViolation;
+import io.revmirror.engine.model.StoredRow;
+import io.revmirror.server.index.IndexDeriver;
+import io.revmirror.server.index.MemberChange;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The {@link BackfillStep} of a ready index that an earlier version built. It adds the entries that
+ * the legacy rules omitted, then lists the rows that violate the index. It never removes a row or a
+ * member, and the index stays ready.
+ */
+final class UpgradeStep {
+  private final PendingState pending;
+  private final IndexDefinition index;
+  private final RowParser parser;
+  private final IndexKeyExtractor extractor;
+  private final BackfillScan scan = new BackfillScan();
+  private final List<IndexViolation> violations = new ArrayList<>();
+  private boolean needsCheck;
+
+  UpgradeStep(PendingState pending, IndexDefinition stored) {
+    this.pending = pending;
+    index =
+        stored.upgrade().phase() == Phase.PENDING
+            ? stored.withProgress(
+                stored.spec().keyPrefix(),
+                new IndexUpgrade(Phase.REPAIRING, pending.getRevision(), false, List.of()))
+            : stored;
+    parser = new RowParser(List.of(index.spec()));
+    extractor = new IndexKeyExtractor(index);
+    needsCheck = index.upgrade().needsCheck();
+  }
+
+  ChangeSet buildChangeSet() {
+    IndexDefinition advanced =
+        index.upgrade().phase() == Phase.REPAIRING ? repairRows() : listViolations();
+    return new ChangeSet(
+        pending.getRevision() + 1,
+        List.of(),
+        scan.getMemberChanges(),
+        new CatalogChange(null, advanced));
+  }
+
+  private IndexDefinition repairRows() {
+    byte[] nextCursor = scan.scanRows(pending, index, this::repairRow);
+    IndexCounts counts = new IndexCounts(pending, scan.getMemberChanges());
+    needsCheck = needsCheck || scan.getMemberChanges().stream().anyMatch(counts::isDuplicate);
+    if (nextCursor != null) {
+      return advanceTo(Phase.REPAIRING, nextCursor);
+    }
+    return needsCheck
+        ? advanceTo(Phase.CHECKING, index.spec().keyPrefix())
+        : advanceTo(Phase.COMPLETE, new byte[0]);
+  }
+
+  private boolean repairRow(StoredRow row) {
+    ParsedRow parsed = parser.openIndexedRow(row);
+    try {
+      IndexDeriver.emitDifference(
+          index,
+          extractor.extractRepairedKeys(parsed),
+          extractor.extractStoredKeys(parsed),
+          row.key(),
+          1,
+          scan::addMember);
+    } catch (InvalidValueException e) {
+      needsCheck = true;
+    }
+    return true;
+  }
+
+  private IndexDefinition listViolations() {
+    for (IndexViolation violation : index.upgrade().violations()) {
+      if (!pending.getBackfillQueue().needsRecheck(index)) {
+        violations.add(violation);
+      } else if (pending.getRows().getRow(violation.key()) instanceof StoredRow row) {
+        checkRow(row);
+      }
+    }
+    byte[] nextCursor =
+        index.upgrade().phase() == Phase.CHECKING
+            ? scan.scanRows(pending, index, this::checkRow)
+            : null;
+    return nextCursor == null
+        ? advanceTo(Phase.COMPLETE, new byte[0])
+        : advanceTo(Phase.CHECKING, nextCursor);
+  }
+
+  /** Returns false, without checking {@code row}, if the list of violations is full. */
+  private boolean checkRow(StoredRow row) {
+    if (violations.size() == IndexUpgrade.MAX_VIOLATION_COUNT) {
+      return false;
+    }
+    try {
+      extractor.extractRepairedKeys(parser.openIndexedRow(row)).stream()
+          .map(indexKey -> new MemberChange(index, indexKey, row.key(), 1))
+          .filter(new IndexCounts(pending, List.of())::isDuplicate)
+          .findFirst()
+          .map(
+              member ->
+                  new IndexViolation(
+                      row.key(), member.indexKey(), IndexCounts.describeDuplicate(member)))
+          .ifPresent(violations::add);
+    } catch (InvalidValueException e) {
+      violations.add(new IndexViolation(row.key(), new byte[0], String.valueOf(e.getMessage())));
+    }
+    return true;
+  }
+
+  private IndexDefinition advanceTo(Phase phase, byte[] cursor) {
+    return index.withProgress(
+        cursor, new IndexUpgrade(phase, index.upgrade().startRevision(), needsCheck, violations));
+  }
+}
