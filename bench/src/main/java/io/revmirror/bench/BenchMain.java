@@ -1,6 +1,8 @@
 package io.revmirror.bench;
 
 import io.revmirror.bench.bulk.BulkCommand;
+import io.revmirror.bench.degraded.DegradedCommand;
+import io.revmirror.bench.degraded.IntervalsCommand;
 import io.revmirror.bench.echo.EchoCommand;
 import io.revmirror.bench.failover.FailoverCommand;
 import io.revmirror.bench.fleet.FleetCommand;
@@ -35,6 +37,8 @@ import picocli.CommandLine.Option;
       FleetCommand.class,
       ReadsCommand.class,
       FailoverCommand.class,
+      DegradedCommand.class,
+      IntervalsCommand.class,
       ReloadCommand.class,
       OperationsCommand.class,
       HotCommand.class,

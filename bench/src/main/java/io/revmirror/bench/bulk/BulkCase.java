@@ -8,6 +8,8 @@ enum BulkCase {
   LOAD,
   /** Like {@link #LOAD}, in single commits close to the size limit. */
   LARGE_COMMITS,
+  /** Like {@link #LOAD}, in commits of a few hundred KB from several clients. */
+  ATOMIC_COMMITS,
   /** A bulk writer deletes the whole table. */
   DELETE,
   /** The store builds a second copy of each index of the data set. */

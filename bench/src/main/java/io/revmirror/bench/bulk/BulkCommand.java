@@ -20,6 +20,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -27,7 +29,8 @@ import picocli.CommandLine.Option;
 @Command(name = "bulk", description = "An unpaced bulk job runs during the fleet load.")
 public final class BulkCommand extends ScenarioCommand {
   private static final Duration SLOW_MIRROR_SUSPENDED = Duration.ofMillis(180);
-  private static final Duration SLOW_MIRROR_RUNNING = Duration.ofMillis(20);
+  private static final Duration SLOW_MIRROR_PERIOD = Duration.ofMillis(200);
+  private static final int DEFAULT_TABLE_BYTES = 150_000_000;
 
   @Option(names = "--rate", paramLabel = "R", description = "Transactions a second in the fleet.")
   private int rate = 6000;
@@ -35,8 +38,23 @@ public final class BulkCommand extends ScenarioCommand {
   @Option(
       names = "--bulk-rows",
       paramLabel = "N",
-      description = "Rows in the table that the jobs write.")
-  private int bulkRowCount = 999_999;
+      description = "Rows in the table that the jobs write. Default: 150 MB of them.")
+  private @Nullable Integer bulkRowCount;
+
+  @Option(names = "--row-bytes", paramLabel = "N", description = "The size of a row with its key.")
+  private int rowBytes = 150;
+
+  @Option(
+      names = "--commit-bytes",
+      paramLabel = "N",
+      description = "For ATOMIC_COMMITS: the size of the rows of one commit.")
+  private int commitBytes = 300_000;
+
+  @Option(
+      names = "--bulk-workers",
+      paramLabel = "N",
+      description = "For ATOMIC_COMMITS: clients, each with one commit in flight.")
+  private int workerCount = 4;
 
   @Option(
       names = "--cases",
@@ -49,7 +67,10 @@ public final class BulkCommand extends ScenarioCommand {
   @Override
   protected void validateOptions() {
     ScenarioOptions.requireAtLeast("--rate", rate, 1);
-    ScenarioOptions.requireAtLeast("--bulk-rows", bulkRowCount, 1);
+    ScenarioOptions.requireAtLeast("--bulk-rows", Objects.requireNonNullElse(bulkRowCount, 1), 1);
+    ScenarioOptions.requireAtLeast("--row-bytes", rowBytes, BulkTable.FIXED_ROW_BYTES);
+    ScenarioOptions.requireAtLeast("--commit-bytes", commitBytes, 1);
+    ScenarioOptions.requireAtLeast("--bulk-workers", workerCount, 1);
   }
 
   @Override
@@ -61,7 +82,13 @@ public final class BulkCommand extends ScenarioCommand {
   protected Report runScenario(Coordinator coordinator) throws Exception {
     StoreClient client = ((RevmirrorWriter) coordinator.getStore().writer()).getClient();
     coordinator.getChecker().setUnrecordedRevisionsAllowed(true);
-    BulkJobs jobs = new BulkJobs(client, bulkRowCount);
+    // With an odd row count, each overwrite also changes the row's index entry.
+    int rowCount =
+        Objects.requireNonNullElse(bulkRowCount, (DEFAULT_TABLE_BYTES / rowBytes - 1) | 1);
+    AtomicCommitJob atomicCommits =
+        new AtomicCommitJob(
+            coordinator.getStore(), workerCount, Math.ceilDiv(commitBytes, rowBytes));
+    BulkJobs jobs = new BulkJobs(client, new BulkTable(rowCount, rowBytes, 0, 0), atomicCommits);
     List<Report> phases = new ArrayList<>();
     for (BulkCase bulkCase : bulkCases) {
       if (bulkCase == BulkCase.DELETE) {
@@ -72,12 +99,7 @@ public final class BulkCommand extends ScenarioCommand {
     }
     // A later run on the same store starts from an empty table.
     jobs.runJob(BulkCase.DELETE, () -> !getOptions().hasLocalCluster());
-    Report summary = new Report();
-    summary.putAll(phases.getLast());
-    if (phases.size() > 1) {
-      summary.putValue("phases", phases);
-    }
-    return summary;
+    return Report.combinePhases(phases.getLast(), phases);
   }
 
   private Report runCase(Coordinator coordinator, BulkJobs jobs, BulkCase bulkCase)
@@ -87,6 +109,7 @@ public final class BulkCommand extends ScenarioCommand {
         bulkCase == BulkCase.SLOW_MIRROR ? findSlowMirrors(coordinator) : List.of();
     Report report = new Report();
     report.putValue("case", bulkCase.name());
+    report.putValue("row_bytes", rowBytes);
     PhaseResult result =
         coordinator.runPhase(
             List.of(fleet),
@@ -135,13 +158,10 @@ public final class BulkCommand extends ScenarioCommand {
   private static void throttleProcesses(List<ProcessHandle> processes, Phase phase)
       throws Exception {
     phase.sleepUntil(phase.warmUpNanos());
-    for (ProcessHandle process : processes) {
-      while (phase.getElapsedNanos() < phase.durationNanos()) {
-        Processes.pauseProcess(process);
-        Thread.sleep(SLOW_MIRROR_SUSPENDED);
-        Processes.resumeProcess(process);
-        Thread.sleep(SLOW_MIRROR_RUNNING);
-      }
-    }
+    Processes.suspendPeriodically(
+        processes,
+        SLOW_MIRROR_SUSPENDED,
+        SLOW_MIRROR_PERIOD,
+        phase.startNanos() + phase.durationNanos());
   }
 }

@@ -16,18 +16,23 @@ import java.util.stream.LongStream;
 
 /** Runs the jobs from a direct writer, and tracks what the bulk table must hold. */
 final class BulkJobs {
-  /** About 96% of the default commit limit when every row also changes its index entry. */
-  private static final int LARGE_COMMIT_ROW_COUNT = 8800;
+  /** About 96% of the default commit limit. */
+  private static final int LARGE_COMMIT_BYTES = 2_015_200;
+
+  /** What a row adds to a commit besides its key and value when it also changes its index entry. */
+  private static final int ROW_OVERHEAD_BYTES = 79;
 
   private static final int CHURN_LIFETIME_ROWS = 50_000;
   private static final Duration BACKFILL_TIMEOUT = Duration.ofMinutes(15);
 
   private final StoreClient client;
+  private final AtomicCommitJob atomicCommits;
   private BulkTable table;
 
-  BulkJobs(StoreClient client, int rowCount) {
+  BulkJobs(StoreClient client, BulkTable table, AtomicCommitJob atomicCommits) {
     this.client = client;
-    this.table = new BulkTable(rowCount, 0, 0);
+    this.table = table;
+    this.atomicCommits = atomicCommits;
     client.createIndex(BulkTable.BY_GROUP);
     client.waitForIndex(BulkTable.BY_GROUP.name(), BACKFILL_TIMEOUT);
   }
@@ -46,6 +51,11 @@ final class BulkJobs {
       case NONE -> 0;
       case LOAD, SLOW_MIRROR -> loadRows(isRunning);
       case LARGE_COMMITS -> loadRowsInLargeCommits(isRunning);
+      case ATOMIC_COMMITS -> {
+        long firstWrite = table.endWrite();
+        table = atomicCommits.writeRows(table, isRunning);
+        yield table.endWrite() - firstWrite;
+      }
       case DELETE -> deleteRows(isRunning);
       case BACKFILL -> buildIndexCopies();
       case CHURN -> churnRows(isRunning);
@@ -56,7 +66,7 @@ final class BulkJobs {
     long firstWrite = table.endWrite();
     try (BulkWriter writer = client.openBulkWriter()) {
       while (isRunning.getAsBoolean()) {
-        table = table.appendWrite(writer::put);
+        table = table.appendWrites(1, writer::put);
       }
     }
     return table.endWrite() - firstWrite;
@@ -71,11 +81,8 @@ final class BulkJobs {
   }
 
   private BulkTable writeLargeCommit(Transaction transaction) {
-    BulkTable written = table;
-    for (int index = 0; index < LARGE_COMMIT_ROW_COUNT; index++) {
-      written = written.appendWrite(transaction::put);
-    }
-    return written;
+    return table.appendWrites(
+        LARGE_COMMIT_BYTES / (table.rowBytes() + ROW_OVERHEAD_BYTES), transaction::put);
   }
 
   private long deleteRows(BooleanSupplier isRunning) {
@@ -85,7 +92,12 @@ final class BulkJobs {
         writer.delete(table.getKeyOfWrite(table.firstWrite() + deletedCount++));
       }
     }
-    table = new BulkTable(table.capacity(), table.firstWrite() + deletedCount, table.endWrite());
+    table =
+        new BulkTable(
+            table.capacity(),
+            table.rowBytes(),
+            table.firstWrite() + deletedCount,
+            table.endWrite());
     return deletedCount;
   }
 
@@ -104,7 +116,7 @@ final class BulkJobs {
             writer.put(
                 key,
                 BulkTable.createValue(
-                    random.nextInt(1 << 30), random.nextInt(2 * BulkTable.PAYLOAD_BYTES)));
+                    random.nextInt(1 << 30), random.nextInt(2 * table.getPayloadBytes() + 1)));
           }
         }
         keys.forEach(writer::delete);

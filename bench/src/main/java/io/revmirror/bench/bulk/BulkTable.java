@@ -26,7 +26,8 @@ import java.util.random.RandomGenerator;
  * @param firstWrite the oldest write that is neither overwritten nor deleted
  * @param endWrite the number of writes so far
  */
-public record BulkTable(int capacity, long firstWrite, long endWrite) implements Workload {
+public record BulkTable(int capacity, int rowBytes, long firstWrite, long endWrite)
+    implements Workload {
   private static final String KEY_PREFIX = "bulk/";
   private static final int GROUP_COUNT = 1000;
   private static final int SAMPLE_COUNT = 10_000;
@@ -34,8 +35,8 @@ public record BulkTable(int capacity, long firstWrite, long endWrite) implements
   static final IndexSpec BY_GROUP =
       IndexSpec.of("bulk_by_group", KEY_PREFIX, IndexField.ofJson("/group"));
 
-  /** Gives a row of about 150 bytes with its key, like those of the data set. */
-  static final int PAYLOAD_BYTES = 50;
+  /** The size of the key and of the value without its payload. */
+  static final int FIXED_ROW_BYTES = 50;
 
   static byte[] createKey(long rowNumber) {
     return Keys.fromString(KEY_PREFIX + HexFormat.of().toHexDigits(Mixer.deriveSeed(0, rowNumber)));
@@ -56,14 +57,31 @@ public record BulkTable(int capacity, long firstWrite, long endWrite) implements
     return createKey(writeNumber % capacity);
   }
 
+  /** The payload is written as two hexadecimal digits for each byte. */
+  int getPayloadBytes() {
+    return (rowBytes - FIXED_ROW_BYTES) / 2;
+  }
+
   long getRowCount() {
     return endWrite - firstWrite;
   }
 
-  /** Passes the next write to {@code writer} and returns the content after it. */
-  BulkTable appendWrite(BiConsumer<byte[], byte[]> writer) {
-    writer.accept(getKeyOfWrite(endWrite), createValue(endWrite, PAYLOAD_BYTES));
-    return new BulkTable(capacity, Math.max(firstWrite, endWrite + 1 - capacity), endWrite + 1);
+  /**
+   * Passes the next {@code writeCount} writes to {@code writer}; returns the content after them.
+   */
+  BulkTable appendWrites(int writeCount, BiConsumer<byte[], byte[]> writer) {
+    for (long number = endWrite; number < endWrite + writeCount; number++) {
+      writer.accept(getKeyOfWrite(number), createValue(number, getPayloadBytes()));
+    }
+    return getContentAfter(writeCount);
+  }
+
+  BulkTable getContentAfter(int writeCount) {
+    return new BulkTable(
+        capacity,
+        rowBytes,
+        Math.max(firstWrite, endWrite + writeCount - capacity),
+        endWrite + writeCount);
   }
 
   @Override
@@ -95,7 +113,7 @@ public record BulkTable(int capacity, long firstWrite, long endWrite) implements
     for (int index = 0; index < Math.min(SAMPLE_COUNT, getRowCount()); index++) {
       long writeNumber = random.nextLong(firstWrite, endWrite);
       byte[] value = view.get(getKeyOfWrite(writeNumber)).orElse(null);
-      if (!Arrays.equals(value, createValue(writeNumber, PAYLOAD_BYTES))) {
+      if (!Arrays.equals(value, createValue(writeNumber, getPayloadBytes()))) {
         recorder.getViolations().addViolation("the bulk table lacks write " + writeNumber);
       }
     }

@@ -129,6 +129,16 @@ public final class Coordinator {
         store.writer().readLeaderTerm() - initialTerm);
   }
 
+  /** Returns the node that each worker's mirror follows. No phase may be running. */
+  public List<Integer> readSourceNodeIds() throws InterruptedException {
+    return workers.callWorkers(
+        COLLECT_THREAD_COUNT,
+        (_, link) ->
+            ((WorkerMessage.SourceNode)
+                    link.sendRequest(new WorkerMessage.GetSourceNode(), FINISH_TIMEOUT))
+                .nodeId());
+  }
+
   /** Compares every row and index entry of the store and of one mirror with the model. */
   public void compareContent() throws Exception {
     Progress.printLine("comparing the store and a mirror with the model");

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -30,6 +31,18 @@ public record PhaseResult(
   /** Returns the results of the workers with {@code role}, by role index. */
   public List<WorkerResult> getWorkers(WorkerRole role) {
     return workers.stream().filter(worker -> worker.role() == role).toList();
+  }
+
+  /** Returns this result with only the workers that {@code filter} accepts. */
+  public PhaseResult filterWorkers(Predicate<WorkerResult> filter) {
+    return new PhaseResult(
+        phase,
+        workers.stream().filter(filter).toList(),
+        checkedCounts,
+        storeUsage,
+        clockErrorNanos,
+        floor,
+        leaderChangeCount);
   }
 
   /** Returns the samples of {@code seriesName} from each worker that has that series. */

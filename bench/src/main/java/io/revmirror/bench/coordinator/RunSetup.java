@@ -7,8 +7,11 @@ import io.revmirror.bench.data.DataProfile;
 import io.revmirror.bench.data.Dataset;
 import io.revmirror.bench.driver.TargetCluster;
 import io.revmirror.bench.driver.TargetWriter;
+import io.revmirror.bench.driver.etcd.EtcdCluster;
+import io.revmirror.bench.driver.revmirror.RevmirrorCluster;
 import io.revmirror.bench.driver.revmirror.RevmirrorSystem;
 import io.revmirror.bench.echo.EchoServer;
+import io.revmirror.bench.network.EmulatedNetwork;
 import io.revmirror.bench.report.Progress;
 import io.revmirror.bench.report.Report;
 import io.revmirror.bench.system.ResourceStack;
@@ -61,7 +64,11 @@ final class RunSetup {
     report.putNumber("load_seconds", Timing.getSecondsSince(loadStartNanos));
 
     long mirrorStartNanos = System.nanoTime();
-    workers.setUpWorkers(options.target, endpoints, getEchoEndpoints, dataset);
+    workers.setUpWorkers(
+        options.target,
+        (role, roleIndex) -> routeWorker(role, roleIndex, endpoints),
+        getEchoEndpoints,
+        dataset);
     report.putNumber("mirror_start_seconds", Timing.getSecondsSince(mirrorStartNanos));
     return new Coordinator(
         options,
@@ -75,9 +82,24 @@ final class RunSetup {
         checker);
   }
 
+  private String routeWorker(WorkerRole role, int roleIndex, String endpoints) {
+    EmulatedNetwork network = scenario.getNetwork();
+    return scenario.hasClientProxies()
+        ? network.insertClientProxies(network.getWorkerLink(role, roleIndex), endpoints, resources)
+        : endpoints;
+  }
+
   private TargetCluster startCluster(Path directory) throws Exception {
     Progress.printLine("starting " + TargetCluster.NODE_COUNT + " store nodes in " + directory);
-    TargetCluster cluster = resources.addResource(scenario.createCluster(directory, resources));
+    TargetCluster cluster =
+        resources.addResource(
+            switch (options.target) {
+              case REVMIRROR -> new RevmirrorCluster(directory);
+              case ETCD -> new EtcdCluster(options.etcdBinary, directory);
+            });
+    if (scenario.hasPeerProxies()) {
+      scenario.getNetwork().insertPeerProxies(cluster, resources);
+    }
     cluster.startNodes();
     return cluster;
   }

@@ -1,15 +1,11 @@
 package io.revmirror.bench.coordinator;
 
-import io.revmirror.bench.driver.TargetCluster;
-import io.revmirror.bench.driver.etcd.EtcdCluster;
-import io.revmirror.bench.driver.revmirror.RevmirrorCluster;
+import io.revmirror.bench.network.EmulatedNetwork;
 import io.revmirror.bench.report.OutputOptions;
 import io.revmirror.bench.report.Report;
 import io.revmirror.bench.system.ResourceStack;
 import io.revmirror.bench.worker.TargetName;
 import io.revmirror.bench.worker.WorkerRole;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -22,6 +18,7 @@ import picocli.CommandLine.Mixin;
 public abstract class ScenarioCommand implements Callable<Integer> {
   @Mixin private ScenarioOptions options = new ScenarioOptions();
   @Mixin private OutputOptions output = new OutputOptions();
+  private final EmulatedNetwork network = new EmulatedNetwork();
 
   protected abstract Report runScenario(Coordinator coordinator) throws Exception;
 
@@ -38,13 +35,18 @@ public abstract class ScenarioCommand implements Callable<Integer> {
     return false;
   }
 
-  /** Returns the cluster, not yet started, for a run without {@code --endpoints}. */
-  protected TargetCluster createCluster(Path directory, ResourceStack resources)
-      throws IOException {
-    return switch (options.target) {
-      case REVMIRROR -> new RevmirrorCluster(directory);
-      case ETCD -> new EtcdCluster(options.etcdBinary, directory);
-    };
+  /** Returns whether the local nodes reach each other through {@link #getNetwork}. */
+  protected boolean hasPeerProxies() {
+    return false;
+  }
+
+  /** Returns whether the workers reach the local nodes through {@link #getNetwork}. */
+  protected boolean hasClientProxies() {
+    return false;
+  }
+
+  protected final EmulatedNetwork getNetwork() {
+    return network;
   }
 
   protected final ScenarioOptions getOptions() {

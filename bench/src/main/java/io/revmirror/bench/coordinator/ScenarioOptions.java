@@ -83,6 +83,14 @@ public final class ScenarioOptions {
     return endpoints == null;
   }
 
+  public boolean hasLocalMirrors() {
+    return listenAddress == null;
+  }
+
+  public int getMirrorCount() {
+    return mirrorCount;
+  }
+
   public int getRecordCount() {
     return recordCount;
   }

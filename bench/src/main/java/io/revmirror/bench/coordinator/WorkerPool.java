@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -76,7 +77,7 @@ final class WorkerPool implements AutoCloseable {
   /** Waits for all workers, assigns their roles and waits until each has opened its client. */
   void setUpWorkers(
       TargetName target,
-      String endpoints,
+      BiFunction<WorkerRole, Integer, String> getEndpoints,
       Function<WorkerLink, String> getEchoEndpoints,
       Dataset dataset)
       throws Exception {
@@ -93,7 +94,7 @@ final class WorkerPool implements AutoCloseable {
                     roleIndex,
                     roleCount,
                     target,
-                    endpoints,
+                    getEndpoints.apply(role, roleIndex),
                     getEchoEndpoints.apply(links.get(setups.size())),
                     dataset.getSeed(),
                     dataset.getRecordCount()));

@@ -15,4 +15,7 @@ public interface TargetMirror extends IndexedClient {
 
   /** Returns how many times the mirror has discarded its copy. */
   long getReloadCount();
+
+  /** Returns the node from which the mirror receives changes, or 0 if there is none. */
+  int getSourceNodeId();
 }

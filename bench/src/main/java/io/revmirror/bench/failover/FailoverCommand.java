@@ -4,19 +4,13 @@ import io.revmirror.bench.coordinator.Coordinator;
 import io.revmirror.bench.coordinator.PhaseResult;
 import io.revmirror.bench.coordinator.ScenarioCommand;
 import io.revmirror.bench.coordinator.ScenarioOptions;
-import io.revmirror.bench.driver.TargetCluster;
-import io.revmirror.bench.driver.revmirror.RevmirrorCluster;
+import io.revmirror.bench.fleet.Burst;
 import io.revmirror.bench.fleet.FleetReport;
 import io.revmirror.bench.fleet.FleetWorkload;
 import io.revmirror.bench.report.Progress;
 import io.revmirror.bench.report.Report;
-import io.revmirror.bench.system.ResourceStack;
 import io.revmirror.bench.worker.Workload;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -41,12 +35,18 @@ public final class FailoverCommand extends ScenarioCommand {
       description = "One phase for each listed fault: ${COMPLETION-CANDIDATES}.")
   private List<Fault> faults = List.of();
 
-  private final PeerLinks peerLinks = new PeerLinks();
+  @Option(
+      names = "--burst",
+      description = "Quadruple the rate from 2 s before the fault until 2 s after it.")
+  private boolean hasBurst;
 
   @Override
   protected void validateOptions() {
     ScenarioOptions.requireAtLeast("--rate", rate, 1);
-    ScenarioOptions.requireAtLeast("--seconds", getOptions().getMeasuredSeconds(), 3);
+    ScenarioOptions.requireAtLeast(
+        "--seconds",
+        getOptions().getMeasuredSeconds(),
+        hasBurst ? 3 * (Burst.MARGIN_SECONDS + 1) : 3);
     if (!getOptions().hasLocalCluster()
         && faults.stream().anyMatch(fault -> fault != Fault.EXTERNAL)) {
       throw new IllegalArgumentException(
@@ -60,13 +60,8 @@ public final class FailoverCommand extends ScenarioCommand {
   }
 
   @Override
-  protected TargetCluster createCluster(Path directory, ResourceStack resources)
-      throws IOException {
-    TargetCluster cluster = super.createCluster(directory, resources);
-    if (faults.contains(Fault.CUT_OFF_LEADER)) {
-      peerLinks.insertProxies(((RevmirrorCluster) cluster).getLocalCluster(), resources);
-    }
-    return cluster;
+  protected boolean hasPeerProxies() {
+    return faults.contains(Fault.CUT_OFF_LEADER);
   }
 
   @Override
@@ -81,18 +76,18 @@ public final class FailoverCommand extends ScenarioCommand {
                   "fault",
                   "resume_ms",
                   "longest_commit_gap_ms",
+                  "p99_ratio",
                   "failed_transactions",
                   "refused_reads",
                   "full_reloads"));
     }
-    return Report.combinePhases(
-        Collections.max(
-            phases, Comparator.comparingDouble(phase -> phase.getNumber("longest_commit_gap_ms"))),
-        phases);
+    return Report.combineByMaximum("longest_commit_gap_ms", phases);
   }
 
   private Report runFault(Coordinator coordinator, Fault fault) throws Exception {
-    FleetWorkload workload = new FleetWorkload(rate, getOptions().getReadRate());
+    FleetWorkload workload =
+        new FleetWorkload(
+            rate, getOptions().getReadRate(), hasBurst ? Burst.AROUND_FAULT : Burst.NONE);
     List<Workload> workloads = List.of(workload, new SourceNodeSampling());
     Report report = new Report();
     report.putValue("fault", fault.toString());
@@ -101,9 +96,10 @@ public final class FailoverCommand extends ScenarioCommand {
       result = coordinator.runPhase(workloads);
     } else {
       FaultInjector injector =
-          new FaultInjector(coordinator.getStore().cluster().orElseThrow(), peerLinks);
+          new FaultInjector(coordinator.getStore().cluster().orElseThrow(), getNetwork());
       result = coordinator.runPhase(workloads, phase -> injector.runFault(fault, phase));
       FailoverReport.addResumeTimes(report, result, injector.getFaultOffsetNanos());
+      FailoverReport.addRecoveryLatencies(report, result, hasBurst);
       report.putValue(
           "repaired_under_load", result.phase().isMeasured(injector.getRepairedOffsetNanos()));
     }

@@ -3,6 +3,8 @@ package io.revmirror.bench.failover;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.bench.coordinator.PhaseResult;
+import io.revmirror.bench.fleet.Burst;
+import io.revmirror.bench.fleet.FleetTimeline;
 import io.revmirror.bench.fleet.FleetWorkload;
 import io.revmirror.bench.report.CommitSummary;
 import io.revmirror.bench.report.Report;
@@ -75,13 +77,27 @@ final class FailoverReport {
             .map(mirror -> requireNonNull(mirror.commits().get(FleetWorkload.TRANSACTION_SERIES)))
             .toList();
     CommitSummary summary = new CommitSummary(result.phase(), samples);
-    int thirdSeconds = FaultInjector.getThirdSeconds(result.phase());
+    int thirdSeconds = result.phase().getThirdSeconds();
     report.putValue("unmoved_mirrors", samples.size());
     report.putNumber(
         "unmoved_p99_before_ms", summary.getLatencies(0, thirdSeconds).getPercentileMillis(99));
     report.putNumber(
         "unmoved_p99_during_ms",
         summary.getLatencies(thirdSeconds, 2 * thirdSeconds).getPercentileMillis(99));
+  }
+
+  /**
+   * Compares the p99 from 2 s after the fault until its repair with that at the same rate before.
+   */
+  static void addRecoveryLatencies(Report report, PhaseResult result, boolean hasBurst) {
+    int thirdSeconds = result.phase().getThirdSeconds();
+    FleetTimeline timeline = FleetTimeline.fromResult(result);
+    timeline.addFaultFigures(
+        report,
+        0,
+        thirdSeconds - (hasBurst ? Burst.MARGIN_SECONDS : 0),
+        thirdSeconds,
+        2 * thirdSeconds);
   }
 
   private static LongStream getCommitTimes(CommitSamples samples, long minScheduledNanos) {

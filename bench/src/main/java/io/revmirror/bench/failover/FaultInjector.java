@@ -1,6 +1,8 @@
 package io.revmirror.bench.failover;
 
 import io.revmirror.bench.driver.TargetCluster;
+import io.revmirror.bench.network.EmulatedNetwork;
+import io.revmirror.bench.network.LinkConditions;
 import io.revmirror.bench.system.Processes;
 import io.revmirror.bench.system.Tasks;
 import io.revmirror.bench.system.Timing;
@@ -11,23 +13,18 @@ import java.util.concurrent.TimeUnit;
 /** Injects one fault after a third of a phase's measured part, and repairs it after two thirds. */
 final class FaultInjector {
   private final TargetCluster cluster;
-  private final PeerLinks peerLinks;
+  private final EmulatedNetwork network;
   private volatile long faultOffsetNanos;
   private volatile long repairedOffsetNanos;
 
-  FaultInjector(TargetCluster cluster, PeerLinks peerLinks) {
+  FaultInjector(TargetCluster cluster, EmulatedNetwork network) {
     this.cluster = cluster;
-    this.peerLinks = peerLinks;
-  }
-
-  /** Returns the length of each third, in whole seconds. */
-  static int getThirdSeconds(Phase phase) {
-    return (int) phase.getMeasuredSeconds() / 3;
+    this.network = network;
   }
 
   void runFault(Fault fault, Phase phase) throws Exception {
-    long thirdNanos = getThirdSeconds(phase) * Timing.NANOS_PER_SECOND;
-    phase.sleepUntil(phase.warmUpNanos() + thirdNanos);
+    long thirdNanos = phase.getThirdSeconds() * Timing.NANOS_PER_SECOND;
+    phase.sleepUntil(phase.getFaultOffsetNanos());
     int leaderId = cluster.findLeaderId();
     int nodeId = fault == Fault.KILL_FOLLOWER ? leaderId % TargetCluster.NODE_COUNT + 1 : leaderId;
     Tasks.Task repair = injectFault(fault, nodeId);
@@ -40,7 +37,7 @@ final class FaultInjector {
   }
 
   /** Starts {@code fault} without waiting for its effect, and returns the task that ends it. */
-  private Tasks.Task injectFault(Fault fault, int nodeId) throws IOException, InterruptedException {
+  private Tasks.Task injectFault(Fault fault, int nodeId) throws IOException {
     ProcessHandle process = cluster.findProcess(nodeId).orElseThrow();
     return switch (fault) {
       case KILL_LEADER, KILL_FOLLOWER -> {
@@ -52,8 +49,8 @@ final class FaultInjector {
         yield () -> Processes.resumeProcess(process);
       }
       case CUT_OFF_LEADER -> {
-        peerLinks.setNodeCutOff(nodeId, true);
-        yield () -> peerLinks.setNodeCutOff(nodeId, false);
+        network.getNodeLink(nodeId).setConditions(LinkConditions.CUT_OFF);
+        yield () -> network.getNodeLink(nodeId).setConditions(LinkConditions.HEALTHY);
       }
       case ROLLING_RESTART -> this::restartNodes;
       case EXTERNAL ->

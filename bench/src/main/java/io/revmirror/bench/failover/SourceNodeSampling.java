@@ -28,8 +28,7 @@ public record SourceNodeSampling() implements Workload {
     Phase phase = recorder.getPhase();
     phase.sleepUntil(phase.warmUpNanos());
     int initialNodeId = mirror.getStatistics().sourceNodeId();
-    phase.sleepUntil(
-        phase.warmUpNanos() + 2 * Timing.NANOS_PER_SECOND * FaultInjector.getThirdSeconds(phase));
+    phase.sleepUntil(phase.warmUpNanos() + 2 * Timing.NANOS_PER_SECOND * phase.getThirdSeconds());
     recorder.putValues(SOURCE_NODE_IDS, initialNodeId, mirror.getStatistics().sourceNodeId());
   }
 

@@ -14,6 +14,17 @@ public record ControlPhase(double p99Millis) {
     return new ControlPhase(report.getNumber("p99_ms"));
   }
 
+  /**
+   * Runs a second control and compares {@code phases} with the faster of the two. The first has the
+   * least compiled code, so it alone would understate the ratios.
+   */
+  public void repeatAndCompare(Coordinator coordinator, FleetWorkload fleet, List<Report> phases)
+      throws Exception {
+    ControlPhase faster =
+        new ControlPhase(Math.min(p99Millis, runPhase(coordinator, fleet).p99Millis));
+    phases.forEach(faster::addToReport);
+  }
+
   /** Adds the comparison to a report that has {@code p99_ms}. */
   public void addToReport(Report report) {
     report.putNumber("control_p99_ms", p99Millis);

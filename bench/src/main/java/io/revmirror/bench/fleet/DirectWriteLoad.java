@@ -16,11 +16,13 @@ final class DirectWriteLoad {
   private final PhaseRecorder recorder;
   private final CommitSeries series;
   private final double fleetRate;
+  private final Burst burst;
 
-  DirectWriteLoad(Worker worker, PhaseRecorder recorder, double fleetRate) {
+  DirectWriteLoad(Worker worker, PhaseRecorder recorder, double fleetRate, Burst burst) {
     this.worker = worker;
     this.recorder = recorder;
     this.fleetRate = fleetRate;
+    this.burst = burst;
     series = recorder.getSeries(FleetWorkload.DIRECT_WRITE_SERIES);
   }
 
@@ -32,7 +34,7 @@ final class DirectWriteLoad {
         fleetRate
             * (WRITES_PER_TRANSACTION - RaceSchedule.RACED_SHARE)
             / worker.getSetup().roleCount();
-    PoissonArrivals arrivals = new PoissonArrivals(random, rate, recorder.getPhase());
+    PoissonArrivals arrivals = burst.createArrivals(random, rate, recorder.getPhase());
     while (arrivals.moveToNext()) {
       int rowId = 2 * random.nextInt(dataset.getRecordCount());
       int entryId = dataset.getTableOfRow(rowId).getInitialEntryId(rowId);

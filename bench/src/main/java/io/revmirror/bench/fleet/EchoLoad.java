@@ -18,6 +18,9 @@ final class EchoLoad {
   /** Gives the p99.9 of a 30 s phase 15 samples above it. */
   private static final double FLEET_RATE = 500;
 
+  /** Bounds the echo's wake-ups in each mirror of a small fleet. */
+  private static final double MAX_MIRROR_RATE = 25;
+
   private EchoLoad() {}
 
   static void timeRoundTrips(Worker worker, PhaseRecorder recorder)
@@ -25,7 +28,9 @@ final class EchoLoad {
     Phase phase = recorder.getPhase();
     PoissonArrivals arrivals =
         new PoissonArrivals(
-            recorder.createRandom("echo"), FLEET_RATE / worker.getSetup().roleCount(), phase);
+            recorder.createRandom("echo"),
+            Math.min(MAX_MIRROR_RATE, FLEET_RATE / worker.getSetup().roleCount()),
+            phase);
     LongArrayList samples = new LongArrayList();
     while (arrivals.moveToNext() && phase.getElapsedNanos() < phase.durationNanos()) {
       phase.sleepUntil(arrivals.getOffsetNanos());

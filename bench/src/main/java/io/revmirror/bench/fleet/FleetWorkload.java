@@ -12,16 +12,21 @@ import java.util.List;
  * @param transactionRate transactions a second in the whole fleet
  * @param readRate reads a second in each mirror
  */
-public record FleetWorkload(int transactionRate, int readRate) implements Workload {
+public record FleetWorkload(int transactionRate, int readRate, Burst burst) implements Workload {
   public static final String TRANSACTION_SERIES = "transactions";
   static final String DIRECT_WRITE_SERIES = "directWrites";
+
+  public FleetWorkload(int transactionRate, int readRate) {
+    this(transactionRate, readRate, Burst.NONE);
+  }
 
   @Override
   public List<Tasks.Task> createTasks(Worker worker, PhaseRecorder recorder) {
     return switch (worker.getSetup().role()) {
       case MIRROR -> {
         ReadLoad reads = new ReadLoad(worker, recorder, readRate);
-        TransactionLoad transactions = new TransactionLoad(worker, recorder, transactionRate);
+        TransactionLoad transactions =
+            new TransactionLoad(worker, recorder, transactionRate, burst);
         yield List.of(
             reads::issueReads,
             transactions::submitTransactions,
@@ -29,7 +34,7 @@ public record FleetWorkload(int transactionRate, int readRate) implements Worklo
             () -> EchoLoad.timeRoundTrips(worker, recorder));
       }
       case DIRECT_WRITER -> {
-        DirectWriteLoad writes = new DirectWriteLoad(worker, recorder, transactionRate);
+        DirectWriteLoad writes = new DirectWriteLoad(worker, recorder, transactionRate, burst);
         yield List.of(writes::submitWrites, writes::submitRacingWrites);
       }
       case PASSIVE_MIRROR, PAUSED_MIRROR, HEAVY_CLIENT, COLD_MIRROR -> List.of();

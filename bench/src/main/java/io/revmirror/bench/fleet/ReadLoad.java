@@ -13,7 +13,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  */
 public final class ReadLoad {
   /** The measurement with the number of refused reads in each second. */
-  public static final String REFUSED_COUNTS = "refusedReadCounts";
+  static final String REFUSED_COUNTS = "refusedReadCounts";
 
   static final String ANSWERED_COUNT = "answeredReadCount";
 

@@ -14,10 +14,12 @@ final class TransactionLoad {
   private final CommitSeries series;
   private final RandomGenerator random;
   private final double fleetRate;
+  private final Burst burst;
 
-  TransactionLoad(Worker worker, PhaseRecorder recorder, double fleetRate) {
+  TransactionLoad(Worker worker, PhaseRecorder recorder, double fleetRate, Burst burst) {
     this.worker = worker;
     this.fleetRate = fleetRate;
+    this.burst = burst;
     phase = recorder.getPhase();
     series = recorder.getSeries(FleetWorkload.TRANSACTION_SERIES);
     random = recorder.createRandom("transactions");
@@ -25,10 +27,14 @@ final class TransactionLoad {
 
   void submitTransactions() throws InterruptedException {
     TransactionPlanner planner = new TransactionPlanner(worker.getDataset(), random, fleetRate);
+    TransactionPlanner burstPlanner =
+        new TransactionPlanner(worker.getDataset(), random, fleetRate * burst.rateFactor);
     double rate = fleetRate * (1 - RaceSchedule.RACED_SHARE) / worker.getSetup().roleCount();
-    PoissonArrivals arrivals = new PoissonArrivals(random, rate, phase);
+    PoissonArrivals arrivals = burst.createArrivals(random, rate, phase);
     while (arrivals.moveToNext()) {
-      submitPlan(arrivals.getOffsetNanos(), planner.samplePlan(0));
+      long offsetNanos = arrivals.getOffsetNanos();
+      submitPlan(
+          offsetNanos, (burst.isActive(phase, offsetNanos) ? burstPlanner : planner).samplePlan(0));
     }
   }
 

@@ -13,8 +13,6 @@ import io.revmirror.bench.report.Report;
 import io.revmirror.bench.worker.WorkerRole;
 import io.revmirror.client.StoreClient;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -94,9 +92,8 @@ public final class HeavyCommand extends ScenarioCommand {
       }
     }
     HeavyData.NONE.replaceData(store, 0);
-    return Report.combinePhases(
-        Collections.max(phases, Comparator.comparingDouble(phase -> phase.getNumber("p99_ms"))),
-        phases);
+    control.repeatAndCompare(coordinator, fleet, phases);
+    return Report.combineByMaximum("p99_ms", phases);
   }
 
   private static Report runCase(Coordinator coordinator, FleetWorkload fleet, HeavyWorkload heavy)

@@ -121,6 +121,7 @@ public final class HotCommand extends ScenarioCommand {
         }
       }
     }
+    control.repeatAndCompare(coordinator, fleet, phases);
     return Report.combinePhases(phases.getLast(), phases);
   }
 

@@ -2,7 +2,6 @@ package io.revmirror.bench.reads;
 
 import static io.revmirror.bench.reads.DeviceRows.TYPE;
 import static io.revmirror.bench.reads.Operations.LOOKUP_LIMIT;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.revmirror.bench.reads.Queries.KeyQuery;
 import io.revmirror.bench.reads.Queries.OwnerQuery;
@@ -11,6 +10,7 @@ import io.revmirror.client.Mirror;
 import io.revmirror.client.Query;
 import io.revmirror.client.Row;
 import io.revmirror.client.Table;
+import io.revmirror.client.View;
 import io.revmirror.engine.model.Keys;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -29,12 +29,16 @@ record MirrorTarget(Mirror mirror) implements ReadTarget {
 
   @Override
   public void addOperations(Operations operations) {
-    DeviceRows rows = operations.getRows();
+
     operations.addPointReads(this::getValue);
     operations.addLookup(
         owner -> findRows(RAW_INDEX.select(owner).limit(LOOKUP_LIMIT)), Row::value);
-    operations.addKeyOperation("get_typed", query -> checkTypedRead(query, rows));
-    operations.addOwnerOperation("find_10_typed", this::checkTypedLookup);
+    operations.addTypedOperation(
+        "get_typed", query -> mirror.read(view -> checkTypedRead(view, query)).value());
+    operations.addOwnerOperation(
+        "find_10_typed", query -> mirror.read(view -> checkTypedLookup(view, query)).value());
+    operations.addPermissionCheck(
+        (keys, owner) -> mirror.read(view -> checkPermission(view, keys, owner)).value());
     operations.addOwnerOperation("count", this::checkCount);
     operations.addKeyOperation("scan_100", this::checkScan);
   }
@@ -57,17 +61,29 @@ record MirrorTarget(Mirror mirror) implements ReadTarget {
     return mirror.read(view -> view.find(query)).value();
   }
 
-  private boolean checkTypedRead(KeyQuery query, DeviceRows rows) {
-    int prefixLength = TYPE.getKeyPrefix().length();
-    String key = new String(query.key(), prefixLength, query.key().length - prefixLength, UTF_8);
-    Device device = mirror.read(view -> view.get(TYPED_TABLE, key)).value().orElse(null);
-    return device != null && device.owner.equals(rows.getOwnerName(rows.getOwner(query.row())));
+  private static boolean checkPermission(
+      View view, List<Queries.TypedQuery> keys, OwnerQuery owner) {
+    for (Queries.TypedQuery key : keys) {
+      if (!checkTypedRead(view, key)) {
+        return false;
+      }
+    }
+    return checkTypedLookup(view, owner);
   }
 
-  private boolean checkTypedLookup(OwnerQuery query) {
-    List<Row<Device>> rows = findRows(TYPED_INDEX.select(query.ownerName()).limit(LOOKUP_LIMIT));
-    return rows.size() == Math.min(LOOKUP_LIMIT, query.memberCount())
-        && rows.stream().allMatch(row -> row.value().owner.equals(query.ownerName()));
+  private static boolean checkTypedRead(View view, Queries.TypedQuery query) {
+    Device device = view.get(TYPED_TABLE, query.key()).orElse(null);
+    return device != null && device.owner.equals(query.ownerName());
+  }
+
+  private static boolean checkTypedLookup(View view, OwnerQuery query) {
+    List<Row<Device>> rows = view.find(TYPED_INDEX.select(query.ownerName()).limit(LOOKUP_LIMIT));
+    for (Row<Device> row : rows) {
+      if (!row.value().owner.equals(query.ownerName())) {
+        return false;
+      }
+    }
+    return rows.size() == Math.min(LOOKUP_LIMIT, query.memberCount());
   }
 
   private boolean checkCount(OwnerQuery query) {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -18,6 +19,7 @@ final class Operations {
   static final String POINT_READ = "get_uniform";
   static final String LOOKUP = "find_10";
 
+  private static final int GETS_PER_CHECK = 3;
   private static final int OWNER_OFFSET = "{\"owner\":\"".length();
 
   /**
@@ -38,10 +40,6 @@ final class Operations {
 
   Operations(Queries queries) {
     this.queries = queries;
-  }
-
-  DeviceRows getRows() {
-    return queries.rows();
   }
 
   List<Operation> toList() {
@@ -67,6 +65,24 @@ final class Operations {
 
   void addKeyOperation(String name, Predicate<KeyQuery> action) {
     addOperation(name, false, queries.uniformKeys(), action);
+  }
+
+  void addTypedOperation(String name, Predicate<Queries.TypedQuery> action) {
+    addOperation(name, false, queries.typedKeys(), action);
+  }
+
+  /** Adds an operation on three unrelated rows and one owner. */
+  void addPermissionCheck(BiPredicate<List<Queries.TypedQuery>, OwnerQuery> action) {
+    List<Queries.TypedQuery> keys = Arrays.asList(queries.typedKeys());
+    operations.add(
+        new Operation(
+            "permission_check",
+            true,
+            index -> {
+              int firstIndex = index * GETS_PER_CHECK % (Queries.QUERY_COUNT - GETS_PER_CHECK);
+              return action.test(
+                  keys.subList(firstIndex, firstIndex + GETS_PER_CHECK), queries.owners()[index]);
+            }));
   }
 
   void addOwnerOperation(String name, Predicate<OwnerQuery> action) {

@@ -1,5 +1,7 @@
 package io.revmirror.bench.reads;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.revmirror.bench.data.ZipfRanks;
@@ -10,13 +12,17 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Inputs and their expected answers, generated before timing, from the seed alone. */
-record Queries(DeviceRows rows, KeyQuery[] uniformKeys, KeyQuery[] zipfKeys, OwnerQuery[] owners) {
+record Queries(
+    KeyQuery[] uniformKeys, KeyQuery[] zipfKeys, OwnerQuery[] owners, TypedQuery[] typedKeys) {
   /** The length of each array. The rows of this many queries exceed any processor cache. */
   static final int QUERY_COUNT = 1 << 21;
 
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
-  record KeyQuery(int row, byte[] key, long valueHash) {}
+  record KeyQuery(byte[] key, long valueHash) {}
+
+  /** A key without the prefix of its table, and the expected owner. */
+  record TypedQuery(String key, String ownerName) {}
 
   record OwnerQuery(String ownerName, int memberCount) {}
 
@@ -26,10 +32,20 @@ record Queries(DeviceRows rows, KeyQuery[] uniformKeys, KeyQuery[] zipfKeys, Own
     long[] valueHashes = new long[rowCount];
     Arrays.parallelSetAll(valueHashes, row -> hashBytes(rows.createValue(row)));
     return new Queries(
-        rows,
         sampleKeys(rows, valueHashes, () -> random.nextInt(rowCount)),
         sampleKeys(rows, valueHashes, new ZipfRanks(random, rowCount, 1)::sampleRank),
-        sampleOwners(rows, random));
+        sampleOwners(rows, random),
+        random
+            .ints(QUERY_COUNT, 0, rowCount)
+            .mapToObj(row -> createTypedQuery(rows, row))
+            .toArray(TypedQuery[]::new));
+  }
+
+  private static TypedQuery createTypedQuery(DeviceRows rows, int row) {
+    String key = new String(rows.createKey(row), UTF_8);
+    return new TypedQuery(
+        key.substring(DeviceRows.TYPE.getKeyPrefix().length()),
+        rows.getOwnerName(rows.getOwner(row)));
   }
 
   /** Returns 0 for null, which stands for an absent row. */
@@ -40,7 +56,7 @@ record Queries(DeviceRows rows, KeyQuery[] uniformKeys, KeyQuery[] zipfKeys, Own
   private static KeyQuery[] sampleKeys(DeviceRows rows, long[] valueHashes, IntSupplier sampler) {
     return IntStream.generate(sampler)
         .limit(QUERY_COUNT)
-        .mapToObj(row -> new KeyQuery(row, rows.createKey(row), valueHashes[row]))
+        .mapToObj(row -> new KeyQuery(rows.createKey(row), valueHashes[row]))
         .toArray(KeyQuery[]::new);
   }
 

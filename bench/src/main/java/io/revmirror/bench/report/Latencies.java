@@ -1,7 +1,12 @@
 package io.revmirror.bench.report;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import io.revmirror.bench.system.Timing;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.PackedHistogram;
 
@@ -10,6 +15,29 @@ public final class Latencies {
   private static final long FAILURE_NANOS = Duration.ofDays(1).toNanos();
 
   private final Histogram histogram = new PackedHistogram(FAILURE_NANOS, 3);
+
+  @JsonCreator
+  static Latencies decodeHistogram(byte[] encoded) throws DataFormatException {
+    Latencies latencies = new Latencies();
+    latencies.histogram.add(
+        PackedHistogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(encoded), FAILURE_NANOS));
+    return latencies;
+  }
+
+  @JsonValue
+  byte[] encodeHistogram() {
+    ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+    // A histogram retains a buffer of that capacity once it has been encoded.
+    return Arrays.copyOf(buffer.array(), histogram.copy().encodeIntoCompressedByteBuffer(buffer));
+  }
+
+  public long getSampleCount() {
+    return histogram.getTotalCount();
+  }
+
+  public long getFailureCount() {
+    return histogram.getCountAtValue(FAILURE_NANOS);
+  }
 
   public void recordNanos(long latencyNanos) {
     histogram.recordValue(latencyNanos);

@@ -7,6 +7,8 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,13 @@ public final class Report {
       combined.putValue("phases", phases);
     }
     return combined;
+  }
+
+  /** Like {@link #combinePhases}, selecting the phase with the highest {@code fieldName}. */
+  public static Report combineByMaximum(String fieldName, List<Report> phases) {
+    return combinePhases(
+        Collections.max(phases, Comparator.comparingDouble(phase -> phase.getNumber(fieldName))),
+        phases);
   }
 
   /** Sets a field to an integer, a boolean, a string, a report, or a list or map of those. */

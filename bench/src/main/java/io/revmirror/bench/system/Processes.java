@@ -1,13 +1,28 @@
 package io.revmirror.bench.system;
 
 import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 
-/** Measures and ends processes of this machine. Memory figures need Linux's {@code /proc}. */
+/** Measures and ends processes of this machine. It needs Linux. */
 public final class Processes {
+  private static final int SIGCONT = 18;
+  private static final int SIGSTOP = 19;
+
+  @SuppressWarnings("restricted")
+  private static final MethodHandle KILL =
+      Linker.nativeLinker()
+          .downcallHandle(
+              Linker.nativeLinker().defaultLookup().findOrThrow("kill"),
+              FunctionDescriptor.of(
+                  ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.JAVA_INT));
+
   /** The current and the highest resident memory of a process. */
   public record ResidentMemory(long currentBytes, long peakBytes) {}
 
@@ -32,22 +47,43 @@ public final class Processes {
   }
 
   /** Stops {@code process} from running, with its connections left open. */
-  public static void pauseProcess(ProcessHandle process) throws IOException, InterruptedException {
-    sendSignal(process, "STOP");
+  public static void pauseProcess(ProcessHandle process) throws IOException {
+    sendSignal(process, SIGSTOP);
   }
 
-  public static void resumeProcess(ProcessHandle process) throws IOException, InterruptedException {
-    sendSignal(process, "CONT");
+  public static void resumeProcess(ProcessHandle process) throws IOException {
+    sendSignal(process, SIGCONT);
   }
 
-  private static void sendSignal(ProcessHandle process, String signalName)
+  /** Suspends {@code processes} at the start of each {@code period} until {@code deadlineNanos}. */
+  public static void suspendPeriodically(
+      List<ProcessHandle> processes, Duration suspension, Duration period, long deadlineNanos)
       throws IOException, InterruptedException {
-    if (new ProcessBuilder("sh", "-c", "kill -" + signalName + " " + process.pid())
-            .start()
-            .waitFor()
-        != 0) {
+    for (long startNanos = System.nanoTime();
+        startNanos - deadlineNanos < 0;
+        startNanos += period.toNanos()) {
+      Timing.sleepUntil(startNanos);
+      for (ProcessHandle process : processes) {
+        pauseProcess(process);
+      }
+      Timing.sleepUntil(startNanos + suspension.toNanos());
+      for (ProcessHandle process : processes) {
+        resumeProcess(process);
+      }
+    }
+  }
+
+  /** Calls kill(2), because starting a program for each signal takes milliseconds. */
+  private static void sendSignal(ProcessHandle process, int signal) throws IOException {
+    int result;
+    try {
+      result = (int) KILL.invokeExact(Math.toIntExact(process.pid()), signal);
+    } catch (Throwable failure) {
+      throw new IOException("the call of kill failed", failure);
+    }
+    if (result != 0) {
       throw new IOException(
-          "could not send SIG%s to process %d".formatted(signalName, process.pid()));
+          "could not send signal %d to process %d".formatted(signal, process.pid()));
     }
   }
 

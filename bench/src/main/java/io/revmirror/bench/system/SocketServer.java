@@ -24,8 +24,8 @@ public final class SocketServer implements Closeable {
   }
 
   /** Runs {@code task}, which closes its sockets when it fails, on a daemon thread. */
-  public static Thread startThread(Tasks.Task task) {
-    return Thread.ofPlatform()
+  public static void startThread(Tasks.Task task) {
+    Thread.ofPlatform()
         .name("bench-socket")
         .daemon()
         .start(

@@ -48,4 +48,18 @@ public record Phase(long seed, long startNanos, long warmUpNanos, long durationN
   public double getMeasuredSeconds() {
     return (double) (durationNanos - warmUpNanos) / Timing.NANOS_PER_SECOND;
   }
+
+  /** Returns the wall-clock time at which measurement starts, in seconds since 1970. */
+  public double toMeasuredStartUnixSeconds() {
+    return (System.currentTimeMillis() + Timing.toMillis(warmUpNanos - getElapsedNanos())) / 1000;
+  }
+
+  /** Returns a third of the measured part, in whole seconds. Faults begin after the first third. */
+  public int getThirdSeconds() {
+    return (int) getMeasuredSeconds() / 3;
+  }
+
+  public long getFaultOffsetNanos() {
+    return warmUpNanos + getThirdSeconds() * Timing.NANOS_PER_SECOND;
+  }
 }

@@ -104,7 +104,7 @@ public final class PhaseRecorder {
             putValues(CommitSeries.START_DELAY_PREFIX + name, series.getStartDelayNanos()));
     return new WorkerResult(
         worker.getSetup().role(),
-        worker.getLocalHost(),
+        System.getProperty(Worker.HOST_NAME_PROPERTY, worker.getLocalHost()),
         commits,
         valuesByName,
         history.getChunks(),

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of a worker process that outlives a phase: its role, data set and client. */
 public final class Worker {
+  static final String HOST_NAME_PROPERTY = "revmirror.bench.hostName";
+
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(5);
 
   private final WorkerMessage.Setup setup;
@@ -90,6 +92,10 @@ public final class Worker {
   /** Gives a worker without a client its mirror. */
   public void setMirror(TargetMirror mirror) {
     client = mirror;
+  }
+
+  int getSourceNodeId() {
+    return client instanceof TargetMirror mirror ? mirror.getSourceNodeId() : 0;
   }
 
   long getReloadCount() {

@@ -103,6 +103,8 @@ public final class WorkerMain {
         case WorkerMessage.ReadContent _ ->
             new WorkerMessage.Content(
                 ContentDigests.readClient(requireNonNull(worker).getDataset(), worker.getClient()));
+        case WorkerMessage.GetSourceNode _ ->
+            new WorkerMessage.SourceNode(requireNonNull(worker).getSourceNodeId());
         default -> new WorkerMessage.Failed("not a request: " + request);
       };
     } catch (Exception failure) {

@@ -21,6 +21,8 @@ public sealed interface WorkerMessage
         WorkerMessage.Floor,
         WorkerMessage.ReadContent,
         WorkerMessage.Content,
+        WorkerMessage.GetSourceNode,
+        WorkerMessage.SourceNode,
         WorkerMessage.Done,
         WorkerMessage.Failed,
         WorkerResult {
@@ -64,6 +66,12 @@ public sealed interface WorkerMessage
 
   /** The content of one worker's copy. */
   record Content(ContentDigests digests) implements WorkerMessage {}
+
+  /** Answered by {@link SourceNode}. */
+  record GetSourceNode() implements WorkerMessage {}
+
+  /** The node that the worker's mirror follows, or 0 if there is none. */
+  record SourceNode(int nodeId) implements WorkerMessage {}
 
   /** Acknowledges a request. */
   record Done() implements WorkerMessage {}

@@ -21,6 +21,13 @@ public final class WorkerOptions {
       description = "An additional JVM option for the worker processes on this machine.")
   List<String> jvmOptions = new ArrayList<>();
 
+  @Option(
+      names = "--host-name",
+      paramLabel = "NAME",
+      description =
+          "The name by which `bench intervals` excludes this machine. Default: its address.")
+  @Nullable String hostName;
+
   public @Nullable TlsConfig getTls() {
     return tlsDirectory == null ? null : TlsConfig.ofDirectory(tlsDirectory);
   }

@@ -26,6 +26,9 @@ public final class WorkerProcesses implements AutoCloseable {
     List<String> jvmOptions = new ArrayList<>(JVM_OPTIONS);
     jvmOptions.add("-Djava.io.tmpdir=" + temporaryDirectory.getPath());
     jvmOptions.addAll(options.jvmOptions);
+    if (options.hostName != null) {
+      jvmOptions.add("-D" + Worker.HOST_NAME_PROPERTY + "=" + options.hostName);
+    }
     List<String> arguments =
         new ArrayList<>(List.of(coordinator.toString(), Long.toString(launchId)));
     if (options.tlsDirectory != null) {

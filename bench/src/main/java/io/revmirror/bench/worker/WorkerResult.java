@@ -11,11 +11,11 @@ import java.util.Map;
  * @param commits the samples of each {@link CommitSeries}, by name
  * @param values the measurements of {@link PhaseRecorder#putValues}, by name
  * @param violations the wrong answers that the worker detected by itself
- * @param hostAddress the address from which the worker reaches the coordinator
+ * @param hostName the {@code --host-name} of the worker's machine, or else its address
  */
 public record WorkerResult(
     WorkerRole role,
-    String hostAddress,
+    String hostName,
     Map<String, CommitSamples> commits,
     Map<String, long[]> values,
     List<byte[]> historyChunks,

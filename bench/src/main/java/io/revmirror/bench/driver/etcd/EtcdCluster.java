@@ -7,10 +7,12 @@ import io.grpc.StatusRuntimeException;
 import io.revmirror.bench.driver.TargetCluster;
 import io.revmirror.bench.system.Timing;
 import io.revmirror.cli.cluster.ClusterLayout;
+import io.revmirror.protocol.Endpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -32,6 +34,7 @@ public final class EtcdCluster implements TargetCluster {
   private final Path binary;
   private final Path directory;
   private final ClusterLayout layout;
+  private final Map<Integer, Endpoint> advertisedPeerEndpoints;
   private final Map<Integer, ProcessHandle> processes = new ConcurrentHashMap<>();
 
   public EtcdCluster(Path binary, Path directory) throws IOException {
@@ -41,6 +44,14 @@ public final class EtcdCluster implements TargetCluster {
     this.binary = binary;
     this.directory = directory;
     layout = new ClusterLayout(UUID.randomUUID(), NODE_COUNT, ClusterLayout.findFreeBasePort());
+    advertisedPeerEndpoints = new HashMap<>(layout.getMembers());
+  }
+
+  /** All peers dial a node at one address. It sends its Raft messages on those connections. */
+  @Override
+  public void routePeerConnections(PeerRouter router) {
+    advertisedPeerEndpoints.replaceAll(
+        (nodeId, endpoint) -> router.routeConnection(0, nodeId, endpoint));
   }
 
   @Override
@@ -65,7 +76,7 @@ public final class EtcdCluster implements TargetCluster {
             "--data-dir=" + directory.resolve("node-" + nodeId),
             "--listen-client-urls=" + clientUrl,
             "--advertise-client-urls=" + clientUrl,
-            "--listen-peer-urls=" + getPeerUrl(nodeId),
+            "--listen-peer-urls=http://" + layout.getEndpoints().get(nodeId - 1),
             "--initial-advertise-peer-urls=" + getPeerUrl(nodeId),
             "--initial-cluster=" + joinNodes(id -> "node-" + id + "=" + getPeerUrl(id)),
             "--quota-backend-bytes=" + QUOTA_BYTES,

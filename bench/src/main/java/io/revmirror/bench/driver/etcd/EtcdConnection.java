@@ -66,6 +66,10 @@ public final class EtcdConnection implements AutoCloseable {
     }
   }
 
+  synchronized int getEndpointIndex() {
+    return channelIndex;
+  }
+
   synchronized ManagedChannel getChannel() {
     if (channels.get(channelIndex).getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
       channelIndex = (channelIndex + 1) % channels.size();

@@ -157,4 +157,9 @@ final class EtcdMirror extends EtcdClient implements TargetMirror {
   public void scanRows(byte[] fromKey, byte[] toKey, BiConsumer<byte[], byte[]> visitor) {
     readView(_ -> copy.scanRows(fromKey, toKey, visitor));
   }
+
+  @Override
+  public int getSourceNodeId() {
+    return connection.getEndpointIndex() + 1;
+  }
 }

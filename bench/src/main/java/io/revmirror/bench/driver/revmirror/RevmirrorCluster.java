@@ -16,8 +16,20 @@ public final class RevmirrorCluster implements TargetCluster {
     cluster = LocalCluster.create(directory, NODE_COUNT);
   }
 
-  public LocalCluster getLocalCluster() {
-    return cluster;
+  @Override
+  public void routePeerConnections(PeerRouter router) {
+    for (int fromNodeId : cluster.getLayout().getNodeIds()) {
+      cluster
+          .getLayout()
+          .getMembers()
+          .forEach(
+              (toNodeId, endpoint) -> {
+                if (toNodeId != fromNodeId) {
+                  cluster.setPeerEndpoint(
+                      fromNodeId, toNodeId, router.routeConnection(fromNodeId, toNodeId, endpoint));
+                }
+              });
+    }
   }
 
   @Override

@@ -42,4 +42,9 @@ public final class RevmirrorMirror extends RevmirrorClient<Mirror> implements Ta
   public long getReloadCount() {
     return getClient().getStatistics().reloadCount();
   }
+
+  @Override
+  public int getSourceNodeId() {
+    return getClient().getStatistics().sourceNodeId();
+  }
 }
