@@ -18,7 +18,7 @@ These were compared by reasoning. Only the last was built.
 | The leader derives entries from declarative, replicated definitions | Chosen. A value is parsed on one machine, and replicas apply explicit member changes |
 
 The price is that an index field can only be a JSON Pointer or a key segment, and that the leader parses the
-old and the new value once for each index that covers the key.
+old and the new value once for each index that covers the key (since 0.3.0 once for all, see [index-nulls.md](index-nulls.md)).
 
 ## What a building index contains
 

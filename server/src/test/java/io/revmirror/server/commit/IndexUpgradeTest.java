@@ -57,9 +57,9 @@ class IndexUpgradeTest {
         assertThat(countMembers(leader, BY_ADDRESS)).isEqualTo(ROW_COUNT / VALUES.size());
 
         leader.getPipeline().setClusterUpgraded(true);
-        while (findIndex(leader, BY_ADDRESS).upgrade().phase() != Phase.COMPLETE) {
+        while (findIndex(leader, BY_ADDRESS).upgrade().phase().compareTo(Phase.REPAIRING) <= 0) {
           submitRandomWrites(session, random);
-          leader.advanceTime(Duration.ofMillis(2));
+          leader.advanceTime(Duration.ofMillis(20));
           if (random.nextInt(6) == 0) {
             leader.changeLeader(random.nextInt(3));
           }

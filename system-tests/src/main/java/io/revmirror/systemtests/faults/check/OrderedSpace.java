@@ -1,5 +1,7 @@
 package io.revmirror.systemtests.faults.check;
 
+import java.util.Map;
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.systemtests.faults.history.Observation;
@@ -13,31 +15,35 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The rows by key, or by one JSON member and key, with the last change of each position. */
+/** The rows by key, or by index entry and key, with the last change of each position. */
 final class OrderedSpace {
   private static final String SEPARATOR = "\0";
 
+  /** Sorts after the ranks of the workload, which have one digit. */
+  private static final String NULL_RANK = "null";
+
   private final String field;
-  private final String memberPrefix;
   private final NavigableMap<String, RowState> rows = new TreeMap<>();
   private final NavigableMap<String, Long> changeRevisions = new TreeMap<>();
 
   /** An empty {@code field} orders by key. */
   OrderedSpace(String field) {
     this.field = field;
-    memberPrefix = "\"" + field + "\":\"";
   }
 
   /** Replaces a row. A position changes only when a row joins or leaves it. */
   void replaceRow(@Nullable RowState oldRow, @Nullable RowState newRow, long revision) {
-    String oldPosition = oldRow == null ? null : findPosition(oldRow);
-    String newPosition = newRow == null ? null : findPosition(newRow);
-    if (oldPosition != null && !oldPosition.equals(newPosition)) {
-      rows.remove(oldPosition);
-      changeRevisions.put(oldPosition, revision);
+    List<String> newPositions = listPositions(newRow);
+    for (String position : listPositions(oldRow)) {
+      if (!newPositions.contains(position)) {
+        rows.remove(position);
+        changeRevisions.put(position, revision);
+      }
     }
-    if (newPosition != null && rows.put(newPosition, requireNonNull(newRow)) == null) {
-      changeRevisions.put(newPosition, revision);
+    for (String position : newPositions) {
+      if (rows.put(position, requireNonNull(newRow)) == null) {
+        changeRevisions.put(position, revision);
+      }
     }
   }
 
@@ -45,31 +51,22 @@ final class OrderedSpace {
     return selection.type() == Selection.Type.COUNT
         ? Observation.ofCount(
             selection, (selection.operand().isEmpty() ? rows : selectRange(rows, selection)).size())
-        : Observation.ofRows(selection, findRows(selection));
+        : Observation.ofRows(selection, findMembers(selection).stream().map(Map.Entry::getValue).toList());
   }
 
   /** Returns when a row last joined or left the range that {@code selection} consumes. */
   long getLastChangeRevision(Selection selection) {
     NavigableMap<String, Long> changes = selectRange(changeRevisions, selection);
-    List<RowState> result = findRows(selection);
+    List<Map.Entry<String, RowState>> result = findMembers(selection);
     if (result.size() == selection.limit()) {
-      changes = changes.headMap(requireNonNull(findPosition(result.getLast())), true);
+      changes = changes.headMap(result.getLast().getKey(), true);
     }
     return changes.isEmpty() ? 0 : Collections.max(changes.values());
   }
 
-  @Nullable String findFieldValue(RowState row) {
-    int memberIndex = row.value().indexOf(memberPrefix);
-    if (memberIndex < 0) {
-      return null;
-    }
-    int start = memberIndex + memberPrefix.length();
-    return row.value().substring(start, row.value().indexOf("\"", start));
-  }
-
-  private List<RowState> findRows(Selection selection) {
-    List<RowState> result = new ArrayList<>();
-    Iterator<RowState> iterator = selectRange(rows, selection).values().iterator();
+  private List<Map.Entry<String, RowState>> findMembers(Selection selection) {
+    List<Map.Entry<String, RowState>> result = new ArrayList<>();
+    Iterator<Map.Entry<String, RowState>> iterator = selectRange(rows, selection).entrySet().iterator();
     while (result.size() < selection.limit() && iterator.hasNext()) {
       result.add(iterator.next());
     }
@@ -85,11 +82,15 @@ final class OrderedSpace {
     return selection.reverse() ? range.descendingMap() : range;
   }
 
-  private @Nullable String findPosition(RowState row) {
-    if (field.isEmpty()) {
-      return row.key();
+  private List<String> listPositions(@Nullable RowState row) {
+    if (row == null) {
+      return List.of();
     }
-    String value = findFieldValue(row);
-    return value == null ? null : value + SEPARATOR + row.key();
+    if (field.isEmpty()) {
+      return List.of(row.key());
+    }
+    return DecodedItem.listEntries(row, field).stream()
+        .map(entry -> String.join(SEPARATOR, entry.value(), Objects.toString(entry.rank(), NULL_RANK), row.key()))
+        .toList();
   }
 }

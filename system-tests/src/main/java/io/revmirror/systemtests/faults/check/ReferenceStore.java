@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A sequential model of the store, for values that are flat JSON objects without whitespace. */
+/** A sequential model of the store. */
 final class ReferenceStore {
   private final Map<String, RowState> rows = new HashMap<>();
   private final Map<String, OrderedSpace> spaces = new HashMap<>();
@@ -49,10 +49,6 @@ final class ReferenceStore {
 
   long getLastChangeRevision(Selection selection) {
     return requireNonNull(spaces.get(selection.field())).getLastChangeRevision(selection);
-  }
-
-  @Nullable String findFieldValue(RowState row, String field) {
-    return requireNonNull(spaces.get(field)).findFieldValue(row);
   }
 
   private static @Nullable RowState createRow(

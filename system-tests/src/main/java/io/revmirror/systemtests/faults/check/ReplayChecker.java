@@ -111,16 +111,15 @@ final class ReplayChecker {
             attempt);
       }
     }
-    changes.forEach(this::checkUniqueSerial);
+    changes.stream().filter(row -> row.version() > 0).forEach(this::checkUniqueSerial);
     commitChecksums.put(revision, Checksums.hashCommit(changes));
   }
 
   private void checkUniqueSerial(RowState row) {
-    String serial = store.findFieldValue(row, Items.SERIAL);
-    if (serial != null) {
+    for (DecodedItem.IndexEntry entry : DecodedItem.listEntries(row, Items.SERIAL)) {
       verdict.recordCheck(
           Promise.UNIQUE_INDEXES,
-          store.evaluateSelection(Selection.ofEntry(Items.SERIAL, serial)).rowCount() == 1,
+          store.evaluateSelection(Selection.ofEntry(Items.SERIAL, entry.value())).rowCount() == 1,
           "a commit put a second row into a unique entry",
           row);
     }

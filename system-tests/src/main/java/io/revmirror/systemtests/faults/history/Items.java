@@ -1,5 +1,6 @@
 package io.revmirror.systemtests.faults.history;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -11,13 +12,13 @@ import java.util.stream.Stream;
 public final class Items {
   public static final String KEY_PREFIX = "items/";
 
-  /** The field whose index always exists. */
+  /** The field whose index always exists. Its second field is an optional year. */
   public static final String OWNER = "owner";
 
-  /** The field whose index is dropped and rebuilt during a run. */
+  /** The member of a part whose index, with the part's size, is dropped and rebuilt during a run. */
   public static final String COLOR = "color";
 
-  /** The field with a unique index. Only the rows of some groups have it. */
+  /** The member of a part with a unique index. Only the rows of some groups have it. */
   public static final String SERIAL = "serial";
 
   private static final int GROUP_COUNT = 1000;
@@ -45,7 +46,7 @@ public final class Items {
   }
 
   public static String formatValue(String owner, String color, long nonce) {
-    return "{\"owner\":\"" + owner + "\",\"color\":\"" + color + "\",\"nonce\":" + nonce + "}";
+    return "{\"owner\":\"" + owner + "\",\"parts\":[{\"color\":\"" + color + "\"}],\"nonce\":" + nonce + "}";
   }
 
   public String chooseKey() {
@@ -87,8 +88,21 @@ public final class Items {
   }
 
   private String chooseValue() {
-    String value = formatValue(chooseFieldValue(), chooseFieldValue(), random.nextInt());
-    return hasSerials ? "{\"serial\":\"" + chooseFieldValue() + "\"," + value.substring(1) : value;
+    List<String> parts = new ArrayList<>();
+    for (int count = random.nextInt(3); count > 0; count--) {
+      parts.add("{" + chooseSparseMember("size") + "\"color\":\"" + chooseFieldValue() + "\"}");
+    }
+    if (hasSerials) {
+      parts.add("{" + chooseSparseMember("size") + "\"serial\":\"" + chooseFieldValue() + "\"}");
+    }
+    return "{\"owner\":\"%s\",%s\"parts\":%s,\"nonce\":%d}"
+        .formatted(chooseFieldValue(), chooseSparseMember("year"), parts, random.nextInt());
+  }
+
+  /** Returns nothing, or a null or one-digit member followed by a comma. */
+  private String chooseSparseMember(String name) {
+    int choice = random.nextInt(5);
+    return choice == 0 ? "" : "\"" + name + "\":" + (choice == 1 ? "null," : choice + ",");
   }
 
   private Selection chooseVariant(Selection range) {

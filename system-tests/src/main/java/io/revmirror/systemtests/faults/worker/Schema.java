@@ -1,5 +1,7 @@
 package io.revmirror.systemtests.faults.worker;
 
+import io.revmirror.engine.model.FieldType;
+import io.revmirror.engine.model.Keys;
 import io.revmirror.client.Index;
 import io.revmirror.client.Query;
 import io.revmirror.client.RevmirrorException;
@@ -47,12 +49,14 @@ public final class Schema {
   }
 
   public IndexSpec createIndexSpec(String field) {
-    IndexSpec spec =
-        IndexSpec.of(
-            getIndexName(field),
-            namespace + "/" + Items.KEY_PREFIX,
-            IndexField.ofJson("/" + field));
-    return field.equals(Items.SERIAL) ? spec.asUnique() : spec;
+    List<IndexField> fields =
+        switch (field) {
+          case Items.OWNER -> List.of(IndexField.ofJson("/owner"), IndexField.ofJson("/year", FieldType.INTEGER));
+          case Items.COLOR -> List.of(IndexField.ofJson("/parts/color"), IndexField.ofJson("/parts/size", FieldType.INTEGER));
+          default -> List.of(IndexField.ofJson("/parts/" + field));
+        };
+    byte[] keyPrefix = Keys.fromString(namespace + "/" + Items.KEY_PREFIX);
+    return new IndexSpec(getIndexName(field), keyPrefix, fields, field.equals(Items.SERIAL));
   }
 
   public static RowState toRowState(Row<String> row) {

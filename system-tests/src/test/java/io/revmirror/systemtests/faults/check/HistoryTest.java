@@ -239,7 +239,7 @@ final class HistoryTest {
 
   @Test
   void detectsSecondRowInUniqueEntry() {
-    String value = "{\"serial\":\"7\"}";
+    String value = "{\"parts\":[{\"serial\":\"7\"}]}";
     addCommit("insert", 3, Mutation.ofPut("items/b", value));
     addCommit("move", 4, Mutation.ofPut("items/c", value), Mutation.ofDelete("items/b"));
     finalRows.add(new RowState("items/c", value, 4, 4, 1));

@@ -1,36 +1,39 @@
 package io.revmirror.systemtests.simulation.model;
 
 import java.util.List;
-import java.util.stream.Collectors;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 
 /**
- * The value of a row.
+ * The value of a row, as an application holds it.
  *
  * @param owner null for a row that an increment created, which has a counter only
+ * @param year null if the member is missing
  */
 public record Item(
-    String owner, List<String> tags, String serial, int paddingLength, long counter) {
-  static final Item EMPTY = new Item(null, List.of(), null, 0, 0);
+    String owner, Integer year, List<Tag> tags, String serial, int paddingLength, long counter) {
+  static final Item EMPTY = new Item(null, null, List.of(), null, 0, 0);
+
+  /** An array element. Either member may be null. */
+  public record Tag(String name, Integer weight) {}
 
   public String toJson() {
-    if (owner == null) {
-      return "{\"counter\":" + counter + "}";
+    ObjectNode json = JsonNodeFactory.instance.objectNode();
+    if (owner != null) {
+      json.put("owner", owner);
+      if (year != null) {
+        json.put("year", year);
+      }
+      ArrayNode tagArray = json.putArray("tags");
+      tags.forEach(tag -> tagArray.addObject().put("name", tag.name()).put("weight", tag.weight()));
+      json.putArray("parts").addObject().put("serial", serial);
+      json.put("padding", "x".repeat(paddingLength));
     }
-    String tagList = tags.stream().map(tag -> '"' + tag + '"').collect(Collectors.joining(","));
-    return "{\"owner\":\""
-        + owner
-        + "\",\"tags\":["
-        + tagList
-        + "],\"serial\":\""
-        + serial
-        + "\",\"padding\":\""
-        + "x".repeat(paddingLength)
-        + "\",\"counter\":"
-        + counter
-        + "}";
+    return json.put("counter", counter).toString();
   }
 
   Item addToCounter(long delta) {
-    return new Item(owner, tags, serial, paddingLength, counter + delta);
+    return new Item(owner, year, tags, serial, paddingLength, counter + delta);
   }
 }

@@ -1,26 +1,32 @@
 package io.revmirror.systemtests.simulation.model;
 
-import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
-
-/** The indexes that the workload creates and drops. Each is named after its JSON member. */
+/** The indexes that the workload creates and drops. */
 public enum ItemIndex {
+  /** By owner, then by a year that may be missing. */
   OWNER,
-  /** Multi-valued. */
+  /** By the name and then the weight of each element of an array. */
   TAGS,
-  /** Unique. */
+  /** Unique, and on a path through an array. */
   SERIAL;
+
+  private static final int NULL_RANK = Integer.MAX_VALUE;
 
   public String getName() {
     return name().toLowerCase(Locale.ROOT);
   }
 
-  List<String> getValues(Item item) {
+  /** Returns the second field of each entry of {@code item} whose first field is {@code value}. */
+  Stream<Integer> getRanks(Item item, String value) {
     return switch (this) {
-      case OWNER -> Stream.ofNullable(item.owner()).toList();
-      case TAGS -> item.tags();
-      case SERIAL -> Stream.ofNullable(item.serial()).toList();
+      case OWNER -> value.equals(item.owner()) ? Stream.of(toRank(item.year())) : Stream.empty();
+      case TAGS -> item.tags().stream().filter(tag -> value.equals(tag.name())).map(tag -> toRank(tag.weight())).distinct();
+      case SERIAL -> value.equals(item.serial()) ? Stream.of(NULL_RANK) : Stream.empty();
     };
+  }
+
+  private static int toRank(Integer secondField) {
+    return secondField == null ? NULL_RANK : secondField;
   }
 }

@@ -1,5 +1,6 @@
 package io.revmirror.systemtests.simulation.model;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -11,6 +12,8 @@ public final class ModelState {
   static final ModelState EMPTY = new ModelState(new TreeMap<>());
 
   private record ModelRow(Item item, RowImage image) {}
+
+  private record Position(int rank, String key) {}
 
   private final NavigableMap<String, ModelRow> rows;
 
@@ -26,10 +29,7 @@ public final class ModelState {
 
   /** Returns a value that changes exactly when {@code query} must conflict. */
   public Object getDependencies(ItemQuery query) {
-    List<RowImage> matches = findRows(query);
-    return query instanceof ItemQuery.Count
-        ? matches.stream().map(RowImage::key).toList()
-        : matches;
+    return query instanceof ItemQuery.Count count ? findPositions(count.index(), count.value()) : findRows(query);
   }
 
   /** Returns the row at {@code key}, or null. */
@@ -69,14 +69,20 @@ public final class ModelState {
       case ItemQuery.Scan scan ->
           filterRows(
               row -> row.image().key().startsWith(scan.keyPrefix()), scan.reverse(), scan.limit());
-      case ItemQuery.Find find ->
-          filterRows(
-              row -> find.index().getValues(row.item()).contains(find.value()),
-              find.reverse(),
-              find.limit());
+      case ItemQuery.Find find -> {
+        List<Position> positions = findPositions(find.index(), find.value());
+        yield (find.reverse() ? positions.reversed() : positions).stream().limit(find.limit()).map(position -> findRow(position.key())).toList();
+      }
       case ItemQuery.Count count ->
           findRows(new ItemQuery.Find(count.index(), count.value(), false, Integer.MAX_VALUE));
     };
+  }
+
+  private List<Position> findPositions(ItemIndex index, String value) {
+    return rows.values().stream()
+        .flatMap(row -> index.getRanks(row.item(), value).map(rank -> new Position(rank, row.image().key())))
+        .sorted(Comparator.comparingInt(Position::rank).thenComparing(Position::key))
+        .toList();
   }
 
   private List<RowImage> filterRows(Predicate<ModelRow> filter, boolean reverse, int limit) {

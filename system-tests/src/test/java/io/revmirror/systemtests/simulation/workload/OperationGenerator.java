@@ -78,15 +78,24 @@ final class OperationGenerator {
   }
 
   private Item drawItem() {
-    List<String> tags =
-        Stream.generate(() -> drawValue(ItemIndex.TAGS)).limit(random.nextInt(4)).toList();
+    List<Item.Tag> tags =
+        Stream.generate(this::drawTag).limit(random.nextInt(4)).toList();
     int paddingLength = scheduler.drawBoolean(0.02) ? random.nextInt(6000) : 0;
     return new Item(
         drawValue(ItemIndex.OWNER),
+        drawRank(),
         tags,
         drawValue(ItemIndex.SERIAL),
         paddingLength,
         random.nextInt(1000));
+  }
+
+  private Item.Tag drawTag() {
+    return new Item.Tag(scheduler.drawBoolean(0.1) ? null : drawValue(ItemIndex.TAGS), drawRank());
+  }
+
+  private Integer drawRank() {
+    return scheduler.drawBoolean(0.4) ? null : Integer.valueOf(random.nextInt(-1, 2));
   }
 
   private String drawKey() {

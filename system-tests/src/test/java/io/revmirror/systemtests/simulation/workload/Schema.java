@@ -1,5 +1,7 @@
 package io.revmirror.systemtests.simulation.workload;
 
+import io.revmirror.engine.model.FieldType;
+import io.revmirror.engine.model.Keys;
 import io.revmirror.client.Query;
 import io.revmirror.client.Row;
 import io.revmirror.client.Table;
@@ -28,9 +30,17 @@ final class Schema {
   private Schema() {}
 
   static IndexSpec createSpec(ItemIndex index) {
-    IndexSpec spec =
-        IndexSpec.of(index.getName(), ITEM_PREFIX, IndexField.ofJson("/" + index.getName()));
-    return index == ItemIndex.SERIAL ? spec.asUnique() : spec;
+    List<IndexField> fields =
+        switch (index) {
+          case OWNER -> createRankedFields("/owner", "/year");
+          case TAGS -> createRankedFields("/tags/name", "/tags/weight");
+          case SERIAL -> List.of(IndexField.ofJson("/parts/serial"));
+        };
+    return new IndexSpec(index.getName(), Keys.fromString(ITEM_PREFIX), fields, index == ItemIndex.SERIAL);
+  }
+
+  private static List<IndexField> createRankedFields(String valuePointer, String rankPointer) {
+    return List.of(IndexField.ofJson(valuePointer), IndexField.ofJson(rankPointer, FieldType.INTEGER));
   }
 
   /** Runs {@code queries}, except those on an index that is not ready in {@code view}. */
