@@ -1,15 +1,15 @@
 package io.revmirror.systemtests.faults.check;
 
-import io.revmirror.systemtests.faults.history.RowState;
-import java.io.UncheckedIOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.io.IOException;
-import java.util.ArrayList;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import io.revmirror.systemtests.faults.history.Items;
+import io.revmirror.systemtests.faults.history.RowState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A value as an application decodes it. The expected index entries follow from these Java fields,

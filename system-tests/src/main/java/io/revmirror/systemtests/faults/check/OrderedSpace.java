@@ -1,7 +1,5 @@
 package io.revmirror.systemtests.faults.check;
 
-import java.util.Map;
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.systemtests.faults.history.Observation;
@@ -11,7 +9,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +51,8 @@ final class OrderedSpace {
     return selection.type() == Selection.Type.COUNT
         ? Observation.ofCount(
             selection, (selection.operand().isEmpty() ? rows : selectRange(rows, selection)).size())
-        : Observation.ofRows(selection, findMembers(selection).stream().map(Map.Entry::getValue).toList());
+        : Observation.ofRows(
+            selection, findMembers(selection).stream().map(Map.Entry::getValue).toList());
   }
 
   /** Returns when a row last joined or left the range that {@code selection} consumes. */
@@ -66,7 +67,8 @@ final class OrderedSpace {
 
   private List<Map.Entry<String, RowState>> findMembers(Selection selection) {
     List<Map.Entry<String, RowState>> result = new ArrayList<>();
-    Iterator<Map.Entry<String, RowState>> iterator = selectRange(rows, selection).entrySet().iterator();
+    Iterator<Map.Entry<String, RowState>> iterator =
+        selectRange(rows, selection).entrySet().iterator();
     while (result.size() < selection.limit() && iterator.hasNext()) {
       result.add(iterator.next());
     }
@@ -90,7 +92,10 @@ final class OrderedSpace {
       return List.of(row.key());
     }
     return DecodedItem.listEntries(row, field).stream()
-        .map(entry -> String.join(SEPARATOR, entry.value(), Objects.toString(entry.rank(), NULL_RANK), row.key()))
+        .map(
+            entry ->
+                String.join(
+                    SEPARATOR, entry.value(), Objects.toString(entry.rank(), NULL_RANK), row.key()))
         .toList();
   }
 }

@@ -15,7 +15,9 @@ public final class Items {
   /** The field whose index always exists. Its second field is an optional year. */
   public static final String OWNER = "owner";
 
-  /** The member of a part whose index, with the part's size, is dropped and rebuilt during a run. */
+  /**
+   * The member of a part whose index, with the part's size, is dropped and rebuilt during a run.
+   */
   public static final String COLOR = "color";
 
   /** The member of a part with a unique index. Only the rows of some groups have it. */
@@ -46,7 +48,13 @@ public final class Items {
   }
 
   public static String formatValue(String owner, String color, long nonce) {
-    return "{\"owner\":\"" + owner + "\",\"parts\":[{\"color\":\"" + color + "\"}],\"nonce\":" + nonce + "}";
+    return "{\"owner\":\""
+        + owner
+        + "\",\"parts\":[{\"color\":\""
+        + color
+        + "\"}],\"nonce\":"
+        + nonce
+        + "}";
   }
 
   public String chooseKey() {

@@ -1,7 +1,5 @@
 package io.revmirror.systemtests.faults.worker;
 
-import io.revmirror.engine.model.FieldType;
-import io.revmirror.engine.model.Keys;
 import io.revmirror.client.Index;
 import io.revmirror.client.Query;
 import io.revmirror.client.RevmirrorException;
@@ -9,8 +7,10 @@ import io.revmirror.client.Row;
 import io.revmirror.client.Table;
 import io.revmirror.client.Transaction;
 import io.revmirror.client.View;
+import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.systemtests.faults.history.Items;
 import io.revmirror.systemtests.faults.history.Mutation;
@@ -51,8 +51,12 @@ public final class Schema {
   public IndexSpec createIndexSpec(String field) {
     List<IndexField> fields =
         switch (field) {
-          case Items.OWNER -> List.of(IndexField.ofJson("/owner"), IndexField.ofJson("/year", FieldType.INTEGER));
-          case Items.COLOR -> List.of(IndexField.ofJson("/parts/color"), IndexField.ofJson("/parts/size", FieldType.INTEGER));
+          case Items.OWNER ->
+              List.of(IndexField.ofJson("/owner"), IndexField.ofJson("/year", FieldType.INTEGER));
+          case Items.COLOR ->
+              List.of(
+                  IndexField.ofJson("/parts/color"),
+                  IndexField.ofJson("/parts/size", FieldType.INTEGER));
           default -> List.of(IndexField.ofJson("/parts/" + field));
         };
     byte[] keyPrefix = Keys.fromString(namespace + "/" + Items.KEY_PREFIX);

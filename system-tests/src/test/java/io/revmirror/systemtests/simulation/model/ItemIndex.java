@@ -2,6 +2,7 @@ package io.revmirror.systemtests.simulation.model;
 
 import java.util.Locale;
 import java.util.stream.Stream;
+
 /** The indexes that the workload creates and drops. */
 public enum ItemIndex {
   /** By owner, then by a year that may be missing. */
@@ -21,7 +22,11 @@ public enum ItemIndex {
   Stream<Integer> getRanks(Item item, String value) {
     return switch (this) {
       case OWNER -> value.equals(item.owner()) ? Stream.of(toRank(item.year())) : Stream.empty();
-      case TAGS -> item.tags().stream().filter(tag -> value.equals(tag.name())).map(tag -> toRank(tag.weight())).distinct();
+      case TAGS ->
+          item.tags().stream()
+              .filter(tag -> value.equals(tag.name()))
+              .map(tag -> toRank(tag.weight()))
+              .distinct();
       case SERIAL -> value.equals(item.serial()) ? Stream.of(NULL_RANK) : Stream.empty();
     };
   }

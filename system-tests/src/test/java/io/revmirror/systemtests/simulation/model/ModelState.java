@@ -29,7 +29,9 @@ public final class ModelState {
 
   /** Returns a value that changes exactly when {@code query} must conflict. */
   public Object getDependencies(ItemQuery query) {
-    return query instanceof ItemQuery.Count count ? findPositions(count.index(), count.value()) : findRows(query);
+    return query instanceof ItemQuery.Count count
+        ? findPositions(count.index(), count.value())
+        : findRows(query);
   }
 
   /** Returns the row at {@code key}, or null. */
@@ -71,7 +73,8 @@ public final class ModelState {
               row -> row.image().key().startsWith(scan.keyPrefix()), scan.reverse(), scan.limit());
       case ItemQuery.Find find -> {
         List<Position> positions = findPositions(find.index(), find.value());
-        yield (find.reverse() ? positions.reversed() : positions).stream().limit(find.limit()).map(position -> findRow(position.key())).toList();
+        yield (find.reverse() ? positions.reversed() : positions)
+            .stream().limit(find.limit()).map(position -> findRow(position.key())).toList();
       }
       case ItemQuery.Count count ->
           findRows(new ItemQuery.Find(count.index(), count.value(), false, Integer.MAX_VALUE));
@@ -80,7 +83,11 @@ public final class ModelState {
 
   private List<Position> findPositions(ItemIndex index, String value) {
     return rows.values().stream()
-        .flatMap(row -> index.getRanks(row.item(), value).map(rank -> new Position(rank, row.image().key())))
+        .flatMap(
+            row ->
+                index
+                    .getRanks(row.item(), value)
+                    .map(rank -> new Position(rank, row.image().key())))
         .sorted(Comparator.comparingInt(Position::rank).thenComparing(Position::key))
         .toList();
   }

@@ -78,8 +78,7 @@ final class OperationGenerator {
   }
 
   private Item drawItem() {
-    List<Item.Tag> tags =
-        Stream.generate(this::drawTag).limit(random.nextInt(4)).toList();
+    List<Item.Tag> tags = Stream.generate(this::drawTag).limit(random.nextInt(4)).toList();
     int paddingLength = scheduler.drawBoolean(0.02) ? random.nextInt(6000) : 0;
     return new Item(
         drawValue(ItemIndex.OWNER),

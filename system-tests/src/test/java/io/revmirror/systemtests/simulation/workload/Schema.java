@@ -1,15 +1,15 @@
 package io.revmirror.systemtests.simulation.workload;
 
-import io.revmirror.engine.model.FieldType;
-import io.revmirror.engine.model.Keys;
 import io.revmirror.client.Query;
 import io.revmirror.client.Row;
 import io.revmirror.client.Table;
 import io.revmirror.client.Transaction;
 import io.revmirror.client.View;
+import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.IndexState;
+import io.revmirror.engine.model.Keys;
 import io.revmirror.systemtests.simulation.model.ItemIndex;
 import io.revmirror.systemtests.simulation.model.ItemQuery;
 import io.revmirror.systemtests.simulation.model.ItemWrite;
@@ -36,11 +36,13 @@ final class Schema {
           case TAGS -> createRankedFields("/tags/name", "/tags/weight");
           case SERIAL -> List.of(IndexField.ofJson("/parts/serial"));
         };
-    return new IndexSpec(index.getName(), Keys.fromString(ITEM_PREFIX), fields, index == ItemIndex.SERIAL);
+    return new IndexSpec(
+        index.getName(), Keys.fromString(ITEM_PREFIX), fields, index == ItemIndex.SERIAL);
   }
 
   private static List<IndexField> createRankedFields(String valuePointer, String rankPointer) {
-    return List.of(IndexField.ofJson(valuePointer), IndexField.ofJson(rankPointer, FieldType.INTEGER));
+    return List.of(
+        IndexField.ofJson(valuePointer), IndexField.ofJson(rankPointer, FieldType.INTEGER));
   }
 
   /** Runs {@code queries}, except those on an index that is not ready in {@code view}. */
