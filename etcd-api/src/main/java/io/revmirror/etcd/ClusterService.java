@@ -1,5 +1,6 @@
 package io.revmirror.etcd;
 
+import io.revmirror.etcd.call.MonotonicRevision;
 import io.grpc.stub.StreamObserver;
 import io.revmirror.engine.EngineView;
 import io.revmirror.etcd.api.ClusterGrpc;
@@ -21,13 +22,15 @@ import java.util.function.IntSupplier;
  */
 final class ClusterService extends ClusterGrpc.ClusterImplBase {
   private final StoreService store;
+private final MonotonicRevision revisions;
   private final UnaryResponder responder;
   private final String urlScheme;
   private final IntSupplier etcdPort;
 
   ClusterService(
-      StoreService store, UnaryResponder responder, String urlScheme, IntSupplier etcdPort) {
+      StoreService store, MonotonicRevision revisions, UnaryResponder responder, String urlScheme, IntSupplier etcdPort) {
     this.store = store;
+this.revisions = revisions;
     this.responder = responder;
     this.urlScheme = urlScheme;
     this.etcdPort = etcdPort;
@@ -39,12 +42,10 @@ final class ClusterService extends ClusterGrpc.ClusterImplBase {
         observer,
         () ->
             (request.getLinearizable()
-                    ? store.openLinearizableView().thenAccept(EngineView::close)
-                    : CompletableFuture.allOf())
-                .thenApply(_ -> listMembers()));
+                    ? revisions.getLinearizableRevision() : revisions.getLocalRevision()).thenApply(this::listMembers));
   }
 
-  private MemberListResponse listMembers() {
+  private MemberListResponse listMembers(long revision) {
     Topology topology = store.getTopology();
     Member self = topology.findMember(store.getNodeId());
     if (self == null) {
@@ -54,7 +55,7 @@ final class ClusterService extends ClusterGrpc.ClusterImplBase {
     int portOffset = etcdPort.getAsInt() - self.endpoint().port();
     MemberListResponse.Builder response =
         MemberListResponse.newBuilder()
-            .setHeader(EtcdMessages.createHeader(store, store.getFeed().getRevision()));
+            .setHeader(EtcdMessages.createHeader(store, revision));
     for (Member member : topology.members()) {
       String peerUrl = urlScheme + "://" + member.endpoint();
       response.addMembers(

@@ -1,5 +1,7 @@
 package io.revmirror.etcd;
 
+import io.revmirror.etcd.call.MonotonicRevision;
+import io.revmirror.etcd.call.Http2Transport;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -38,7 +40,8 @@ public final class EtcdServer implements AutoCloseable {
   private static final int MAX_REQUEST_BYTES = Limits.MAX_COMMIT_BYTES;
   private static final long MAX_TOTAL_REQUEST_BYTES = 128 << 20;
 
-  private final WorkerPool readers;
+  private final Http2Transport transport = new Http2Transport();
+private final WorkerPool readers;
   private final List<EventLoop> watchLoops;
   private final Server server;
 
@@ -49,10 +52,10 @@ public final class EtcdServer implements AutoCloseable {
         IntStream.range(0, WATCH_LOOP_COUNT)
             .mapToObj(index -> environment.createEventLoop("etcd-watch-" + index))
             .toList();
-    UnaryResponder responder = new UnaryResponder();
+    UnaryResponder responder = new UnaryResponder(environment::nanoTime);
+MonotonicRevision revisions = new MonotonicRevision(store);
     RequestBudget requestBudget = new RequestBudget(MAX_TOTAL_REQUEST_BYTES);
-    server =
-        builder
+    server = transport.configureServer(builder)
             .directExecutor() // No handler blocks.
             .maxInboundMessageSize(MAX_REQUEST_BYTES)
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
@@ -61,11 +64,11 @@ public final class EtcdServer implements AutoCloseable {
             .permitKeepAliveWithoutCalls(true)
             .addStreamTracerFactory(requestBudget)
             .intercept(requestBudget)
-            .intercept(new CallerInterceptor(store))
-            .addService(new KvService(store, responder, readers))
-            .addService(new WatchService(store, watchLoops))
-            .addService(new ClusterService(store, responder, urlScheme, this::getPort))
-            .addService(new MaintenanceService(store, responder))
+            .intercept(new CallerInterceptor(store)).intercept(transport)
+            .addService(new KvService(store, revisions, responder, readers))
+            .addService(new WatchService(store, revisions, watchLoops))
+            .addService(new ClusterService(store, revisions, responder, urlScheme, this::getPort))
+            .addService(new MaintenanceService(store, revisions, responder))
             .build();
   }
 
@@ -113,5 +116,6 @@ public final class EtcdServer implements AutoCloseable {
     server.shutdownNow();
     readers.close();
     watchLoops.forEach(EventLoop::close);
+transport.close();
   }
 }

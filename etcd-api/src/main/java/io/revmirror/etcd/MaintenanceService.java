@@ -1,5 +1,6 @@
 package io.revmirror.etcd;
 
+import io.revmirror.etcd.call.MonotonicRevision;
 import io.grpc.stub.StreamObserver;
 import io.revmirror.etcd.api.AlarmRequest;
 import io.revmirror.etcd.api.AlarmResponse;
@@ -22,16 +23,18 @@ final class MaintenanceService extends MaintenanceGrpc.MaintenanceImplBase {
   private static final String ETCD_VERSION = "3.5.16";
 
   private final StoreService store;
+private final MonotonicRevision revisions;
   private final UnaryResponder responder;
 
-  MaintenanceService(StoreService store, UnaryResponder responder) {
+  MaintenanceService(StoreService store, MonotonicRevision revisions, UnaryResponder responder) {
     this.store = store;
+this.revisions = revisions;
     this.responder = responder;
   }
 
   @Override
   public void status(MemberStatusRequest request, StreamObserver<MemberStatusResponse> observer) {
-    responder.sendResponse(observer, () -> store.getStatus().thenApply(this::toResponse));
+    responder.sendResponse(observer, () -> revisions.getLocalRevision().thenCompose(_ -> store.getStatus()).thenApply(this::toResponse));
   }
 
   @Override
@@ -42,9 +45,9 @@ final class MaintenanceService extends MaintenanceGrpc.MaintenanceImplBase {
           if (request.getAction() != AlarmRequest.AlarmAction.GET) {
             throw EtcdErrors.createUnimplemented("alarm action " + request.getAction());
           }
-          return CompletableFuture.completedFuture(
+          return revisions.getLocalRevision().thenApply(revision ->
               AlarmResponse.newBuilder()
-                  .setHeader(EtcdMessages.createHeader(store, store.getFeed().getRevision()))
+                  .setHeader(EtcdMessages.createHeader(store, revision))
                   .build());
         });
   }
@@ -52,7 +55,7 @@ final class MaintenanceService extends MaintenanceGrpc.MaintenanceImplBase {
   private MemberStatusResponse toResponse(NodeStatus status) {
     ReplicaStatus replica = status.replica();
     return MemberStatusResponse.newBuilder()
-        .setHeader(EtcdMessages.createHeader(store, replica.revision()))
+        .setHeader(EtcdMessages.createHeader(store, store.getFeed().getRevision()))
         .setVersion(ETCD_VERSION)
         .setDbSize(replica.diskBytes())
         .setDbSizeInUse(replica.diskBytes())

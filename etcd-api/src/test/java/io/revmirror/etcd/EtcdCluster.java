@@ -18,13 +18,19 @@ final class EtcdCluster implements AutoCloseable {
   EtcdCluster(Path directory, int nodeCount) throws IOException {
     store = EmbeddedCluster.start(directory, nodeCount);
     for (int nodeId = 1; nodeId <= nodeCount; nodeId++) {
-      servers.add(
-          EtcdServer.start(
-              new Endpoint("127.0.0.1", 0),
-              store.getNode(nodeId).getService().join(),
-              environment,
-              null));
+      servers.add(startServer(nodeId));
     }
+  }
+
+  void stopNode(int nodeId) {
+    servers.get(nodeId - 1).close();
+    store.stopNode(nodeId);
+  }
+
+  /** Starts a stopped node, with a new etcd port, and does not wait until it is ready. */
+  void startNode(int nodeId) throws IOException {
+    store.startNode(nodeId);
+    servers.set(nodeId - 1, startServer(nodeId));
   }
 
   EmbeddedCluster getStore() {
@@ -43,6 +49,9 @@ final class EtcdCluster implements AutoCloseable {
   public void close() {
     servers.forEach(EtcdServer::close);
     store.close();
-    environment.close();
+    environment.close(); }
+
+  private EtcdServer startServer(int nodeId) throws IOException {
+    return EtcdServer.start(new Endpoint("127.0.0.1", 0), store.getNode(nodeId).getService().join(), environment, null);
   }
 }

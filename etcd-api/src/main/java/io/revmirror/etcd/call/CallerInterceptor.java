@@ -52,7 +52,7 @@ public final class CallerInterceptor implements ServerInterceptor {
         Context.current().withValue(Caller.CONTEXT_KEY, caller), call, headers, handler);
   }
 
-  private static <Q> ServerCall.Listener<Q> refuseCall(ServerCall<Q, ?> call, Status status) {
+  static <Q> ServerCall.Listener<Q> refuseCall(ServerCall<Q, ?> call, Status status) {
     call.close(status, new Metadata());
     return new ServerCall.Listener<>() {};
   }

@@ -1,5 +1,11 @@
 package io.revmirror.etcd.call;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.LinkedHashMap;
+import java.util.function.LongSupplier;
+import io.netty.handler.codec.http2.Http2Error;
 import com.google.protobuf.MessageLite;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -8,22 +14,41 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Sends the responses of unary calls, and counts the bytes that clients have yet to receive. */
+/**
+ * Sends the responses of unary calls, and bounds the bytes that clients have yet to receive. At the bound,
+ * calls that are stalled are canceled, and otherwise new ones are refused.
+ */
 public final class UnaryResponder {
   private static final long MAX_UNSENT_BYTES = 256 << 20;
 
-  private final AtomicLong unsentBytes = new AtomicLong();
+  private static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+  private record UnsentResponse(int byteCount, long sendNanos) {}
+
+  private final LongSupplier nanoClock;
+  private final SequencedMap<Http2Call, UnsentResponse> unsentResponses = new LinkedHashMap<>();
+  private long unsentBytes;
+
+  public UnaryResponder(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+  }
 
   /** Throws if too many responses are unsent. Call it before producing one that may be large. */
-  public void requireCapacity() {
-    EtcdErrors.requireCondition(unsentBytes.get() < MAX_UNSENT_BYTES, EtcdErrors.TOO_MANY_REQUESTS);
+  public synchronized void requireCapacity() {
+    while (unsentBytes >= MAX_UNSENT_BYTES) {
+      Map.Entry<Http2Call, UnsentResponse> oldest = unsentResponses.firstEntry();
+      EtcdErrors.requireCondition(nanoClock.getAsLong() - oldest.getValue().sendNanos() >= STALL_TIMEOUT_NANOS, EtcdErrors.TOO_MANY_REQUESTS);
+      removeResponse(oldest.getKey());
+      oldest.getKey().resetStream(Http2Error.CANCEL);
+    }
   }
 
   /** Runs {@code operation} and sends its result or failure. Call it from the service method. */
   public <T extends MessageLite> void sendResponse(
       StreamObserver<T> observer, Supplier<CompletableFuture<T>> operation) {
     ServerCallStreamObserver<T> call = (ServerCallStreamObserver<T>) observer;
-    CompletableFuture<@Nullable Void> callEnd = new CompletableFuture<>();
+    Http2Call transport = Http2Call.getCurrent();
+CompletableFuture<@Nullable Void> callEnd = new CompletableFuture<>();
     call.setOnCloseHandler(() -> callEnd.complete(null));
     call.setOnCancelHandler(() -> callEnd.complete(null));
     var _ =
@@ -35,11 +60,20 @@ public final class UnaryResponder {
                     call.onError(EtcdErrors.fromException(exception).asRuntimeException());
                     return;
                   }
-                  int responseBytes = response.getSerializedSize();
-                  unsentBytes.addAndGet(responseBytes);
-                  var _ = callEnd.thenRun(() -> unsentBytes.addAndGet(-responseBytes));
+                  addResponse(transport, response.getSerializedSize());
+var _ = callEnd.thenRun(() -> removeResponse(transport));
                   call.onNext(response);
-                  call.onCompleted();
-                });
+                  call.onCompleted(); }); }
+
+  private synchronized void addResponse(Http2Call call, int byteCount) {
+    unsentResponses.put(call, new UnsentResponse(byteCount, nanoClock.getAsLong()));
+    unsentBytes += byteCount;
+  }
+
+  private synchronized void removeResponse(Http2Call call) {
+    UnsentResponse response = unsentResponses.remove(call);
+    if (response != null) {
+      unsentBytes -= response.byteCount();
+    }
   }
 }

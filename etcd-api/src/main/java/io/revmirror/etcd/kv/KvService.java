@@ -1,5 +1,6 @@
 package io.revmirror.etcd.kv;
 
+import io.revmirror.etcd.call.MonotonicRevision;
 import io.grpc.stub.StreamObserver;
 import io.revmirror.engine.EngineView;
 import io.revmirror.etcd.api.CompactionRequest;
@@ -34,13 +35,15 @@ public final class KvService extends KVGrpc.KVImplBase {
   private static final int SMALL_RESPONSE_BYTES = 16 << 10;
 
   private final StoreService store;
+private final MonotonicRevision revisions;
   private final UnaryResponder responder;
   private final Executor readers;
   private final PageCounts pageCounts = new PageCounts();
   private final LeaderWrites writes;
 
-  public KvService(StoreService store, UnaryResponder responder, Executor readers) {
+  public KvService(StoreService store, MonotonicRevision revisions, UnaryResponder responder, Executor readers) {
     this.store = store;
+this.revisions = revisions;
     this.responder = responder;
     this.readers = readers;
     writes = new LeaderWrites(store, this::executeWrite);
@@ -100,8 +103,7 @@ public final class KvService extends KVGrpc.KVImplBase {
         () -> {
           EtcdErrors.requireCondition(
               Caller.getCurrent().identity().hasRole(Role.ADMIN), EtcdErrors.PERMISSION_DENIED);
-          return writes
-              .submitRequest(LeaderRequest.newBuilder().setCompaction(request).build())
+          return submitWrite(LeaderRequest.newBuilder().setCompaction(request).build())
               .thenCompose(this::finishCompaction);
         });
   }
@@ -123,16 +125,19 @@ public final class KvService extends KVGrpc.KVImplBase {
     return switch (TxnValidator.validateRequest(request, caller.identity())) {
       case WRITE -> {
         responder.requireCapacity();
-        yield writes.submitRequest(
+        yield submitWrite(
             LeaderRequest.newBuilder().setClientId(caller.clientId()).setTxn(request).build());
       }
       case LINEARIZABLE_READ ->
           store.openLinearizableView().thenApplyAsync(view -> executeRead(request, view), readers);
       case LOCAL_READ ->
-          store
-              .waitForRevision(store.getFeed().getRevision())
-              .thenApplyAsync(_ -> executeRead(request, store.openLocalView()), readers);
-    };
+          revisions.openLocalView().thenApplyAsync(view -> executeRead(request, view), readers); }; }
+
+  private CompletableFuture<TxnResponse> submitWrite(LeaderRequest request) {
+    return writes.submitRequest(request).thenApply(response -> {
+      revisions.recordWrite(response.getHeader().getRevision());
+      return response;
+    });
   }
 
   private TxnResponse.Builder executeWrite(TxnRequest request, CommitDraft draft) {

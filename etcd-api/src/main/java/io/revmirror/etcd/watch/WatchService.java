@@ -1,5 +1,8 @@
 package io.revmirror.etcd.watch;
 
+import io.revmirror.etcd.call.MonotonicRevision;
+import java.util.concurrent.Semaphore;
+import io.revmirror.etcd.call.Http2Call;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.revmirror.etcd.api.WatchGrpc;
@@ -13,23 +16,27 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Assigns each watch stream to an event loop. */
 public final class WatchService extends WatchGrpc.WatchImplBase {
-  private final StoreService store;
-  private final List<EventLoop> loops;
+  private static final long MAX_UNSENT_BYTES = 128 << 20;
+  private static final int MAX_WATCHER_BYTES = 128 << 20;
+
+  private final List<WatchContext> contexts;
   private final AtomicInteger streamCount = new AtomicInteger();
 
-  public WatchService(StoreService store, List<EventLoop> loops) {
-    this.store = store;
-    this.loops = loops;
+  public WatchService(StoreService store, MonotonicRevision revisions, List<EventLoop> loops) {
+    SendBudget sendBudget = new SendBudget(MAX_UNSENT_BYTES);
+    Semaphore freeWatcherBytes = new Semaphore(MAX_WATCHER_BYTES);
+    contexts = loops.stream().map(loop -> new WatchContext(store, revisions, sendBudget, freeWatcherBytes, loop, new ChangedRows.Cache())).toList();
   }
 
   @Override
   public StreamObserver<WatchRequest> watch(StreamObserver<WatchResponse> observer) {
     ServerCallStreamObserver<WatchResponse> call =
         (ServerCallStreamObserver<WatchResponse>) observer;
-    EventLoop loop = loops.get(Math.floorMod(streamCount.getAndIncrement(), loops.size()));
-    WatchStream stream = new WatchStream(store, loop, call, Caller.getCurrent());
+    WatchContext context = contexts.get(Math.floorMod(streamCount.getAndIncrement(), contexts.size()));
+    Http2Call transport = Http2Call.getCurrent();
+    transport.sendHeaders();
+    WatchStream stream = new WatchStream(context, call, transport, Caller.getCurrent());
     call.disableAutoRequest();
-    call.setOnReadyHandler(() -> stream.runOnLoop(stream::resumeSending));
     call.setOnCancelHandler(() -> stream.runOnLoop(stream::releaseWatchers));
     stream.runOnLoop(stream::tick);
     stream.runOnLoop(stream::resumeSending);

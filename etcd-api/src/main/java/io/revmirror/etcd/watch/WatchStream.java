@@ -1,5 +1,8 @@
 package io.revmirror.etcd.watch;
 
+import io.revmirror.etcd.call.Http2Call;
+import java.util.HashMap;
+import java.util.concurrent.CompletableFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
@@ -26,7 +29,11 @@ import org.jspecify.annotations.Nullable;
  * The watchers of one gRPC stream. Its state belongs to one event loop.
  *
  * <p>Nothing is queued for a slow client: watchers pull from the change feed, and the next request
- * is read, only while the stream is ready for more responses.
+ * is read, only while the stream is ready for more responses. Watchers that replay history have their own group, so they
+ * do not delay the others.
+ *
+ * <p>Clients resume every watcher from a progress notification. One that is too high loses events, and one
+ * below an earlier response repeats them. So it is deferred until all its watchers are at the same revision.
  */
 final class WatchStream implements StreamObserver<WatchRequest> {
   private static final long NO_WATCH_ID = -1;
@@ -35,31 +42,43 @@ final class WatchStream implements StreamObserver<WatchRequest> {
   private static final int PROGRESS_INTERVAL_TICKS = 10;
   private static final int MAX_LEADERLESS_TICKS = 3;
 
-  private final StoreService store;
-  private final EventLoop loop;
+  private final WatchContext context;
+private final StoreService store;
   private final ServerCallStreamObserver<WatchResponse> call;
+  private final Http2Call transport;
   private final Caller caller;
-  private final LinkedHashMap<Long, Watcher> watchersById = new LinkedHashMap<>();
+  private final ResponseSender sender;
+  private final WatcherGroup synced;
+  private final WatcherGroup unsynced;
+  private final Map<Long, Watcher> watchersById = new HashMap<>();
+  private List<WatcherGroup> sendOrder;
+
+  /** The lowest revision that answers the pending progress requests, or 0 if there is none. */
+  private long requestedProgressRevision;
+
+  private boolean isPeriodicProgressDue;
   private long nextWatchId;
   private long tickCount;
   private int leaderlessTicks;
   private boolean isAwaitingRequest;
   private boolean isClosed;
 
-  WatchStream(
-      StoreService store,
-      EventLoop loop,
-      ServerCallStreamObserver<WatchResponse> call,
-      Caller caller) {
-    this.store = store;
-    this.loop = loop;
+  WatchStream(WatchContext context, ServerCallStreamObserver<WatchResponse> call, Http2Call transport, Caller caller) {
+    this.context = context;
     this.call = call;
+    this.transport = transport;
     this.caller = caller;
+    store = context.store();
+    sender = new ResponseSender(context, transport, () -> runOnLoop(this::resumeSending));
+    synced = new WatcherGroup(context, this, sender);
+    unsynced = new WatcherGroup(context, this, sender);
+    sendOrder = List.of(synced, unsynced);
   }
 
   @Override
   public void onNext(WatchRequest request) {
-    runOnLoop(() -> handleRequest(request));
+    var _ = waitUntilAnswerable(request).whenComplete((_, exception) ->
+        runOnLoop(exception == null ? () -> handleRequest(request) : this::closeAsLagging));
   }
 
   @Override
@@ -72,7 +91,7 @@ final class WatchStream implements StreamObserver<WatchRequest> {
   public void onCompleted() {}
 
   void runOnLoop(Runnable task) {
-    loop.execute(() -> runGuarded(task));
+    context.loop().execute(() -> runGuarded(task));
   }
 
   /** An exception ends the stream, so that a watcher never continues after a gap. */
@@ -87,36 +106,38 @@ final class WatchStream implements StreamObserver<WatchRequest> {
     }
   }
 
-  boolean isReady() {
-    return !isClosed && call.isReady();
-  }
-
-  void sendResponse(WatchResponse.Builder response, long revision) {
-    if (!isClosed) {
-      call.onNext(response.setHeader(EtcdMessages.createHeader(store, revision)).build());
-    }
-  }
-
-  /** Each watcher that has run moves to the end, so a busy one cannot starve the others. */
+  /** The groups take turns to go first, so neither can starve the other. */
   void resumeSending() {
     awaitNextRequest();
-    for (int remaining = watchersById.size(); remaining > 0 && isReady(); remaining--) {
-      Map.Entry<Long, Watcher> first = watchersById.firstEntry();
-      watchersById.putLast(first.getKey(), first.getValue());
-      first.getValue().resume();
+    sendOrder = sendOrder.reversed();
+    sendOrder.forEach(WatcherGroup::resumeSending);
+    onGroupAdvanced();
+  }
+
+  void onGroupAdvanced() {
+    if (!unsynced.isEmpty() && unsynced.getRevision() >= synced.getRevision()) {
+      for (Watcher watcher : unsynced.getWatchers()) {
+        unsynced.removeWatcher(watcher);
+        synced.addWatcher(watcher);
+      }
+      runOnLoop(this::resumeSending);
+    }
+    if ((requestedProgressRevision != 0 || isPeriodicProgressDue) && !isClosed && sender.isReady()) {
+      sendProgress();
     }
   }
 
   void tick() {
-    loop.schedule(TICK_NANOS, () -> runGuarded(this::tick));
+    context.loop().schedule(TICK_NANOS, () -> runGuarded(this::tick));
     leaderlessTicks = store.getTopology().leaderId() == 0 ? leaderlessTicks + 1 : 0;
     if (System.currentTimeMillis() > caller.expiryMillis()) {
       closeWithError(Status.UNAUTHENTICATED.withDescription("the client certificate has expired"));
     } else if (caller.requiresLeader() && leaderlessTicks >= MAX_LEADERLESS_TICKS) {
       closeWithError(EtcdErrors.NO_LEADER);
-    } else if (++tickCount % PROGRESS_INTERVAL_TICKS == 0 && isReady()) {
-      watchersById.values().forEach(Watcher::notifyProgress);
-    }
+    } else if (++tickCount % PROGRESS_INTERVAL_TICKS == 0) {
+isPeriodicProgressDue = true;
+resumeSending();
+}
   }
 
   /**
@@ -125,8 +146,8 @@ final class WatchStream implements StreamObserver<WatchRequest> {
   void cancelWatcher(long watchId, long compactRevision) {
     Watcher watcher = watchersById.remove(watchId);
     if (watcher != null) {
-      watcher.close();
-      sendResponse(
+      releaseWatcher(watcher);
+sender.sendResponse(
           WatchResponse.newBuilder()
               .setWatchId(watchId)
               .setCanceled(true)
@@ -138,29 +159,51 @@ final class WatchStream implements StreamObserver<WatchRequest> {
   void closeWithError(Status status) {
     if (!isClosed) {
       releaseWatchers();
-      call.onError(status.asRuntimeException());
+      transport.runAfterMessages(() -> call.onError(status.asRuntimeException()));
     }
   }
 
   void releaseWatchers() {
     isClosed = true;
-    watchersById.values().forEach(Watcher::close);
+    watchersById.values().forEach(this::releaseWatcher);
     watchersById.clear();
+  }
+
+  private void releaseWatcher(Watcher watcher) {
+    synced.removeWatcher(watcher);
+    unsynced.removeWatcher(watcher);
+    context.freeWatcherBytes().release(watcher.getRetainedBytes());
+  }
+
+  /**
+   * A node first catches up if it may be behind what the creator of a watcher has seen. A current node does
+   * not wait, because a write that follows the request could then precede the start of the watcher.
+   */
+  private CompletableFuture<?> waitUntilAnswerable(WatchRequest request) {
+    long startRevision = request.getCreateRequest().getStartRevision();
+    boolean mayBeBehind = startRevision == 0 ? store.isLagging() : startRevision - 1 > store.getFeed().getRevision();
+    return request.hasCreateRequest() && mayBeBehind ? context.revisions().getLinearizableRevision() : context.revisions().getLocalRevision();
+  }
+
+  /** etcd's Go client ends its watchers after {@code NO_LEADER}, and resumes them after other causes. */
+  private void closeAsLagging() {
+    closeWithError(caller.requiresLeader() && store.getTopology().leaderId() == 0 ? EtcdErrors.NO_LEADER
+        : Status.UNAVAILABLE.withDescription("NOT_READY: node " + store.getNodeId() + " has not caught up with a majority"));
   }
 
   private void handleRequest(WatchRequest request) {
     switch (request.getRequestUnionCase()) {
       case CREATE_REQUEST -> createWatcher(replaceEmptyKey(request.getCreateRequest()));
       case CANCEL_REQUEST -> cancelWatcher(request.getCancelRequest().getWatchId(), 0);
-      case PROGRESS_REQUEST -> sendProgress();
+      case PROGRESS_REQUEST -> requestedProgressRevision = store.getFeed().getRevision();
       case REQUESTUNION_NOT_SET -> {}
     }
     isAwaitingRequest = false;
-    awaitNextRequest();
+resumeSending();
   }
 
   private void awaitNextRequest() {
-    if (!isAwaitingRequest && isReady()) {
+    if (!isAwaitingRequest && sender.isReady()) {
       isAwaitingRequest = true;
       call.request(1);
     }
@@ -174,11 +217,12 @@ final class WatchStream implements StreamObserver<WatchRequest> {
   }
 
   private void createWatcher(WatchCreateRequest request) {
-    store.requireVerified();
     long revision = store.getFeed().getRevision();
     String refusal = findRefusal(request);
-    if (refusal != null) {
-      sendResponse(
+    if (refusal == null && !context.freeWatcherBytes().tryAcquire(Watcher.estimateBytes(request))) {
+      refusal = "LIMIT_EXCEEDED: node " + store.getNodeId() + " has too many watchers";
+    }
+    if (refusal != null) { sender.sendResponse(
           WatchResponse.newBuilder()
               .setWatchId(NO_WATCH_ID)
               .setCreated(true)
@@ -193,14 +237,9 @@ final class WatchStream implements StreamObserver<WatchRequest> {
     long watchId = request.getWatchId() != 0 ? request.getWatchId() : nextWatchId++;
     long startRevision =
         request.getStartRevision() != 0 ? request.getStartRevision() : revision + 1;
-    sendResponse(WatchResponse.newBuilder().setWatchId(watchId).setCreated(true), revision);
-    watchersById.put(
-        watchId,
-        new Watcher(
-            store,
-            loop,
-            this,
-            request.toBuilder().setWatchId(watchId).setStartRevision(startRevision).build()));
+    Watcher watcher = new Watcher(watchId, startRevision, request);
+    watchersById.put(watchId, watcher);
+    sender.sendResponse(WatchResponse.newBuilder().setWatchId(watchId).setCreated(true), revision);
 
     long oldestRevision = store.getFeed().getOldestRevision();
     long compactRevision =
@@ -209,6 +248,10 @@ final class WatchStream implements StreamObserver<WatchRequest> {
             oldestRevision == Engine.INITIAL_REVISION ? oldestRevision : oldestRevision + 1);
     if (startRevision < compactRevision) {
       cancelWatcher(watchId, compactRevision);
+    } else if (startRevision > Math.min(revision, synced.getRevision())) {
+      synced.addWatcher(watcher);
+    } else {
+      unsynced.addWatcher(watcher);
     }
   }
 
@@ -231,13 +274,20 @@ final class WatchStream implements StreamObserver<WatchRequest> {
         : "LIMIT_EXCEEDED: a stream may have at most " + MAX_WATCHER_COUNT + " watchers";
   }
 
-  /** Reports the revision up to which every watcher of the stream has sent its events. */
   private void sendProgress() {
-    long revision = store.getFeed().getRevision();
-    for (Watcher watcher : List.copyOf(watchersById.values())) {
-      watcher.resume();
-      revision = Math.min(revision, watcher.getDeliveredRevision());
+    long revision = synced.getRevision();
+    if (revision < Math.max(sender.getMaxHeaderRevision(), requestedProgressRevision)) {
+      return;
     }
-    sendResponse(WatchResponse.newBuilder().setWatchId(NO_WATCH_ID), revision);
+    List<Watcher> currentWatchers = synced.getWatchers().stream().filter(watcher -> watcher.getDeliveredRevision() == revision).toList();
+    if (requestedProgressRevision != 0 && currentWatchers.size() == watchersById.size()) {
+      requestedProgressRevision = 0;
+      sender.sendResponse(WatchResponse.newBuilder().setWatchId(NO_WATCH_ID), revision);
+    }
+    if (isPeriodicProgressDue) {
+      isPeriodicProgressDue = false;
+      currentWatchers.stream().filter(Watcher::notifiesProgress)
+          .forEach(watcher -> sender.sendResponse(WatchResponse.newBuilder().setWatchId(watcher.getId()), revision));
+    }
   }
 }

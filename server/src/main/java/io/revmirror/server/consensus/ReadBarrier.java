@@ -34,14 +34,15 @@ public final class ReadBarrier {
   private final Deque<Read> unconfirmedReads = new ArrayDeque<>();
   private final Deque<ConfirmedRead> confirmedReads = new ArrayDeque<>();
   private long nextReadinessCheckNanos;
-  private volatile long currentUntilNanos;
+  private volatile long lastCurrentNanos;
+private volatile boolean hasCaughtUp;
 
   ReadBarrier(NodeContext context, RaftNode raft, Runnable drainScheduler) {
     this.context = context;
     this.raft = raft;
     this.drainScheduler = drainScheduler;
     nextReadinessCheckNanos = context.getNanoTime();
-    currentUntilNanos = nextReadinessCheckNanos;
+    lastCurrentNanos = nextReadinessCheckNanos - TIMEOUT_NANOS;
   }
 
   /** Thread-safe. Calls exactly one of the callbacks on the core loop, unless the node stops. */
@@ -51,7 +52,17 @@ public final class ReadBarrier {
 
   /** Thread-safe. Returns whether a read that began within the timeout has succeeded. */
   public boolean isCurrent() {
-    return context.getNanoTime() - currentUntilNanos < 0;
+    return context.getNanoTime() - lastCurrentNanos < TIMEOUT_NANOS;
+  }
+
+  /** Thread-safe. Returns whether a periodic read is overdue, which precedes the end of {@link #isCurrent}. */
+  public boolean isLagging() {
+    return context.getNanoTime() - lastCurrentNanos > 2 * READINESS_INTERVAL_NANOS;
+  }
+
+  /** Thread-safe. Returns whether any read has succeeded since the node started. */
+  public boolean hasCaughtUp() {
+    return hasCaughtUp;
   }
 
   void completeReads(RaftOutput.@Nullable ReadIndex confirmation, long publishedIndex) {
@@ -62,7 +73,8 @@ public final class ReadBarrier {
           new ConfirmedRead(unconfirmedReads.removeFirst(), confirmation.index()));
     }
     while (!confirmedReads.isEmpty() && confirmedReads.getFirst().index() <= publishedIndex) {
-      confirmedReads.removeFirst().read().onCurrent().run();
+      hasCaughtUp = true;
+confirmedReads.removeFirst().read().onCurrent().run();
     }
   }
 
@@ -90,7 +102,7 @@ public final class ReadBarrier {
     }
     if (raft.isVerified() && nowNanos - nextReadinessCheckNanos >= 0) {
       nextReadinessCheckNanos = nowNanos + READINESS_INTERVAL_NANOS;
-      startRead(() -> currentUntilNanos = nowNanos + TIMEOUT_NANOS, _ -> {});
+      startRead(() -> lastCurrentNanos = nowNanos, _ -> {});
     }
   }
 

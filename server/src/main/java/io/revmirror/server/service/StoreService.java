@@ -80,6 +80,19 @@ public final class StoreService {
     }
   }
 
+  /**
+   * Returns whether the node is verified and has applied every commit from before its start. Until then
+   * its revision may be below one that it has served.
+   */
+  public boolean hasCaughtUp() {
+    return driver.isVerified() && driver.getReadBarrier().hasCaughtUp();
+  }
+
+  /** Returns whether the node may lack commits that were acknowledged 500 ms ago. */
+  public boolean isLagging() {
+    return driver.getReadBarrier().isLagging();
+  }
+
   /** Returns the stream of committed batches. */
   public ChangeFeed getFeed() {
     return driver.getStorage().getFeed();

@@ -1,0 +1,111 @@
+package io.revmirror.etcd.call;
+
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import com.google.protobuf.ByteString;
+import io.grpc.Context;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Stream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The HTTP/2 stream of a gRPC call. Thread-safe; operations run in order on the loop of the channel.
+ *
+ * <p>It has two operations that grpc-java lacks. That library copies each message for each call, so the same
+ * event costs its size once for every client that does not read. And it closes a call only behind the unread
+ * messages, so a server cannot free them.
+ */
+public final class Http2Call {
+  static final Context.Key<Http2Call> CONTEXT_KEY = Context.key("http2-call");
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Http2Call.class);
+
+/** The compression flag and the length. */
+  private static final int MESSAGE_PREFIX_BYTES = 5;
+
+  private final ServerCall<?, ?> call;
+  private final ChannelHandlerContext context;
+  private final Http2ConnectionHandler handler;
+  private final Http2Stream stream;
+  private boolean isFlushScheduled;
+
+  /** Call it while {@code channel} handles the request headers of {@code call}. */
+  Http2Call(ServerCall<?, ?> call, Channel channel) {
+    if (!channel.eventLoop().inEventLoop()) {
+      throw new IllegalStateException("the gRPC server must use a direct executor");
+    }
+    this.call = call;
+    context = channel.pipeline().context(Http2ConnectionHandler.class);
+    handler = (Http2ConnectionHandler) context.handler();
+    stream = handler.connection().stream(handler.connection().remote().lastStreamCreated());
+  }
+
+  /** Returns the call of the service method that is running on this thread. */
+  public static Http2Call getCurrent() {
+    return CONTEXT_KEY.get();
+  }
+
+  /** Call it from the service method, if the responses are sent with {@link #sendMessages}. */
+  public void sendHeaders() {
+    call.sendHeaders(new Metadata());
+  }
+
+  /** Sends encoded messages without copying them. Runs {@code onReleased} once they are sent or discarded. */
+  public void sendMessages(List<ByteString> messages, Runnable onReleased) {
+    List<ByteBuffer> buffers = new ArrayList<>();
+    for (ByteString message : messages) {
+      buffers.add(ByteBuffer.allocate(MESSAGE_PREFIX_BYTES).putInt(1, message.size()));
+      buffers.addAll(message.asReadOnlyByteBufferList());
+    }
+    ByteBuf data = Unpooled.wrappedBuffer(buffers.toArray(ByteBuffer[]::new));
+    runAfterMessages(() -> writeData(data, onReleased));
+  }
+
+  /** Runs {@code task} once the earlier messages are queued on the stream. */
+  public void runAfterMessages(Runnable task) {
+    context.executor().execute(task);
+  }
+
+  /** Cancels the call and discards its unsent messages, even if the client does not read its socket. */
+  public void resetStream(Http2Error error) {
+    runAfterMessages(
+        () -> {
+          if (stream.state() != Http2Stream.State.CLOSED) {
+            LOGGER.warn("Canceling a {} call of {}, which does not read its responses", call.getMethodDescriptor().getBareMethodName(), context.channel().remoteAddress());
+var _ = handler.resetStream(context, stream.id(), error.code(), context.newPromise());
+            // gRPC learns of the end of a stream only through an error.
+            handler.onError(context, true, Http2Exception.streamError(stream.id(), Http2Error.STREAM_CLOSED, "the client does not read"));
+            stream.close();
+            context.channel().flush();
+          }
+        });
+  }
+
+  private void writeData(ByteBuf data, Runnable onReleased) {
+    if (!stream.state().localSideOpen() || stream.isResetSent()) {
+      data.release();
+      onReleased.run();
+      return;
+    }
+    var _ = handler.encoder().writeData(context, stream.id(), data, 0, false, context.newPromise()).addListener(_ -> onReleased.run());
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      runAfterMessages(this::flushChannel);
+    }
+  }
+
+  private void flushChannel() {
+    isFlushScheduled = false;
+    context.channel().flush();
+  }
+}

@@ -1,0 +1,90 @@
+package io.revmirror.etcd.call;
+
+import java.util.logging.Logger;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.grpc.Context;
+import io.grpc.Contexts;
+import io.grpc.Grpc;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.Status;
+import io.grpc.netty.NettyServerBuilder;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.SocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Owns the sockets of a gRPC server, and makes the {@link Http2Call} of each call current. Register it as the
+ * last interceptor, which runs first, on a server with a direct executor.
+ */
+public final class Http2Transport implements ServerInterceptor, AutoCloseable {
+  private static final int MAX_THREAD_COUNT = 8;
+
+  /** The reference keeps the logger, and with it the filter, from being collected. */
+  private static final Logger GRPC_LOGGER = Logger.getLogger("io.grpc.netty.NettyServerHandler");
+
+  static {
+    // gRPC would log a stack trace for each unsent frame of a stream that either side cancels.
+    GRPC_LOGGER.setFilter(entry -> !(entry.getThrown() instanceof Http2Exception e && e.error() == Http2Error.STREAM_CLOSED));
+  }
+
+  private record Addresses(@Nullable SocketAddress local, @Nullable SocketAddress remote) {}
+
+  private final Map<Addresses, Channel> channelsByAddresses = new ConcurrentHashMap<>();
+  private final EventLoopGroup loops =
+      new MultiThreadIoEventLoopGroup(
+          Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()),
+          new DefaultThreadFactory("etcd-transport", true),
+          NioIoHandler.newFactory());
+
+  public NettyServerBuilder configureServer(NettyServerBuilder builder) {
+    return builder.bossEventLoopGroup(loops).workerEventLoopGroup(loops).channelFactory(this::createServerChannel);
+  }
+
+  @Override
+  public <Q, R> ServerCall.Listener<Q> interceptCall(ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> handler) {
+    Channel channel = channelsByAddresses.get(
+        new Addresses(call.getAttributes().get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR), call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)));
+    if (channel == null) {
+      return CallerInterceptor.refuseCall(call, Status.UNAVAILABLE.withDescription("the connection has closed"));
+    }
+    return Contexts.interceptCall(Context.current().withValue(Http2Call.CONTEXT_KEY, new Http2Call(call, channel)), call, headers, handler);
+  }
+
+  @Override
+  public void close() {
+    var _ = loops.shutdownGracefully();
+  }
+
+  private ServerChannel createServerChannel() {
+    ServerChannel listener = new NioServerSocketChannel();
+    listener.pipeline().addFirst(
+        new ChannelInboundHandlerAdapter() {
+          @Override
+          public void channelRead(ChannelHandlerContext context, Object accepted) {
+            registerChannel((Channel) accepted);
+            context.fireChannelRead(accepted);
+          }
+        });
+    return listener;
+  }
+
+  private void registerChannel(Channel channel) {
+    Addresses addresses = new Addresses(channel.localAddress(), channel.remoteAddress());
+    channelsByAddresses.put(addresses, channel);
+    var _ = channel.closeFuture().addListener(_ -> channelsByAddresses.remove(addresses, channel));
+  }
+}
