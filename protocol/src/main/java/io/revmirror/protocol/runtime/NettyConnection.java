@@ -54,6 +54,7 @@ final class NettyConnection implements Connection {
   private final Endpoint remoteEndpoint;
   private final FrameAssembler assembler;
   private final OutboundQueue outbound;
+private final BacklogLimiter.Backlog backlog;
   private final Function<Connection, ConnectionHandler> handlerFactory;
   private final Runnable updateTask = this::updateChannel;
   private final Queue<Frame> deferredFrames = new ArrayDeque<>();
@@ -70,8 +71,7 @@ final class NettyConnection implements Connection {
       SocketChannel channel,
       Endpoint remoteEndpoint,
       NettyEventLoop loop,
-      int maxFirstBodyBytes,
-      FrameBudget budget,
+      int maxFirstBodyBytes, FrameBudget budget, BacklogLimiter backlogs,
       Function<Connection, ConnectionHandler> handlerFactory) {
     this.channel = channel;
     this.remoteEndpoint = remoteEndpoint;
@@ -79,6 +79,7 @@ final class NettyConnection implements Connection {
     this.assembler = new FrameAssembler(maxFirstBodyBytes, budget);
     this.handlerFactory = handlerFactory;
     this.outbound = new OutboundQueue(channel.alloc(), budget);
+this.backlog = backlogs.createBacklog(outbound, () -> closeWithCause(new IOException("the client does not read")));
   }
 
   static NettyConnection createOutbound(
@@ -90,16 +91,14 @@ final class NettyConnection implements Connection {
             server,
             loop,
             FrameCodec.MAX_BODY_BYTES,
-            FrameBudget.createExclusive(),
-            opened -> handler);
+            FrameBudget.createExclusive(), new BacklogLimiter(Long.MAX_VALUE), opened -> handler);
     connection.handler = handler;
     return connection;
   }
 
   static NettyConnection createInbound(
       SocketChannel channel,
-      NettyEventLoop loop,
-      FrameBudget budget,
+      NettyEventLoop loop, FrameBudget budget, BacklogLimiter backlogs,
       Function<Connection, ConnectionHandler> handlerFactory) {
     InetSocketAddress client = channel.remoteAddress();
     return new NettyConnection(
@@ -107,8 +106,7 @@ final class NettyConnection implements Connection {
         new Endpoint(client.getHostString(), client.getPort()),
         loop,
         FrameCodec.MAX_HELLO_BODY_BYTES,
-        budget,
-        handlerFactory);
+        budget, backlogs, handlerFactory);
   }
 
   /** Configures the channel and registers it with the event loop. */
@@ -158,8 +156,8 @@ final class NettyConnection implements Connection {
                   "unsent frames exceed the free budget or the limit of "
                       + OutboundQueue.MAX_UNSENT_BYTES
                       + " bytes"));
-      case NOTHING -> {}
-    }
+      case NOTHING -> {} }
+backlog.updateSize();
   }
 
   @Override
@@ -184,6 +182,7 @@ final class NettyConnection implements Connection {
     // Clients that exhaust the budget of the listener must not be able to break a peer link.
     assembler.setBudget(FrameBudget.createExclusive());
     outbound.setBudget(FrameBudget.createExclusive());
+backlog.stopCounting();
     channel
         .deregister()
         .addListener(
@@ -278,9 +277,8 @@ final class NettyConnection implements Connection {
               result -> {
                 closeIfFailed(result);
                 if (outbound.recordSentBytes(byteCount)) {
-                  loop.execute(this::notifyWritable);
-                }
-              });
+                  loop.execute(this::notifyWritable); }
+backlog.updateSize(); });
     }
     if (!buffers.isEmpty()) {
       channel.flush();
@@ -309,7 +307,8 @@ final class NettyConnection implements Connection {
   }
 
   private void finishClose() {
-    outbound.drainBuffers().forEach(ByteBuf::release);
+    outbound.discardBuffers();
+backlog.stopCounting();
     assembler.discardFrame();
     channel.close();
     ConnectionHandler lastHandler = handler;
@@ -381,8 +380,8 @@ final class NettyConnection implements Connection {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf input) throws IOException {
-      Frame frame;
-      while (!closing && (frame = assembler.readFrame(input)) != null) {
+      backlog.recordInput(System.nanoTime());
+Frame frame; while (!closing && (frame = assembler.readFrame(input)) != null) {
         if (!receivedFrame) {
           receivedFrame = true;
         }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** TCP over Netty, with mutual TLS or else restricted to loopback addresses. */
 @SuppressWarnings("FutureReturnValueIgnored") // Listeners handle the failures of channel futures.
 final class NettyNetwork implements Network {
-  private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
+  private static final long MAX_TOTAL_BACKLOG_BYTES = 512 << 20;
+private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
   private static final long LISTENER_BUDGET_BYTES = 256 << 20;
 
   private final @Nullable TlsContexts tls;
@@ -54,6 +55,7 @@ final class NettyNetwork implements Network {
       List<EventLoop> loops,
       Function<Connection, ConnectionHandler> handlerFactory) {
     FrameBudget budget = new FrameBudget(LISTENER_BUDGET_BYTES);
+BacklogLimiter backlogs = new BacklogLimiter(MAX_TOTAL_BACKLOG_BYTES);
     try {
       return new NettyListener(
           endpoint.host(),
@@ -64,7 +66,7 @@ final class NettyNetwork implements Network {
               channel.pipeline().addLast(tls.createServerHandler(channel));
             }
             NettyConnection connection =
-                NettyConnection.createInbound(channel, loop, budget, handlerFactory);
+                NettyConnection.createInbound(channel, loop, budget, backlogs, handlerFactory);
             connection.register(connection::startHelloTimer);
           });
     } catch (IOException e) {

@@ -84,6 +84,14 @@ final class OutboundQueue {
     return drained;
   }
 
+  void discardBuffers() {
+    drainBuffers().forEach(ByteBuf::release);
+  }
+
+  synchronized long getUnsentBytes() {
+    return unsentBytes;
+  }
+
   /** Records bytes that the socket accepted, and returns whether that made the queue writable. */
   synchronized boolean recordSentBytes(int byteCount) {
     unsentBytes -= byteCount;
