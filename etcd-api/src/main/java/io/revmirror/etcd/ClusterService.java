@@ -1,20 +1,18 @@
 package io.revmirror.etcd;
 
-import io.revmirror.etcd.call.MonotonicRevision;
 import io.grpc.stub.StreamObserver;
-import io.revmirror.engine.EngineView;
 import io.revmirror.etcd.api.ClusterGrpc;
 import io.revmirror.etcd.api.ClusterMember;
 import io.revmirror.etcd.api.MemberListRequest;
 import io.revmirror.etcd.api.MemberListResponse;
 import io.revmirror.etcd.call.EtcdMessages;
+import io.revmirror.etcd.call.MonotonicRevision;
 import io.revmirror.etcd.call.UnaryResponder;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.server.service.StoreService;
 import io.revmirror.server.validation.CommitException;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 
 /**
@@ -22,15 +20,19 @@ import java.util.function.IntSupplier;
  */
 final class ClusterService extends ClusterGrpc.ClusterImplBase {
   private final StoreService store;
-private final MonotonicRevision revisions;
+  private final MonotonicRevision revisions;
   private final UnaryResponder responder;
   private final String urlScheme;
   private final IntSupplier etcdPort;
 
   ClusterService(
-      StoreService store, MonotonicRevision revisions, UnaryResponder responder, String urlScheme, IntSupplier etcdPort) {
+      StoreService store,
+      MonotonicRevision revisions,
+      UnaryResponder responder,
+      String urlScheme,
+      IntSupplier etcdPort) {
     this.store = store;
-this.revisions = revisions;
+    this.revisions = revisions;
     this.responder = responder;
     this.urlScheme = urlScheme;
     this.etcdPort = etcdPort;
@@ -42,7 +44,9 @@ this.revisions = revisions;
         observer,
         () ->
             (request.getLinearizable()
-                    ? revisions.getLinearizableRevision() : revisions.getLocalRevision()).thenApply(this::listMembers));
+                    ? revisions.getLinearizableRevision()
+                    : revisions.getLocalRevision())
+                .thenApply(this::listMembers));
   }
 
   private MemberListResponse listMembers(long revision) {
@@ -54,8 +58,7 @@ this.revisions = revisions;
     }
     int portOffset = etcdPort.getAsInt() - self.endpoint().port();
     MemberListResponse.Builder response =
-        MemberListResponse.newBuilder()
-            .setHeader(EtcdMessages.createHeader(store, revision));
+        MemberListResponse.newBuilder().setHeader(EtcdMessages.createHeader(store, revision));
     for (Member member : topology.members()) {
       String peerUrl = urlScheme + "://" + member.endpoint();
       response.addMembers(

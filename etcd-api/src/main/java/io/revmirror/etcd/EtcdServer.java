@@ -1,7 +1,5 @@
 package io.revmirror.etcd;
 
-import io.revmirror.etcd.call.MonotonicRevision;
-import io.revmirror.etcd.call.Http2Transport;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -11,6 +9,8 @@ import io.grpc.netty.NettyServerBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.revmirror.engine.model.Limits;
 import io.revmirror.etcd.call.CallerInterceptor;
+import io.revmirror.etcd.call.Http2Transport;
+import io.revmirror.etcd.call.MonotonicRevision;
 import io.revmirror.etcd.call.RequestBudget;
 import io.revmirror.etcd.call.UnaryResponder;
 import io.revmirror.etcd.kv.KvService;
@@ -41,7 +41,7 @@ public final class EtcdServer implements AutoCloseable {
   private static final long MAX_TOTAL_REQUEST_BYTES = 128 << 20;
 
   private final Http2Transport transport = new Http2Transport();
-private final WorkerPool readers;
+  private final WorkerPool readers;
   private final List<EventLoop> watchLoops;
   private final Server server;
 
@@ -53,9 +53,11 @@ private final WorkerPool readers;
             .mapToObj(index -> environment.createEventLoop("etcd-watch-" + index))
             .toList();
     UnaryResponder responder = new UnaryResponder(environment::nanoTime);
-MonotonicRevision revisions = new MonotonicRevision(store);
+    MonotonicRevision revisions = new MonotonicRevision(store);
     RequestBudget requestBudget = new RequestBudget(MAX_TOTAL_REQUEST_BYTES);
-    server = transport.configureServer(builder)
+    server =
+        transport
+            .configureServer(builder)
             .directExecutor() // No handler blocks.
             .maxInboundMessageSize(MAX_REQUEST_BYTES)
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
@@ -64,7 +66,8 @@ MonotonicRevision revisions = new MonotonicRevision(store);
             .permitKeepAliveWithoutCalls(true)
             .addStreamTracerFactory(requestBudget)
             .intercept(requestBudget)
-            .intercept(new CallerInterceptor(store)).intercept(transport)
+            .intercept(new CallerInterceptor(store))
+            .intercept(transport)
             .addService(new KvService(store, revisions, responder, readers))
             .addService(new WatchService(store, revisions, watchLoops))
             .addService(new ClusterService(store, revisions, responder, urlScheme, this::getPort))
@@ -116,6 +119,6 @@ MonotonicRevision revisions = new MonotonicRevision(store);
     server.shutdownNow();
     readers.close();
     watchLoops.forEach(EventLoop::close);
-transport.close();
+    transport.close();
   }
 }

@@ -1,6 +1,5 @@
 package io.revmirror.etcd;
 
-import io.revmirror.etcd.call.MonotonicRevision;
 import io.grpc.stub.StreamObserver;
 import io.revmirror.etcd.api.AlarmRequest;
 import io.revmirror.etcd.api.AlarmResponse;
@@ -9,13 +8,13 @@ import io.revmirror.etcd.api.MemberStatusRequest;
 import io.revmirror.etcd.api.MemberStatusResponse;
 import io.revmirror.etcd.call.EtcdErrors;
 import io.revmirror.etcd.call.EtcdMessages;
+import io.revmirror.etcd.call.MonotonicRevision;
 import io.revmirror.etcd.call.UnaryResponder;
 import io.revmirror.protocol.admin.NodeRole;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.admin.ReplicaStatus;
 import io.revmirror.server.service.StoreService;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /** Reports the status of this node, and the empty alarm list that etcd's health check asks for. */
 final class MaintenanceService extends MaintenanceGrpc.MaintenanceImplBase {
@@ -23,18 +22,24 @@ final class MaintenanceService extends MaintenanceGrpc.MaintenanceImplBase {
   private static final String ETCD_VERSION = "3.5.16";
 
   private final StoreService store;
-private final MonotonicRevision revisions;
+  private final MonotonicRevision revisions;
   private final UnaryResponder responder;
 
   MaintenanceService(StoreService store, MonotonicRevision revisions, UnaryResponder responder) {
     this.store = store;
-this.revisions = revisions;
+    this.revisions = revisions;
     this.responder = responder;
   }
 
   @Override
   public void status(MemberStatusRequest request, StreamObserver<MemberStatusResponse> observer) {
-    responder.sendResponse(observer, () -> revisions.getLocalRevision().thenCompose(_ -> store.getStatus()).thenApply(this::toResponse));
+    responder.sendResponse(
+        observer,
+        () ->
+            revisions
+                .getLocalRevision()
+                .thenCompose(_ -> store.getStatus())
+                .thenApply(this::toResponse));
   }
 
   @Override
@@ -45,10 +50,13 @@ this.revisions = revisions;
           if (request.getAction() != AlarmRequest.AlarmAction.GET) {
             throw EtcdErrors.createUnimplemented("alarm action " + request.getAction());
           }
-          return revisions.getLocalRevision().thenApply(revision ->
-              AlarmResponse.newBuilder()
-                  .setHeader(EtcdMessages.createHeader(store, revision))
-                  .build());
+          return revisions
+              .getLocalRevision()
+              .thenApply(
+                  revision ->
+                      AlarmResponse.newBuilder()
+                          .setHeader(EtcdMessages.createHeader(store, revision))
+                          .build());
         });
   }
 

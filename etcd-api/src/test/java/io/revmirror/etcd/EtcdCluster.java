@@ -49,9 +49,11 @@ final class EtcdCluster implements AutoCloseable {
   public void close() {
     servers.forEach(EtcdServer::close);
     store.close();
-    environment.close(); }
+    environment.close();
+  }
 
   private EtcdServer startServer(int nodeId) throws IOException {
-    return EtcdServer.start(new Endpoint("127.0.0.1", 0), store.getNode(nodeId).getService().join(), environment, null);
+    return EtcdServer.start(
+        new Endpoint("127.0.0.1", 0), store.getNode(nodeId).getService().join(), environment, null);
   }
 }

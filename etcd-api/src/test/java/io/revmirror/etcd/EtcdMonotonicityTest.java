@@ -6,43 +6,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.grpc.ManagedChannel;
-import io.grpc.ClientCall;
-import io.grpc.CallOptions;
-import io.grpc.Metadata;
-import io.grpc.Status;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Queue;
-import java.util.Random;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
+import io.revmirror.etcd.api.AlarmRequest;
+import io.revmirror.etcd.api.ClusterGrpc;
 import io.revmirror.etcd.api.Event;
 import io.revmirror.etcd.api.KVGrpc;
 import io.revmirror.etcd.api.MaintenanceGrpc;
-import io.revmirror.etcd.api.MemberStatusRequest;
-import io.revmirror.etcd.api.AlarmRequest;
-import io.revmirror.etcd.api.ClusterGrpc;
 import io.revmirror.etcd.api.MemberListRequest;
+import io.revmirror.etcd.api.MemberStatusRequest;
 import io.revmirror.etcd.api.RangeRequest;
 import io.revmirror.etcd.api.RangeResponse;
-import io.revmirror.etcd.api.DeleteRangeRequest;
 import io.revmirror.etcd.api.WatchResponse;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 class EtcdMonotonicityTest extends ThreeNodeFixture {
-  private static final RangeRequest LOCAL_READ = RangeRequest.newBuilder().setKey(toBytes("grant")).setSerializable(true).build();
+  private static final RangeRequest LOCAL_READ =
+      RangeRequest.newBuilder().setKey(toBytes("grant")).setSerializable(true).build();
 
   @Test
   void restartedNodeAnswersNothingUntilItHasCaughtUp() throws Exception {
@@ -53,17 +39,24 @@ class EtcdMonotonicityTest extends ThreeNodeFixture {
     channel.shutdownNow();
     channel = PolledWatch.openChannel(cluster.getAddress(1));
 
-    assertThat(List.of(
-            KVGrpc.newFutureStub(channel).range(LOCAL_READ),
-            MaintenanceGrpc.newFutureStub(channel).status(MemberStatusRequest.getDefaultInstance()),
-            MaintenanceGrpc.newFutureStub(channel).alarm(AlarmRequest.getDefaultInstance()),
-            ClusterGrpc.newFutureStub(channel).memberList(MemberListRequest.getDefaultInstance())))
+    assertThat(
+            List.of(
+                KVGrpc.newFutureStub(channel).range(LOCAL_READ),
+                MaintenanceGrpc.newFutureStub(channel)
+                    .status(MemberStatusRequest.getDefaultInstance()),
+                MaintenanceGrpc.newFutureStub(channel).alarm(AlarmRequest.getDefaultInstance()),
+                ClusterGrpc.newFutureStub(channel)
+                    .memberList(MemberListRequest.getDefaultInstance())))
         .allSatisfy(reply -> assertThatThrownBy(reply::get).hasMessageContaining("UNAVAILABLE"));
     assertWatcherIsRefused(0);
 
     cluster.startNode(2);
     cluster.startNode(3);
-    RangeResponse firstAnswer = await().atMost(Duration.ofMinutes(1)).ignoreExceptions().until(() -> KVGrpc.newBlockingStub(channel).range(LOCAL_READ), _ -> true);
+    RangeResponse firstAnswer =
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .ignoreExceptions()
+            .until(() -> KVGrpc.newBlockingStub(channel).range(LOCAL_READ), _ -> true);
     assertThat(firstAnswer.getKvs(0).getValue()).isEqualTo(toBytes("revoked"));
     assertThat(new PolledWatch(channel).createWatcher(selectPrefix("grant"))).isEqualTo(revision);
   }
@@ -101,15 +94,24 @@ class EtcdMonotonicityTest extends ThreeNodeFixture {
     Random random = new Random(1);
     long lastRevision = 300;
     int watcherCount = 40;
-    CompletableFuture<Void> writer = CompletableFuture.runAsync(
-        () -> LongStream.rangeClosed(2, lastRevision).forEach(revision -> etcd.putRow("key", "v".repeat(revision % 50 == 0 ? 100_000 : 10))));
+    CompletableFuture<Void> writer =
+        CompletableFuture.runAsync(
+            () ->
+                LongStream.rangeClosed(2, lastRevision)
+                    .forEach(
+                        revision ->
+                            etcd.putRow("key", "v".repeat(revision % 50 == 0 ? 100_000 : 10))));
     PolledWatch watch = new PolledWatch(channel);
     Map<Long, Long> revisionsByWatchId = new HashMap<>();
     long storeRevision = 1;
     for (long watchId = 1; watchId <= watcherCount; watchId++) {
       long afterRevision = random.nextLong(1, storeRevision + 1);
       revisionsByWatchId.put(watchId, afterRevision);
-      watch.sendCreateRequest(selectPrefix("key").setWatchId(watchId).setStartRevision(afterRevision + 1).setPrevKv(random.nextBoolean()));
+      watch.sendCreateRequest(
+          selectPrefix("key")
+              .setWatchId(watchId)
+              .setStartRevision(afterRevision + 1)
+              .setPrevKv(random.nextBoolean()));
       if (watchId == watcherCount) {
         writer.join();
       }
@@ -117,7 +119,8 @@ class EtcdMonotonicityTest extends ThreeNodeFixture {
       WatchResponse response = watch.readResponse();
       for (; response.getWatchId() != -1; response = watch.readResponse()) {
         for (Event event : response.getEventsList()) {
-          assertThat(event.getKv().getModRevision()).isEqualTo(revisionsByWatchId.merge(response.getWatchId(), 1L, Long::sum));
+          assertThat(event.getKv().getModRevision())
+              .isEqualTo(revisionsByWatchId.merge(response.getWatchId(), 1L, Long::sum));
         }
       }
       storeRevision = response.getHeader().getRevision();
@@ -127,7 +130,10 @@ class EtcdMonotonicityTest extends ThreeNodeFixture {
   }
 
   private void assertWatcherIsRefused(long startRevision) {
-    assertThatThrownBy(() -> new PolledWatch(channel).createWatcher(selectPrefix("grant").setStartRevision(startRevision)))
+    assertThatThrownBy(
+            () ->
+                new PolledWatch(channel)
+                    .createWatcher(selectPrefix("grant").setStartRevision(startRevision)))
         .hasMessageStartingWith("UNAVAILABLE: NOT_READY");
   }
 }

@@ -6,40 +6,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.grpc.ManagedChannel;
-import io.grpc.ClientCall;
 import io.grpc.CallOptions;
+import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
-import java.io.IOException;
-import java.nio.file.Path;
+import io.revmirror.etcd.api.KVGrpc;
+import io.revmirror.etcd.api.RangeRequest;
+import io.revmirror.etcd.api.RangeResponse;
+import io.revmirror.etcd.api.TxnRequest;
 import java.time.Duration;
-import java.util.List;
 import java.util.ArrayList;
-import java.util.Map;
-import java.util.HashMap;
+import java.util.List;
 import java.util.Queue;
-import java.util.Random;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import io.revmirror.etcd.api.Event;
-import io.revmirror.etcd.api.KVGrpc;
-import io.revmirror.etcd.api.MaintenanceGrpc;
-import io.revmirror.etcd.api.MemberStatusRequest;
-import io.revmirror.etcd.api.AlarmRequest;
-import io.revmirror.etcd.api.ClusterGrpc;
-import io.revmirror.etcd.api.MemberListRequest;
-import io.revmirror.etcd.api.RangeRequest;
-import io.revmirror.etcd.api.RangeResponse;
-import io.revmirror.etcd.api.DeleteRangeRequest;
-import io.revmirror.etcd.api.WatchResponse;
 
 class EtcdStalledClientsTest extends ThreeNodeFixture {
   private static final String LARGE_VALUE = "v".repeat(1_000_000);
@@ -50,30 +32,50 @@ class EtcdStalledClientsTest extends ThreeNodeFixture {
     List<PolledWatch> watches = new ArrayList<>();
     for (int index = 0; index < 160; index++) {
       watches.add(new PolledWatch(channel));
-      watches.getLast().sendCreateRequest(selectPrefix("key").setRangeEnd(toBytes("z" + index)).setStartRevision(1));
+      watches
+          .getLast()
+          .sendCreateRequest(
+              selectPrefix("key").setRangeEnd(toBytes("z" + index)).setStartRevision(1));
     }
     List<Long> revisions = List.of(etcd.putRow("key", LARGE_VALUE), etcd.putRow("key", "small"));
 
     for (PolledWatch watch : watches.reversed()) {
-      assertThat(watch.readEvents(2)).extracting(event -> event.getKv().getModRevision()).isEqualTo(revisions);
+      assertThat(watch.readEvents(2))
+          .extracting(event -> event.getKv().getModRevision())
+          .isEqualTo(revisions);
     }
   }
 
   @Test
   void evictsTheOldestStalledStreamAtTheBound() throws Exception {
     putLargeRows(15);
-    long revision = etcd.getKv().deleteRange(DeleteRangeRequest.newBuilder().setKey(toBytes("key")).setRangeEnd(toBytes("key~")).build()).getHeader().getRevision();
+    TxnRequest.Builder overwrite = TxnRequest.newBuilder();
+    IntStream.range(100, 115)
+        .forEach(
+            index ->
+                overwrite
+                    .addSuccessBuilder()
+                    .getRequestPutBuilder()
+                    .setKey(toBytes("key" + index)));
+    long revision = etcd.getKv().txn(overwrite.build()).getHeader().getRevision();
     List<PolledWatch> watches = new ArrayList<>();
     // Each selects a different 9 to 15 previous values, 192 MB in all.
     for (int index = 0; index < 16; index++) {
       PolledWatch watch = new PolledWatch(channel);
       watches.add(watch);
-      watch.createWatcher(selectPrefix("key" + (100 + index % 4)).setRangeEnd(toBytes("key" + (115 - index / 4))).setStartRevision(revision).setPrevKv(true).setFragment(true));
+      watch.createWatcher(
+          selectPrefix("key" + (100 + index % 4))
+              .setRangeEnd(toBytes("key" + (115 - index / 4)))
+              .setStartRevision(revision)
+              .setPrevKv(true)
+              .setFragment(true));
       assertThat(watch.readResponse().getEventsCount()).isEqualTo(2);
     }
 
-    assertThatThrownBy(() -> watches.getFirst().readEvents(13)).hasMessageStartingWith("UNAVAILABLE");
-    assertThat(watches.getLast().readEvents(7)).allMatch(event -> event.getPrevKv().getValue().size() == LARGE_VALUE.length());
+    assertThatThrownBy(() -> watches.getFirst().readEvents(13))
+        .hasMessageStartingWith("UNAVAILABLE");
+    assertThat(watches.getLast().readEvents(7))
+        .allMatch(event -> event.getPrevKv().getValue().size() == LARGE_VALUE.length());
   }
 
   @Test
@@ -84,25 +86,32 @@ class EtcdStalledClientsTest extends ThreeNodeFixture {
     List<ClientCall<?, ?>> calls = new ArrayList<>();
     int callCount = 27; // The last one reaches the bound of 256 MiB.
     for (int index = 0; index < callCount; index++) {
-      ClientCall<RangeRequest, RangeResponse> call = channel.newCall(KVGrpc.getRangeMethod(), CallOptions.DEFAULT);
-      call.start(new ClientCall.Listener<>() {
-        @Override
-        public void onHeaders(Metadata headers) {
-          answeredCount.incrementAndGet();
-        }
+      ClientCall<RangeRequest, RangeResponse> call =
+          channel.newCall(KVGrpc.getRangeMethod(), CallOptions.DEFAULT);
+      call.start(
+          new ClientCall.Listener<>() {
+            @Override
+            public void onHeaders(Metadata headers) {
+              answeredCount.incrementAndGet();
+            }
 
-        @Override
-        public void onClose(Status status, Metadata trailers) {
-          endings.add(status.getCode());
-        }
-      }, new Metadata());
-      call.sendMessage(RangeRequest.newBuilder().setKey(toBytes("key")).setRangeEnd(toBytes("key~")).build());
+            @Override
+            public void onClose(Status status, Metadata trailers) {
+              endings.add(status.getCode());
+            }
+          },
+          new Metadata());
+      call.sendMessage(
+          RangeRequest.newBuilder().setKey(toBytes("key")).setRangeEnd(toBytes("key~")).build());
       call.halfClose();
       calls.add(call);
     }
     await().atMost(Duration.ofMinutes(1)).until(() -> answeredCount.get() == callCount);
 
-    await().atMost(Duration.ofMinutes(1)).ignoreExceptions().until(() -> etcd.putRow("other", "") > 0);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptions()
+        .until(() -> etcd.putRow("other", "") > 0);
     calls.forEach(call -> call.request(1));
     await().atMost(Duration.ofMinutes(1)).until(() -> endings.contains(Status.Code.CANCELLED));
   }

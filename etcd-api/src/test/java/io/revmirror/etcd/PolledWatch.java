@@ -25,11 +25,17 @@ final class PolledWatch {
 
   /** Opens a channel whose streams buffer 64 KiB. */
   static ManagedChannel openChannel(String address) {
-    return NettyChannelBuilder.forTarget("dns:///" + address).flowControlWindow(64 << 10).maxInboundMessageSize(Integer.MAX_VALUE).usePlaintext().build();
+    return NettyChannelBuilder.forTarget("dns:///" + address)
+        .flowControlWindow(64 << 10)
+        .maxInboundMessageSize(Integer.MAX_VALUE)
+        .usePlaintext()
+        .build();
   }
 
   static WatchCreateRequest.Builder selectPrefix(String prefix) {
-    return WatchCreateRequest.newBuilder().setKey(EtcdConnection.toBytes(prefix)).setRangeEnd(EtcdConnection.toBytes(prefix + "~"));
+    return WatchCreateRequest.newBuilder()
+        .setKey(EtcdConnection.toBytes(prefix))
+        .setRangeEnd(EtcdConnection.toBytes(prefix + "~"));
   }
 
   void sendCreateRequest(WatchCreateRequest.Builder request) throws Exception {
@@ -45,7 +51,10 @@ final class PolledWatch {
   }
 
   void requestProgress() throws Exception {
-    call.write(WatchRequest.newBuilder().setProgressRequest(WatchProgressRequest.getDefaultInstance()).build());
+    call.write(
+        WatchRequest.newBuilder()
+            .setProgressRequest(WatchProgressRequest.getDefaultInstance())
+            .build());
   }
 
   WatchResponse readResponse() throws Exception {

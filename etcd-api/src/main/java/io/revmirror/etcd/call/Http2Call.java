@@ -1,7 +1,5 @@
 package io.revmirror.etcd.call;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.grpc.Metadata;
@@ -17,20 +15,23 @@ import io.netty.handler.codec.http2.Http2Stream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * The HTTP/2 stream of a gRPC call. Thread-safe; operations run in order on the loop of the channel.
+ * The HTTP/2 stream of a gRPC call. Thread-safe; operations run in order on the loop of the
+ * channel.
  *
- * <p>It has two operations that grpc-java lacks. That library copies each message for each call, so the same
- * event costs its size once for every client that does not read. And it closes a call only behind the unread
- * messages, so a server cannot free them.
+ * <p>It has two operations that grpc-java lacks. That library copies each message for each call, so
+ * the same event costs its size once for every client that does not read. And it closes a call only
+ * behind the unread messages, so a server cannot free them.
  */
 public final class Http2Call {
   static final Context.Key<Http2Call> CONTEXT_KEY = Context.key("http2-call");
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Http2Call.class);
 
-/** The compression flag and the length. */
+  /** The compression flag and the length. */
   private static final int MESSAGE_PREFIX_BYTES = 5;
 
   private final ServerCall<?, ?> call;
@@ -60,7 +61,10 @@ public final class Http2Call {
     call.sendHeaders(new Metadata());
   }
 
-  /** Sends encoded messages without copying them. Runs {@code onReleased} once they are sent or discarded. */
+  /**
+   * Sends encoded messages without copying them. Runs {@code onReleased} once they are sent or
+   * discarded.
+   */
   public void sendMessages(List<ByteString> messages, Runnable onReleased) {
     List<ByteBuffer> buffers = new ArrayList<>();
     for (ByteString message : messages) {
@@ -76,15 +80,24 @@ public final class Http2Call {
     context.executor().execute(task);
   }
 
-  /** Cancels the call and discards its unsent messages, even if the client does not read its socket. */
+  /**
+   * Cancels the call and discards its unsent messages, even if the client does not read its socket.
+   */
   public void resetStream(Http2Error error) {
     runAfterMessages(
         () -> {
           if (stream.state() != Http2Stream.State.CLOSED) {
-            LOGGER.warn("Canceling a {} call of {}, which does not read its responses", call.getMethodDescriptor().getBareMethodName(), context.channel().remoteAddress());
-var _ = handler.resetStream(context, stream.id(), error.code(), context.newPromise());
+            LOGGER.warn(
+                "Canceling a {} call of {}, which does not read its responses",
+                call.getMethodDescriptor().getBareMethodName(),
+                context.channel().remoteAddress());
+            var _ = handler.resetStream(context, stream.id(), error.code(), context.newPromise());
             // gRPC learns of the end of a stream only through an error.
-            handler.onError(context, true, Http2Exception.streamError(stream.id(), Http2Error.STREAM_CLOSED, "the client does not read"));
+            handler.onError(
+                context,
+                true,
+                Http2Exception.streamError(
+                    stream.id(), Http2Error.STREAM_CLOSED, "the client does not read"));
             stream.close();
             context.channel().flush();
           }
@@ -97,7 +110,11 @@ var _ = handler.resetStream(context, stream.id(), error.code(), context.newPromi
       onReleased.run();
       return;
     }
-    var _ = handler.encoder().writeData(context, stream.id(), data, 0, false, context.newPromise()).addListener(_ -> onReleased.run());
+    var _ =
+        handler
+            .encoder()
+            .writeData(context, stream.id(), data, 0, false, context.newPromise())
+            .addListener(_ -> onReleased.run());
     if (!isFlushScheduled) {
       isFlushScheduled = true;
       runAfterMessages(this::flushChannel);

@@ -1,8 +1,5 @@
 package io.revmirror.etcd.call;
 
-import java.util.logging.Logger;
-import io.netty.handler.codec.http2.Http2Error;
-import io.netty.handler.codec.http2.Http2Exception;
 import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.Grpc;
@@ -20,15 +17,18 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.SocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Owns the sockets of a gRPC server, and makes the {@link Http2Call} of each call current. Register it as the
- * last interceptor, which runs first, on a server with a direct executor.
+ * Owns the sockets of a gRPC server, and makes the {@link Http2Call} of each call current. Register
+ * it as the last interceptor, which runs first, on a server with a direct executor.
  */
 public final class Http2Transport implements ServerInterceptor, AutoCloseable {
   private static final int MAX_THREAD_COUNT = 8;
@@ -38,7 +38,10 @@ public final class Http2Transport implements ServerInterceptor, AutoCloseable {
 
   static {
     // gRPC would log a stack trace for each unsent frame of a stream that either side cancels.
-    GRPC_LOGGER.setFilter(entry -> !(entry.getThrown() instanceof Http2Exception e && e.error() == Http2Error.STREAM_CLOSED));
+    GRPC_LOGGER.setFilter(
+        entry ->
+            !(entry.getThrown() instanceof Http2Exception e
+                && e.error() == Http2Error.STREAM_CLOSED));
   }
 
   private record Addresses(@Nullable SocketAddress local, @Nullable SocketAddress remote) {}
@@ -51,17 +54,29 @@ public final class Http2Transport implements ServerInterceptor, AutoCloseable {
           NioIoHandler.newFactory());
 
   public NettyServerBuilder configureServer(NettyServerBuilder builder) {
-    return builder.bossEventLoopGroup(loops).workerEventLoopGroup(loops).channelFactory(this::createServerChannel);
+    return builder
+        .bossEventLoopGroup(loops)
+        .workerEventLoopGroup(loops)
+        .channelFactory(this::createServerChannel);
   }
 
   @Override
-  public <Q, R> ServerCall.Listener<Q> interceptCall(ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> handler) {
-    Channel channel = channelsByAddresses.get(
-        new Addresses(call.getAttributes().get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR), call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)));
+  public <Q, R> ServerCall.Listener<Q> interceptCall(
+      ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> handler) {
+    Channel channel =
+        channelsByAddresses.get(
+            new Addresses(
+                call.getAttributes().get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR),
+                call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)));
     if (channel == null) {
-      return CallerInterceptor.refuseCall(call, Status.UNAVAILABLE.withDescription("the connection has closed"));
+      return CallerInterceptor.refuseCall(
+          call, Status.UNAVAILABLE.withDescription("the connection has closed"));
     }
-    return Contexts.interceptCall(Context.current().withValue(Http2Call.CONTEXT_KEY, new Http2Call(call, channel)), call, headers, handler);
+    return Contexts.interceptCall(
+        Context.current().withValue(Http2Call.CONTEXT_KEY, new Http2Call(call, channel)),
+        call,
+        headers,
+        handler);
   }
 
   @Override
@@ -71,14 +86,16 @@ public final class Http2Transport implements ServerInterceptor, AutoCloseable {
 
   private ServerChannel createServerChannel() {
     ServerChannel listener = new NioServerSocketChannel();
-    listener.pipeline().addFirst(
-        new ChannelInboundHandlerAdapter() {
-          @Override
-          public void channelRead(ChannelHandlerContext context, Object accepted) {
-            registerChannel((Channel) accepted);
-            context.fireChannelRead(accepted);
-          }
-        });
+    listener
+        .pipeline()
+        .addFirst(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelRead(ChannelHandlerContext context, Object accepted) {
+                registerChannel((Channel) accepted);
+                context.fireChannelRead(accepted);
+              }
+            });
     return listener;
   }
 

@@ -10,8 +10,9 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * Keeps the answers that a node gives from its own copy from going backward. Thread-safe.
  *
- * <p>The copy is behind an earlier answer while the node replays its log after a start, and when it has
- * relayed the reply to a write that it has yet to apply. A local answer then waits as a linearizable read does.
+ * <p>The copy is behind an earlier answer while the node replays its log after a start, and when it
+ * has relayed the reply to a write that it has yet to apply. A local answer then waits as a
+ * linearizable read does.
  */
 public final class MonotonicRevision {
   private final StoreService store;
@@ -33,21 +34,30 @@ public final class MonotonicRevision {
         : getLinearizableRevision();
   }
 
-  /** Yields the revision of the feed once it includes every commit acknowledged before this call. */
+  /**
+   * Yields the revision of the feed once it includes every commit acknowledged before this call.
+   */
   public CompletableFuture<Long> getLinearizableRevision() {
-    return store.openLinearizableView().thenAccept(EngineView::close).thenApply(_ -> store.getFeed().getRevision());
+    return store
+        .openLinearizableView()
+        .thenAccept(EngineView::close)
+        .thenApply(_ -> store.getFeed().getRevision());
   }
 
   /** Opens a view at or above {@link #getLocalRevision}. The caller closes it. */
   public CompletableFuture<EngineView> openLocalView() {
-    return getLocalRevision().thenCompose(revision -> store.waitForRevision(revision).thenApply(_ -> openView(revision)));
+    return getLocalRevision()
+        .thenCompose(
+            revision -> store.waitForRevision(revision).thenApply(_ -> openView(revision)));
   }
 
   private EngineView openView(long minRevision) {
     EngineView view = store.openLocalView();
     if (view.getRevision() < minRevision) {
       view.close();
-      throw new CommitException(ErrorCode.NOT_READY, "node " + store.getNodeId() + " has not published revision " + minRevision);
+      throw new CommitException(
+          ErrorCode.NOT_READY,
+          "node " + store.getNodeId() + " has not published revision " + minRevision);
     }
     return view;
   }

@@ -1,22 +1,22 @@
 package io.revmirror.etcd.call;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
-import java.util.Map;
-import java.util.SequencedMap;
-import java.util.LinkedHashMap;
-import java.util.function.LongSupplier;
-import io.netty.handler.codec.http2.Http2Error;
+
 import com.google.protobuf.MessageLite;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.netty.handler.codec.http2.Http2Error;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the responses of unary calls, and bounds the bytes that clients have yet to receive. At the bound,
- * calls that are stalled are canceled, and otherwise new ones are refused.
+ * Sends the responses of unary calls, and bounds the bytes that clients have yet to receive. At the
+ * bound, calls that are stalled are canceled, and otherwise new ones are refused.
  */
 public final class UnaryResponder {
   private static final long MAX_UNSENT_BYTES = 256 << 20;
@@ -37,7 +37,9 @@ public final class UnaryResponder {
   public synchronized void requireCapacity() {
     while (unsentBytes >= MAX_UNSENT_BYTES) {
       Map.Entry<Http2Call, UnsentResponse> oldest = unsentResponses.firstEntry();
-      EtcdErrors.requireCondition(nanoClock.getAsLong() - oldest.getValue().sendNanos() >= STALL_TIMEOUT_NANOS, EtcdErrors.TOO_MANY_REQUESTS);
+      EtcdErrors.requireCondition(
+          nanoClock.getAsLong() - oldest.getValue().sendNanos() >= STALL_TIMEOUT_NANOS,
+          EtcdErrors.TOO_MANY_REQUESTS);
       removeResponse(oldest.getKey());
       oldest.getKey().resetStream(Http2Error.CANCEL);
     }
@@ -48,7 +50,7 @@ public final class UnaryResponder {
       StreamObserver<T> observer, Supplier<CompletableFuture<T>> operation) {
     ServerCallStreamObserver<T> call = (ServerCallStreamObserver<T>) observer;
     Http2Call transport = Http2Call.getCurrent();
-CompletableFuture<@Nullable Void> callEnd = new CompletableFuture<>();
+    CompletableFuture<@Nullable Void> callEnd = new CompletableFuture<>();
     call.setOnCloseHandler(() -> callEnd.complete(null));
     call.setOnCancelHandler(() -> callEnd.complete(null));
     var _ =
@@ -61,9 +63,11 @@ CompletableFuture<@Nullable Void> callEnd = new CompletableFuture<>();
                     return;
                   }
                   addResponse(transport, response.getSerializedSize());
-var _ = callEnd.thenRun(() -> removeResponse(transport));
+                  var _ = callEnd.thenRun(() -> removeResponse(transport));
                   call.onNext(response);
-                  call.onCompleted(); }); }
+                  call.onCompleted();
+                });
+  }
 
   private synchronized void addResponse(Http2Call call, int byteCount) {
     unsentResponses.put(call, new UnsentResponse(byteCount, nanoClock.getAsLong()));

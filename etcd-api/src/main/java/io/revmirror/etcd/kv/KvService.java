@@ -1,6 +1,5 @@
 package io.revmirror.etcd.kv;
 
-import io.revmirror.etcd.call.MonotonicRevision;
 import io.grpc.stub.StreamObserver;
 import io.revmirror.engine.EngineView;
 import io.revmirror.etcd.api.CompactionRequest;
@@ -19,6 +18,7 @@ import io.revmirror.etcd.api.TxnResponse;
 import io.revmirror.etcd.call.Caller;
 import io.revmirror.etcd.call.EtcdErrors;
 import io.revmirror.etcd.call.EtcdMessages;
+import io.revmirror.etcd.call.MonotonicRevision;
 import io.revmirror.etcd.call.UnaryResponder;
 import io.revmirror.protocol.security.Role;
 import io.revmirror.server.service.StoreService;
@@ -35,15 +35,16 @@ public final class KvService extends KVGrpc.KVImplBase {
   private static final int SMALL_RESPONSE_BYTES = 16 << 10;
 
   private final StoreService store;
-private final MonotonicRevision revisions;
+  private final MonotonicRevision revisions;
   private final UnaryResponder responder;
   private final Executor readers;
   private final PageCounts pageCounts = new PageCounts();
   private final LeaderWrites writes;
 
-  public KvService(StoreService store, MonotonicRevision revisions, UnaryResponder responder, Executor readers) {
+  public KvService(
+      StoreService store, MonotonicRevision revisions, UnaryResponder responder, Executor readers) {
     this.store = store;
-this.revisions = revisions;
+    this.revisions = revisions;
     this.responder = responder;
     this.readers = readers;
     writes = new LeaderWrites(store, this::executeWrite);
@@ -131,13 +132,18 @@ this.revisions = revisions;
       case LINEARIZABLE_READ ->
           store.openLinearizableView().thenApplyAsync(view -> executeRead(request, view), readers);
       case LOCAL_READ ->
-          revisions.openLocalView().thenApplyAsync(view -> executeRead(request, view), readers); }; }
+          revisions.openLocalView().thenApplyAsync(view -> executeRead(request, view), readers);
+    };
+  }
 
   private CompletableFuture<TxnResponse> submitWrite(LeaderRequest request) {
-    return writes.submitRequest(request).thenApply(response -> {
-      revisions.recordWrite(response.getHeader().getRevision());
-      return response;
-    });
+    return writes
+        .submitRequest(request)
+        .thenApply(
+            response -> {
+              revisions.recordWrite(response.getHeader().getRevision());
+              return response;
+            });
   }
 
   private TxnResponse.Builder executeWrite(TxnRequest request, CommitDraft draft) {

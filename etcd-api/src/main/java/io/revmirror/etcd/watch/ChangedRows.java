@@ -19,7 +19,8 @@ final class ChangedRows {
   /** {@code ordinal} counts all changes of the batch. */
   private record Change(byte[] key, int ordinal, ChangeType type, long revision) {}
 
-  private static final Comparator<Change> ORDER = Comparator.comparing(Change::key, Keys.ORDER).thenComparingInt(Change::ordinal);
+  private static final Comparator<Change> ORDER =
+      Comparator.comparing(Change::key, Keys.ORDER).thenComparingInt(Change::ordinal);
 
   private final ChangeBatch batch;
   private final List<Change> changes = new ArrayList<>();
@@ -31,7 +32,8 @@ final class ChangedRows {
     while (cursor.nextCommit()) {
       for (; cursor.nextChange(); ordinal++) {
         if (cursor.getType() == ChangeType.PUT_ROW || cursor.getType() == ChangeType.DELETE_ROW) {
-          changes.add(new Change(cursor.copyKey(), ordinal, cursor.getType(), cursor.getRevision()));
+          changes.add(
+              new Change(cursor.copyKey(), ordinal, cursor.getType(), cursor.getRevision()));
         }
       }
     }
@@ -45,7 +47,10 @@ final class ChangedRows {
   /** Returns the ordinals of the matching changes. */
   BitSet selectChanges(KeyRange range, Set<ChangeType> types, long afterRevision) {
     BitSet ordinals = new BitSet();
-    int index = -1 - Collections.binarySearch(changes, new Change(range.from(), -1, ChangeType.PUT_ROW, 0), ORDER);
+    int index =
+        -1
+            - Collections.binarySearch(
+                changes, new Change(range.from(), -1, ChangeType.PUT_ROW, 0), ORDER);
     for (; index < changes.size() && range.contains(changes.get(index).key()); index++) {
       Change change = changes.get(index);
       if (change.revision() > afterRevision && types.contains(change.type())) {

@@ -5,8 +5,8 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * The events of one response, which all watchers with an equal selection share. They may be only the first
- * revisions of the selection.
+ * The events of one response, which all watchers with an equal selection share. They may be only
+ * the first revisions of the selection.
  *
  * @param fragments one element, unless the selection allows fragments
  */
@@ -16,9 +16,16 @@ record EncodedEvents(Selection selection, List<Fragment> fragments) {
    *
    * @param ordinals the selected changes of the batch; never modified
    */
-  record Selection(long batchRevision, long historyHash, BitSet ordinals, boolean includesPreviousRows, boolean allowsFragments) {}
+  record Selection(
+      long batchRevision,
+      long historyHash,
+      BitSet ordinals,
+      boolean includesPreviousRows,
+      boolean allowsFragments) {}
 
-  /** A {@code WatchResponse} with only events. Protobuf merges it with the fields that precede it. */
+  /**
+   * A {@code WatchResponse} with only events. Protobuf merges it with the fields that precede it.
+   */
   record Fragment(ByteString bytes, long lastRevision) {}
 
   long getLastRevision() {

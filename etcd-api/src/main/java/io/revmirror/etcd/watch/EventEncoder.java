@@ -19,8 +19,6 @@ final class EventEncoder {
   /** A response ends at the first revision boundary after this size; a fragment ends at once. */
   private static final int RESPONSE_TARGET_BYTES = 1 << 20;
 
-  
-
   /** The previous values of a revision have expired. */
   static final class PreviousRowsException extends Exception {
     private static final long serialVersionUID = 1;
@@ -74,7 +72,6 @@ final class EventEncoder {
     events.add(event);
     fragmentBytes += event.getSerializedSize();
     responseBytes += event.getSerializedSize();
-    
   }
 
   private @Nullable StoredRow findPreviousRow(ChangeCursor cursor) throws PreviousRowsException {
@@ -82,13 +79,18 @@ final class EventEncoder {
       return null;
     }
     if (cursor.getRevision() <= view.getOldestRowRevision()) {
-      throw new PreviousRowsException("the previous values of revision " + cursor.getRevision() + " have expired", view.getOldestRowRevision() + 1);
+      throw new PreviousRowsException(
+          "the previous values of revision " + cursor.getRevision() + " have expired",
+          view.getOldestRowRevision() + 1);
     }
     return view.getRowsAt(cursor.getRevision() - 1).getRow(cursor.copyKey());
   }
 
   private void finishFragment() {
-    fragments.add(new EncodedEvents.Fragment(WatchResponse.newBuilder().addAllEvents(events).build().toByteString(), events.getLast().getKv().getModRevision()));
+    fragments.add(
+        new EncodedEvents.Fragment(
+            WatchResponse.newBuilder().addAllEvents(events).build().toByteString(),
+            events.getLast().getKv().getModRevision()));
     events.clear();
     fragmentBytes = 0;
   }
@@ -98,9 +100,14 @@ final class EventEncoder {
     if (cursor.getType() == ChangeType.PUT_ROW) {
       event.setKv(EtcdMessages.toKeyValue(cursor.copyRow()));
     } else {
-      event.setType(Event.EventType.DELETE)
-          .setKv(KeyValue.newBuilder().setKey(ByteString.copyFrom(cursor.copyKey())).setModRevision(cursor.getRevision()));
+      event
+          .setType(Event.EventType.DELETE)
+          .setKv(
+              KeyValue.newBuilder()
+                  .setKey(ByteString.copyFrom(cursor.copyKey()))
+                  .setModRevision(cursor.getRevision()));
     }
-    return (previousRow == null ? event : event.setPrevKv(EtcdMessages.toKeyValue(previousRow))).build();
+    return (previousRow == null ? event : event.setPrevKv(EtcdMessages.toKeyValue(previousRow)))
+        .build();
   }
 }

@@ -9,7 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Sends the responses of one stream within the {@link SendBudget}. Confined to the loop of the stream. */
+/**
+ * Sends the responses of one stream within the {@link SendBudget}. Confined to the loop of the
+ * stream.
+ */
 final class ResponseSender {
   /** A stream with this many unsent bytes gets no further response. */
   private static final int MAX_UNSENT_BYTES = 32 << 10;
@@ -41,18 +44,23 @@ final class ResponseSender {
 
   /** Sends a response without events. */
   void sendResponse(WatchResponse.Builder response, long revision) {
-    SendBudget.Charge charge = context.sendBudget().chargeResponse(this::evictStream, RESPONSE_OVERHEAD_BYTES, null);
+    SendBudget.Charge charge =
+        context.sendBudget().chargeResponse(this::evictStream, RESPONSE_OVERHEAD_BYTES, null);
     sendMessages(List.of(encodeResponse(response, revision)), RESPONSE_OVERHEAD_BYTES, charge);
   }
 
   /** Each header names its last event's revision, because some clients resume from the header. */
   void sendEvents(long watchId, EncodedEvents events) {
     long overheadBytes = RESPONSE_OVERHEAD_BYTES * events.fragments().size();
-    SendBudget.Charge charge = context.sendBudget().chargeResponse(this::evictStream, overheadBytes, events);
+    SendBudget.Charge charge =
+        context.sendBudget().chargeResponse(this::evictStream, overheadBytes, events);
     List<EncodedEvents.Fragment> fragments = charge.getEvents().fragments();
     List<ByteString> messages = new ArrayList<>();
     for (EncodedEvents.Fragment fragment : fragments) {
-      WatchResponse.Builder response = WatchResponse.newBuilder().setWatchId(watchId).setFragment(messages.size() + 1 < fragments.size());
+      WatchResponse.Builder response =
+          WatchResponse.newBuilder()
+              .setWatchId(watchId)
+              .setFragment(messages.size() + 1 < fragments.size());
       messages.add(encodeResponse(response, fragment.lastRevision()).concat(fragment.bytes()));
     }
     sendMessages(messages, overheadBytes + events.getByteCount(), charge);
@@ -60,21 +68,28 @@ final class ResponseSender {
 
   private ByteString encodeResponse(WatchResponse.Builder response, long revision) {
     maxHeaderRevision = Math.max(maxHeaderRevision, revision);
-    return response.setHeader(EtcdMessages.createHeader(context.store(), revision)).build().toByteString();
+    return response
+        .setHeader(EtcdMessages.createHeader(context.store(), revision))
+        .build()
+        .toByteString();
   }
 
   private void sendMessages(List<ByteString> messages, long byteCount, SendBudget.Charge charge) {
     unsentBytes.addAndGet(byteCount);
-    transport.sendMessages(messages, () -> {
-      context.sendBudget().releaseCharge(charge);
-      long remainingBytes = unsentBytes.addAndGet(-byteCount);
-      if (remainingBytes < MAX_UNSENT_BYTES && remainingBytes + byteCount >= MAX_UNSENT_BYTES) {
-        onReady.run();
-      }
-    });
+    transport.sendMessages(
+        messages,
+        () -> {
+          context.sendBudget().releaseCharge(charge);
+          long remainingBytes = unsentBytes.addAndGet(-byteCount);
+          if (remainingBytes < MAX_UNSENT_BYTES && remainingBytes + byteCount >= MAX_UNSENT_BYTES) {
+            onReady.run();
+          }
+        });
   }
 
-  /** gRPC clients report this code as {@code UNAVAILABLE}, after which etcd's resume their watchers. */
+  /**
+   * gRPC clients report this code as {@code UNAVAILABLE}, after which etcd's resume their watchers.
+   */
   private void evictStream() {
     transport.resetStream(Http2Error.REFUSED_STREAM);
   }

@@ -1,6 +1,7 @@
 package io.revmirror.etcd.watch;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -10,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds the unsent responses of all watch streams together. Thread-safe.
  *
- * <p>Events count once, however many streams hold them. No sender waits: above the bound, the streams with
- * the oldest unsent responses are evicted.
+ * <p>Events count once, however many streams hold them. No sender waits: above the bound, the
+ * streams with the oldest unsent responses are evicted.
  */
 final class SendBudget {
   /** One unsent response. */
@@ -63,11 +64,16 @@ final class SendBudget {
   /**
    * Charges a response until {@link #releaseCharge}.
    *
-   * @param evictStream discards the stream's responses. It may run repeatedly, on any thread, and must not block.
+   * @param evictStream discards the stream's responses. It may run repeatedly, on any thread, and
+   *     must not block.
    * @param exclusiveBytes the memory of the response without its events
    */
-  synchronized Charge chargeResponse(Runnable evictStream, long exclusiveBytes, @Nullable EncodedEvents events) {
-    SharedEvents shared = events == null ? null : eventsBySelection.computeIfAbsent(events.selection(), _ -> new SharedEvents(events));
+  synchronized Charge chargeResponse(
+      Runnable evictStream, long exclusiveBytes, @Nullable EncodedEvents events) {
+    SharedEvents shared =
+        events == null
+            ? null
+            : eventsBySelection.computeIfAbsent(events.selection(), _ -> new SharedEvents(events));
     if (shared != null && shared.referenceCount++ == 0) {
       chargedBytes += shared.getRetainedBytes();
     }

@@ -1,17 +1,17 @@
 package io.revmirror.etcd.watch;
 
-import io.revmirror.etcd.call.MonotonicRevision;
-import java.util.concurrent.Semaphore;
-import io.revmirror.etcd.call.Http2Call;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.revmirror.etcd.api.WatchGrpc;
 import io.revmirror.etcd.api.WatchRequest;
 import io.revmirror.etcd.api.WatchResponse;
 import io.revmirror.etcd.call.Caller;
+import io.revmirror.etcd.call.Http2Call;
+import io.revmirror.etcd.call.MonotonicRevision;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.server.service.StoreService;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Assigns each watch stream to an event loop. */
@@ -25,14 +25,26 @@ public final class WatchService extends WatchGrpc.WatchImplBase {
   public WatchService(StoreService store, MonotonicRevision revisions, List<EventLoop> loops) {
     SendBudget sendBudget = new SendBudget(MAX_UNSENT_BYTES);
     Semaphore freeWatcherBytes = new Semaphore(MAX_WATCHER_BYTES);
-    contexts = loops.stream().map(loop -> new WatchContext(store, revisions, sendBudget, freeWatcherBytes, loop, new ChangedRows.Cache())).toList();
+    contexts =
+        loops.stream()
+            .map(
+                loop ->
+                    new WatchContext(
+                        store,
+                        revisions,
+                        sendBudget,
+                        freeWatcherBytes,
+                        loop,
+                        new ChangedRows.Cache()))
+            .toList();
   }
 
   @Override
   public StreamObserver<WatchRequest> watch(StreamObserver<WatchResponse> observer) {
     ServerCallStreamObserver<WatchResponse> call =
         (ServerCallStreamObserver<WatchResponse>) observer;
-    WatchContext context = contexts.get(Math.floorMod(streamCount.getAndIncrement(), contexts.size()));
+    WatchContext context =
+        contexts.get(Math.floorMod(streamCount.getAndIncrement(), contexts.size()));
     Http2Call transport = Http2Call.getCurrent();
     transport.sendHeaders();
     WatchStream stream = new WatchStream(context, call, transport, Caller.getCurrent());

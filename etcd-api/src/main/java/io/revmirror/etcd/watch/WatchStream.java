@@ -1,8 +1,5 @@
 package io.revmirror.etcd.watch;
 
-import io.revmirror.etcd.call.Http2Call;
-import java.util.HashMap;
-import java.util.concurrent.CompletableFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
@@ -18,22 +15,24 @@ import io.revmirror.etcd.api.WatchResponse;
 import io.revmirror.etcd.call.Caller;
 import io.revmirror.etcd.call.EtcdErrors;
 import io.revmirror.etcd.call.EtcdMessages;
-import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.etcd.call.Http2Call;
 import io.revmirror.server.service.StoreService;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The watchers of one gRPC stream. Its state belongs to one event loop.
  *
  * <p>Nothing is queued for a slow client: watchers pull from the change feed, and the next request
- * is read, only while the stream is ready for more responses. Watchers that replay history have their own group, so they
- * do not delay the others.
+ * is read, only while the stream is ready for more responses. Watchers that replay history have
+ * their own group, so they do not delay the others.
  *
- * <p>Clients resume every watcher from a progress notification. One that is too high loses events, and one
- * below an earlier response repeats them. So it is deferred until all its watchers are at the same revision.
+ * <p>Clients resume every watcher from a progress notification. One that is too high loses events,
+ * and one below an earlier response repeats them. So it is deferred until all its watchers are at
+ * the same revision.
  */
 final class WatchStream implements StreamObserver<WatchRequest> {
   private static final long NO_WATCH_ID = -1;
@@ -43,7 +42,7 @@ final class WatchStream implements StreamObserver<WatchRequest> {
   private static final int MAX_LEADERLESS_TICKS = 3;
 
   private final WatchContext context;
-private final StoreService store;
+  private final StoreService store;
   private final ServerCallStreamObserver<WatchResponse> call;
   private final Http2Call transport;
   private final Caller caller;
@@ -63,7 +62,11 @@ private final StoreService store;
   private boolean isAwaitingRequest;
   private boolean isClosed;
 
-  WatchStream(WatchContext context, ServerCallStreamObserver<WatchResponse> call, Http2Call transport, Caller caller) {
+  WatchStream(
+      WatchContext context,
+      ServerCallStreamObserver<WatchResponse> call,
+      Http2Call transport,
+      Caller caller) {
     this.context = context;
     this.call = call;
     this.transport = transport;
@@ -77,8 +80,12 @@ private final StoreService store;
 
   @Override
   public void onNext(WatchRequest request) {
-    var _ = waitUntilAnswerable(request).whenComplete((_, exception) ->
-        runOnLoop(exception == null ? () -> handleRequest(request) : this::closeAsLagging));
+    var _ =
+        waitUntilAnswerable(request)
+            .whenComplete(
+                (_, exception) ->
+                    runOnLoop(
+                        exception == null ? () -> handleRequest(request) : this::closeAsLagging));
   }
 
   @Override
@@ -122,7 +129,9 @@ private final StoreService store;
       }
       runOnLoop(this::resumeSending);
     }
-    if ((requestedProgressRevision != 0 || isPeriodicProgressDue) && !isClosed && sender.isReady()) {
+    if ((requestedProgressRevision != 0 || isPeriodicProgressDue)
+        && !isClosed
+        && sender.isReady()) {
       sendProgress();
     }
   }
@@ -135,9 +144,9 @@ private final StoreService store;
     } else if (caller.requiresLeader() && leaderlessTicks >= MAX_LEADERLESS_TICKS) {
       closeWithError(EtcdErrors.NO_LEADER);
     } else if (++tickCount % PROGRESS_INTERVAL_TICKS == 0) {
-isPeriodicProgressDue = true;
-resumeSending();
-}
+      isPeriodicProgressDue = true;
+      resumeSending();
+    }
   }
 
   /**
@@ -147,7 +156,7 @@ resumeSending();
     Watcher watcher = watchersById.remove(watchId);
     if (watcher != null) {
       releaseWatcher(watcher);
-sender.sendResponse(
+      sender.sendResponse(
           WatchResponse.newBuilder()
               .setWatchId(watchId)
               .setCanceled(true)
@@ -176,19 +185,29 @@ sender.sendResponse(
   }
 
   /**
-   * A node first catches up if it may be behind what the creator of a watcher has seen. A current node does
-   * not wait, because a write that follows the request could then precede the start of the watcher.
+   * A node first catches up if it may be behind what the creator of a watcher has seen. A current
+   * node does not wait, because a write that follows the request could then precede the start of
+   * the watcher.
    */
   private CompletableFuture<?> waitUntilAnswerable(WatchRequest request) {
     long startRevision = request.getCreateRequest().getStartRevision();
-    boolean mayBeBehind = startRevision == 0 ? store.isLagging() : startRevision - 1 > store.getFeed().getRevision();
-    return request.hasCreateRequest() && mayBeBehind ? context.revisions().getLinearizableRevision() : context.revisions().getLocalRevision();
+    boolean mayBeBehind =
+        startRevision == 0 ? store.isLagging() : startRevision - 1 > store.getFeed().getRevision();
+    return request.hasCreateRequest() && mayBeBehind
+        ? context.revisions().getLinearizableRevision()
+        : context.revisions().getLocalRevision();
   }
 
-  /** etcd's Go client ends its watchers after {@code NO_LEADER}, and resumes them after other causes. */
+  /**
+   * etcd's Go client ends its watchers after {@code NO_LEADER}, and resumes them after other
+   * causes.
+   */
   private void closeAsLagging() {
-    closeWithError(caller.requiresLeader() && store.getTopology().leaderId() == 0 ? EtcdErrors.NO_LEADER
-        : Status.UNAVAILABLE.withDescription("NOT_READY: node " + store.getNodeId() + " has not caught up with a majority"));
+    closeWithError(
+        caller.requiresLeader() && store.getTopology().leaderId() == 0
+            ? EtcdErrors.NO_LEADER
+            : Status.UNAVAILABLE.withDescription(
+                "NOT_READY: node " + store.getNodeId() + " has not caught up with a majority"));
   }
 
   private void handleRequest(WatchRequest request) {
@@ -199,7 +218,7 @@ sender.sendResponse(
       case REQUESTUNION_NOT_SET -> {}
     }
     isAwaitingRequest = false;
-resumeSending();
+    resumeSending();
   }
 
   private void awaitNextRequest() {
@@ -222,7 +241,8 @@ resumeSending();
     if (refusal == null && !context.freeWatcherBytes().tryAcquire(Watcher.estimateBytes(request))) {
       refusal = "LIMIT_EXCEEDED: node " + store.getNodeId() + " has too many watchers";
     }
-    if (refusal != null) { sender.sendResponse(
+    if (refusal != null) {
+      sender.sendResponse(
           WatchResponse.newBuilder()
               .setWatchId(NO_WATCH_ID)
               .setCreated(true)
@@ -279,15 +299,22 @@ resumeSending();
     if (revision < Math.max(sender.getMaxHeaderRevision(), requestedProgressRevision)) {
       return;
     }
-    List<Watcher> currentWatchers = synced.getWatchers().stream().filter(watcher -> watcher.getDeliveredRevision() == revision).toList();
+    List<Watcher> currentWatchers =
+        synced.getWatchers().stream()
+            .filter(watcher -> watcher.getDeliveredRevision() == revision)
+            .toList();
     if (requestedProgressRevision != 0 && currentWatchers.size() == watchersById.size()) {
       requestedProgressRevision = 0;
       sender.sendResponse(WatchResponse.newBuilder().setWatchId(NO_WATCH_ID), revision);
     }
     if (isPeriodicProgressDue) {
       isPeriodicProgressDue = false;
-      currentWatchers.stream().filter(Watcher::notifiesProgress)
-          .forEach(watcher -> sender.sendResponse(WatchResponse.newBuilder().setWatchId(watcher.getId()), revision));
+      currentWatchers.stream()
+          .filter(Watcher::notifiesProgress)
+          .forEach(
+              watcher ->
+                  sender.sendResponse(
+                      WatchResponse.newBuilder().setWatchId(watcher.getId()), revision));
     }
   }
 }

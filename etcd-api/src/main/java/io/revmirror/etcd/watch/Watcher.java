@@ -54,7 +54,10 @@ final class Watcher {
     return notifiesProgress;
   }
 
-  /** Returns the revision through which all events are sent. It precedes the start revision at first. */
+  /**
+   * Returns the revision through which all events are sent. It precedes the start revision at
+   * first.
+   */
   long getDeliveredRevision() {
     return deliveredRevision;
   }
@@ -65,7 +68,11 @@ final class Watcher {
 
   /** Selects the changes that this watcher has yet to send. */
   EncodedEvents.Selection selectChanges(ChangedRows rows) {
-    return new EncodedEvents.Selection(rows.getBatch().getRevision(), rows.getBatch().getHistoryHash(),
-        rows.selectChanges(range, types, deliveredRevision), includesPreviousRows, allowsFragments);
+    return new EncodedEvents.Selection(
+        rows.getBatch().getRevision(),
+        rows.getBatch().getHistoryHash(),
+        rows.selectChanges(range, types, deliveredRevision),
+        includesPreviousRows,
+        allowsFragments);
   }
 }

@@ -20,10 +20,11 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Watchers of one stream that read the change feed together, batch by batch. Confined to the stream's loop.
+ * Watchers of one stream that read the change feed together, batch by batch. Confined to the
+ * stream's loop.
  *
- * <p>The state that matters is each watcher's delivered revision. So a group whose client stops reading drops its
- * subscription with the batches that it holds, and later subscribes again.
+ * <p>The state that matters is each watcher's delivered revision. So a group whose client stops
+ * reading drops its subscription with the batches that it holds, and later subscribes again.
  */
 final class WatcherGroup implements BatchSubscriber {
   /** Long enough that a client that keeps up does not cause repeated reads of the log. */
@@ -103,11 +104,12 @@ final class WatcherGroup implements BatchSubscriber {
 
   @Override
   public void onBatch(ChangeBatch batch) {
-    stream.runGuarded(() -> {
-      pendingRows = context.rowCache().getRows(batch);
-      pendingWatchers.addAll(watchers);
-      sendPendingRows();
-    });
+    stream.runGuarded(
+        () -> {
+          pendingRows = context.rowCache().getRows(batch);
+          pendingWatchers.addAll(watchers);
+          sendPendingRows();
+        });
   }
 
   @Override
@@ -124,7 +126,7 @@ final class WatcherGroup implements BatchSubscriber {
     revision = feed.getStoredRevision();
     for (Watcher watcher : getWatchers()) {
       if (watcher.getDeliveredRevision() < revision) {
-        stream.cancelWatcher(watcher.getId(), feed.getOldestRevision()  + 1);
+        stream.cancelWatcher(watcher.getId(), feed.getOldestRevision() + 1);
       }
     }
     stream.runOnLoop(stream::resumeSending);
@@ -165,7 +167,8 @@ final class WatcherGroup implements BatchSubscriber {
       return;
     }
     // Previous values come from a local view, which may be behind the feed.
-    CompletableFuture<?> published = context.store().waitForRevision(selection.includesPreviousRows() ? batch.getRevision() : 0);
+    CompletableFuture<?> published =
+        context.store().waitForRevision(selection.includesPreviousRows() ? batch.getRevision() : 0);
     if (!published.isDone()) {
       isWaitingForView = true;
       var _ = published.thenRun(() -> stream.runOnLoop(this::onViewPublished));
@@ -180,12 +183,14 @@ final class WatcherGroup implements BatchSubscriber {
     }
   }
 
-  private EncodedEvents getEvents(ChangeBatch batch, EncodedEvents.Selection selection) throws EventEncoder.PreviousRowsException {
+  private EncodedEvents getEvents(ChangeBatch batch, EncodedEvents.Selection selection)
+      throws EventEncoder.PreviousRowsException {
     EncodedEvents events = context.sendBudget().findEvents(selection);
     if (events != null) {
       return events;
     }
-    try (EngineView view = selection.includesPreviousRows() ? context.store().openLocalView() : null) {
+    try (EngineView view =
+        selection.includesPreviousRows() ? context.store().openLocalView() : null) {
       return new EventEncoder(selection, view).encodeEvents(batch);
     }
   }

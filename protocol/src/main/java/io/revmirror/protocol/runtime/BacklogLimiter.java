@@ -7,8 +7,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the unsent bytes of all connections of a listener. Above the bound, it closes those with a backlog
- * that have been silent longest. A running mirror probes ten times a second, so stalled ones go first. Thread-safe.
+ * Bounds the unsent bytes of all connections of a listener. Above the bound, it closes those with a
+ * backlog that have been silent longest. A running mirror probes ten times a second, so stalled
+ * ones go first. Thread-safe.
  */
 final class BacklogLimiter {
   /** A smaller backlog is not counted, so most sends take no shared lock. */
@@ -37,7 +38,9 @@ final class BacklogLimiter {
     } else {
       backlogs.add(backlog);
     }
-    return totalBytes <= maxBytes ? null : Collections.min(backlogs, Comparator.comparingLong(other -> other.lastInputNanos));
+    return totalBytes <= maxBytes
+        ? null
+        : Collections.min(backlogs, Comparator.comparingLong(other -> other.lastInputNanos));
   }
 
   /** The unsent bytes of one connection. */

@@ -54,7 +54,7 @@ final class NettyConnection implements Connection {
   private final Endpoint remoteEndpoint;
   private final FrameAssembler assembler;
   private final OutboundQueue outbound;
-private final BacklogLimiter.Backlog backlog;
+  private final BacklogLimiter.Backlog backlog;
   private final Function<Connection, ConnectionHandler> handlerFactory;
   private final Runnable updateTask = this::updateChannel;
   private final Queue<Frame> deferredFrames = new ArrayDeque<>();
@@ -71,7 +71,9 @@ private final BacklogLimiter.Backlog backlog;
       SocketChannel channel,
       Endpoint remoteEndpoint,
       NettyEventLoop loop,
-      int maxFirstBodyBytes, FrameBudget budget, BacklogLimiter backlogs,
+      int maxFirstBodyBytes,
+      FrameBudget budget,
+      BacklogLimiter backlogs,
       Function<Connection, ConnectionHandler> handlerFactory) {
     this.channel = channel;
     this.remoteEndpoint = remoteEndpoint;
@@ -79,7 +81,9 @@ private final BacklogLimiter.Backlog backlog;
     this.assembler = new FrameAssembler(maxFirstBodyBytes, budget);
     this.handlerFactory = handlerFactory;
     this.outbound = new OutboundQueue(channel.alloc(), budget);
-this.backlog = backlogs.createBacklog(outbound, () -> closeWithCause(new IOException("the client does not read")));
+    this.backlog =
+        backlogs.createBacklog(
+            outbound, () -> closeWithCause(new IOException("the client does not read")));
   }
 
   static NettyConnection createOutbound(
@@ -91,14 +95,18 @@ this.backlog = backlogs.createBacklog(outbound, () -> closeWithCause(new IOExcep
             server,
             loop,
             FrameCodec.MAX_BODY_BYTES,
-            FrameBudget.createExclusive(), new BacklogLimiter(Long.MAX_VALUE), opened -> handler);
+            FrameBudget.createExclusive(),
+            new BacklogLimiter(Long.MAX_VALUE),
+            opened -> handler);
     connection.handler = handler;
     return connection;
   }
 
   static NettyConnection createInbound(
       SocketChannel channel,
-      NettyEventLoop loop, FrameBudget budget, BacklogLimiter backlogs,
+      NettyEventLoop loop,
+      FrameBudget budget,
+      BacklogLimiter backlogs,
       Function<Connection, ConnectionHandler> handlerFactory) {
     InetSocketAddress client = channel.remoteAddress();
     return new NettyConnection(
@@ -106,7 +114,9 @@ this.backlog = backlogs.createBacklog(outbound, () -> closeWithCause(new IOExcep
         new Endpoint(client.getHostString(), client.getPort()),
         loop,
         FrameCodec.MAX_HELLO_BODY_BYTES,
-        budget, backlogs, handlerFactory);
+        budget,
+        backlogs,
+        handlerFactory);
   }
 
   /** Configures the channel and registers it with the event loop. */
@@ -156,8 +166,9 @@ this.backlog = backlogs.createBacklog(outbound, () -> closeWithCause(new IOExcep
                   "unsent frames exceed the free budget or the limit of "
                       + OutboundQueue.MAX_UNSENT_BYTES
                       + " bytes"));
-      case NOTHING -> {} }
-backlog.updateSize();
+      case NOTHING -> {}
+    }
+    backlog.updateSize();
   }
 
   @Override
@@ -182,7 +193,7 @@ backlog.updateSize();
     // Clients that exhaust the budget of the listener must not be able to break a peer link.
     assembler.setBudget(FrameBudget.createExclusive());
     outbound.setBudget(FrameBudget.createExclusive());
-backlog.stopCounting();
+    backlog.stopCounting();
     channel
         .deregister()
         .addListener(
@@ -277,8 +288,10 @@ backlog.stopCounting();
               result -> {
                 closeIfFailed(result);
                 if (outbound.recordSentBytes(byteCount)) {
-                  loop.execute(this::notifyWritable); }
-backlog.updateSize(); });
+                  loop.execute(this::notifyWritable);
+                }
+                backlog.updateSize();
+              });
     }
     if (!buffers.isEmpty()) {
       channel.flush();
@@ -308,7 +321,7 @@ backlog.updateSize(); });
 
   private void finishClose() {
     outbound.discardBuffers();
-backlog.stopCounting();
+    backlog.stopCounting();
     assembler.discardFrame();
     channel.close();
     ConnectionHandler lastHandler = handler;
@@ -381,7 +394,8 @@ backlog.stopCounting();
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf input) throws IOException {
       backlog.recordInput(System.nanoTime());
-Frame frame; while (!closing && (frame = assembler.readFrame(input)) != null) {
+      Frame frame;
+      while (!closing && (frame = assembler.readFrame(input)) != null) {
         if (!receivedFrame) {
           receivedFrame = true;
         }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Listeners handle the failures of channel futures.
 final class NettyNetwork implements Network {
   private static final long MAX_TOTAL_BACKLOG_BYTES = 512 << 20;
-private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
+  private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
   private static final long LISTENER_BUDGET_BYTES = 256 << 20;
 
   private final @Nullable TlsContexts tls;
@@ -55,7 +55,7 @@ private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
       List<EventLoop> loops,
       Function<Connection, ConnectionHandler> handlerFactory) {
     FrameBudget budget = new FrameBudget(LISTENER_BUDGET_BYTES);
-BacklogLimiter backlogs = new BacklogLimiter(MAX_TOTAL_BACKLOG_BYTES);
+    BacklogLimiter backlogs = new BacklogLimiter(MAX_TOTAL_BACKLOG_BYTES);
     try {
       return new NettyListener(
           endpoint.host(),

@@ -35,7 +35,7 @@ public final class ReadBarrier {
   private final Deque<ConfirmedRead> confirmedReads = new ArrayDeque<>();
   private long nextReadinessCheckNanos;
   private volatile long lastCurrentNanos;
-private volatile boolean hasCaughtUp;
+  private volatile boolean hasCaughtUp;
 
   ReadBarrier(NodeContext context, RaftNode raft, Runnable drainScheduler) {
     this.context = context;
@@ -55,7 +55,10 @@ private volatile boolean hasCaughtUp;
     return context.getNanoTime() - lastCurrentNanos < TIMEOUT_NANOS;
   }
 
-  /** Thread-safe. Returns whether a periodic read is overdue, which precedes the end of {@link #isCurrent}. */
+  /**
+   * Thread-safe. Returns whether a periodic read is overdue, which precedes the end of {@link
+   * #isCurrent}.
+   */
   public boolean isLagging() {
     return context.getNanoTime() - lastCurrentNanos > 2 * READINESS_INTERVAL_NANOS;
   }
@@ -74,7 +77,7 @@ private volatile boolean hasCaughtUp;
     }
     while (!confirmedReads.isEmpty() && confirmedReads.getFirst().index() <= publishedIndex) {
       hasCaughtUp = true;
-confirmedReads.removeFirst().read().onCurrent().run();
+      confirmedReads.removeFirst().read().onCurrent().run();
     }
   }
 

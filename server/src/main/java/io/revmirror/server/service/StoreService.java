@@ -81,8 +81,8 @@ public final class StoreService {
   }
 
   /**
-   * Returns whether the node is verified and has applied every commit from before its start. Until then
-   * its revision may be below one that it has served.
+   * Returns whether the node is verified and has applied every commit from before its start. Until
+   * then its revision may be below one that it has served.
    */
   public boolean hasCaughtUp() {
     return driver.isVerified() && driver.getReadBarrier().hasCaughtUp();
