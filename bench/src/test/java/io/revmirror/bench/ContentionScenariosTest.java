@@ -16,16 +16,27 @@ class ContentionScenariosTest {
 
   @Test
   void hotScenarioReportsItsFigures() throws IOException {
-    assertThat(runScenario("hot --saturation-rate 10").fieldNames())
+    assertThat(runScenario("hot --saturation-rate 10 --reads find --entry-rows 100").fieldNames())
         .toIterable()
         .contains("hot_committed_per_second", "hot_attempts_per_commit", "p99_ms");
   }
 
   @Test
   void bulkScenarioLeavesEveryMirrorWithTheExpectedRows() throws IOException {
-    assertThat(runScenario("bulk --bulk-rows 999").fieldNames())
+    assertThat(
+            runScenario("bulk --bulk-rows 999 --row-bytes 2000 --cases load,atomic_commits")
+                .fieldNames())
         .toIterable()
         .contains("bulk_rows_per_second", "p99_during_job_ms");
+  }
+
+  @Test
+  void heavyClientCompletesCheckedRequests() throws IOException {
+    assertThat(
+            runScenario("heavy --cases contended_counter --threads 2")
+                .get("heavy_completed_per_second")
+                .asDouble())
+        .isPositive();
   }
 
   private JsonNode runScenario(String arguments) throws IOException {

@@ -14,7 +14,11 @@ class RecoveryScenariosTest {
       " --mirrors 1 --records 2000 --rate 50 --read-rate 1000 --seconds 6 --warm-up-seconds 0";
 
   @ParameterizedTest
-  @CsvSource({"failover, longest_commit_gap_ms", "reload --mode cold, all_serving_seconds"})
+  @CsvSource({
+    "failover, longest_commit_gap_ms",
+    "degraded --on leader, during_p99_ms",
+    "reload --mode cold, all_serving_seconds"
+  })
   void reportsItsFigureWithoutAWrongAnswer(
       String arguments, String fieldName, @TempDir Path directory) throws IOException {
     JsonNode result = ScenarioRuns.runScenario(arguments + SMALL_RUN, directory);

@@ -75,6 +75,16 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void reportsUndonePhantomInWhollyFoundEntry() {
+    addCommit(11, BASE, Operation.ofPut(3, ENTRY, newValue));
+    addCommit(12, BASE, Operation.ofDelete(3));
+    addCommit(
+        13, BASE, createFind(1, initialValue, 0), createFind(10, initialValue, 0, 2), unrelatedPut);
+
+    assertViolation(13, "argument=10", "conflicts with revision 12");
+  }
+
+  @Test
   void reportsReadOfAnotherRevisionThanReported() {
     addCommit(11, BASE, Operation.ofPut(0, ENTRY, newValue));
     addRead(BASE, Operation.ofGet(0, newValue));
