@@ -2,9 +2,9 @@ package io.revmirror.bench.bulk;
 
 import io.revmirror.bench.coordinator.Coordinator;
 import io.revmirror.bench.coordinator.PhaseResult;
-import io.revmirror.bench.coordinator.ScenarioCommand;
 import io.revmirror.bench.coordinator.ScenarioOptions;
 import io.revmirror.bench.driver.revmirror.RevmirrorWriter;
+import io.revmirror.bench.fleet.FixedRateScenario;
 import io.revmirror.bench.fleet.FleetReport;
 import io.revmirror.bench.fleet.FleetWorkload;
 import io.revmirror.bench.report.Latencies;
@@ -27,13 +27,10 @@ import picocli.CommandLine.Option;
 
 /** Runs each job during the measured part of a fleet phase, then checks every mirror's copy. */
 @Command(name = "bulk", description = "An unpaced bulk job runs during the fleet load.")
-public final class BulkCommand extends ScenarioCommand {
+public final class BulkCommand extends FixedRateScenario {
   private static final Duration SLOW_MIRROR_SUSPENDED = Duration.ofMillis(180);
   private static final Duration SLOW_MIRROR_PERIOD = Duration.ofMillis(200);
   private static final int DEFAULT_TABLE_BYTES = 150_000_000;
-
-  @Option(names = "--rate", paramLabel = "R", description = "Transactions a second in the fleet.")
-  private int rate = 6000;
 
   @Option(
       names = "--bulk-rows",
@@ -66,7 +63,7 @@ public final class BulkCommand extends ScenarioCommand {
 
   @Override
   protected void validateOptions() {
-    ScenarioOptions.requireAtLeast("--rate", rate, 1);
+
     ScenarioOptions.requireAtLeast("--bulk-rows", Objects.requireNonNullElse(bulkRowCount, 1), 1);
     ScenarioOptions.requireAtLeast("--row-bytes", rowBytes, BulkTable.FIXED_ROW_BYTES);
     ScenarioOptions.requireAtLeast("--commit-bytes", commitBytes, 1);
@@ -104,7 +101,7 @@ public final class BulkCommand extends ScenarioCommand {
 
   private Report runCase(Coordinator coordinator, BulkJobs jobs, BulkCase bulkCase)
       throws Exception {
-    FleetWorkload fleet = new FleetWorkload(rate, getOptions().getReadRate());
+    FleetWorkload fleet = createFleetWorkload();
     List<ProcessHandle> slowMirrors =
         bulkCase == BulkCase.SLOW_MIRROR ? findSlowMirrors(coordinator) : List.of();
     Report report = new Report();

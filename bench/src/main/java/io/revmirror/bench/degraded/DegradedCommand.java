@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.revmirror.bench.coordinator.Coordinator;
 import io.revmirror.bench.coordinator.PhaseResult;
-import io.revmirror.bench.coordinator.ScenarioCommand;
 import io.revmirror.bench.coordinator.ScenarioOptions;
 import io.revmirror.bench.driver.TargetCluster;
+import io.revmirror.bench.fleet.FixedRateScenario;
 import io.revmirror.bench.fleet.FleetReport;
 import io.revmirror.bench.fleet.FleetTimeline;
 import io.revmirror.bench.fleet.FleetWorkload;
@@ -31,7 +31,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "degraded",
     description = "The fleet workload while one node or a twentieth of the mirrors is slow.")
-public final class DegradedCommand extends ScenarioCommand {
+public final class DegradedCommand extends FixedRateScenario {
   private static final int MIRRORS_PER_DEGRADED_MIRROR = 20;
 
   /** Which machines are slow. */
@@ -40,9 +40,6 @@ public final class DegradedCommand extends ScenarioCommand {
     LEADER,
     MIRRORS
   }
-
-  @Option(names = "--rate", paramLabel = "R", description = "Transactions a second in the fleet.")
-  private int rate = 6000;
 
   @Option(
       names = "--faults",
@@ -70,7 +67,7 @@ public final class DegradedCommand extends ScenarioCommand {
 
   @Override
   protected void validateOptions() {
-    ScenarioOptions.requireAtLeast("--rate", rate, 1);
+
     ScenarioOptions.requireAtLeast(
         "--seconds", getOptions().getMeasuredSeconds(), FleetTimeline.RECOVERY_SECONDS + 2);
     strengths.validateRanges();
@@ -115,7 +112,7 @@ public final class DegradedCommand extends ScenarioCommand {
 
   @Override
   protected Report runScenario(Coordinator coordinator) throws Exception {
-    FleetWorkload fleet = new FleetWorkload(rate, getOptions().getReadRate());
+    FleetWorkload fleet = createFleetWorkload();
     if (faults.contains(Degradation.EXTERNAL)) {
       return observeExternalFaults(coordinator, fleet);
     }

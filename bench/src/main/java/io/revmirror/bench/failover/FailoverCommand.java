@@ -2,9 +2,9 @@ package io.revmirror.bench.failover;
 
 import io.revmirror.bench.coordinator.Coordinator;
 import io.revmirror.bench.coordinator.PhaseResult;
-import io.revmirror.bench.coordinator.ScenarioCommand;
 import io.revmirror.bench.coordinator.ScenarioOptions;
 import io.revmirror.bench.fleet.Burst;
+import io.revmirror.bench.fleet.FixedRateScenario;
 import io.revmirror.bench.fleet.FleetReport;
 import io.revmirror.bench.fleet.FleetWorkload;
 import io.revmirror.bench.report.Progress;
@@ -19,13 +19,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "failover",
     description = "The fleet workload while a store node fails and returns.")
-public final class FailoverCommand extends ScenarioCommand {
-  @Option(
-      names = "--rate",
-      paramLabel = "R",
-      defaultValue = "6000",
-      description = "Transactions a second in the fleet.")
-  private int rate;
+public final class FailoverCommand extends FixedRateScenario {
 
   @Option(
       names = "--fault",
@@ -42,7 +36,7 @@ public final class FailoverCommand extends ScenarioCommand {
 
   @Override
   protected void validateOptions() {
-    ScenarioOptions.requireAtLeast("--rate", rate, 1);
+
     ScenarioOptions.requireAtLeast(
         "--seconds",
         getOptions().getMeasuredSeconds(),
@@ -87,7 +81,7 @@ public final class FailoverCommand extends ScenarioCommand {
   private Report runFault(Coordinator coordinator, Fault fault) throws Exception {
     FleetWorkload workload =
         new FleetWorkload(
-            rate, getOptions().getReadRate(), hasBurst ? Burst.AROUND_FAULT : Burst.NONE);
+            getRate(), getOptions().getReadRate(), hasBurst ? Burst.AROUND_FAULT : Burst.NONE);
     List<Workload> workloads = List.of(workload, new SourceNodeSampling());
     Report report = new Report();
     report.putValue("fault", fault.toString());

@@ -38,7 +38,6 @@ final class MirrorReader {
   private final LongArrayList pointReadNanos = new LongArrayList();
   private final LongArrayList lookupNanos = new LongArrayList();
 
-  private PreparedRead[] preparedReads = {};
   private long preparedCount;
   private long readCount;
   private long lastRevision;
@@ -52,7 +51,7 @@ final class MirrorReader {
   }
 
   /** The input of one read. A reused instance would cost a G1 write barrier for each key. */
-  private final class PreparedRead implements Consumer<TargetView>, BiConsumer<byte[], byte[]> {
+  final class PreparedRead implements Consumer<TargetView>, BiConsumer<byte[], byte[]> {
     final int rowId = dataset.getRowIdByRank(ranks.sampleRank());
     final boolean isLookup = preparedCount++ % READS_PER_LOOKUP == 0;
     final TableLayout table = dataset.getTableOfRow(rowId);
@@ -74,17 +73,12 @@ final class MirrorReader {
     }
   }
 
-  /** Draws the inputs of {@code count} reads in one loop, outside the time of the product. */
-  void prepareReads(int count) {
-    preparedReads = new PreparedRead[count];
-    for (int index = 0; index < count; index++) {
-      preparedReads[index] = new PreparedRead();
-    }
+  PreparedRead prepareRead() {
+    return new PreparedRead();
   }
 
-  /** Issues the prepared read at {@code index}; returns false if the mirror refused it. */
-  boolean issueRead(int index) {
-    PreparedRead read = preparedReads[index];
+  /** Returns false if the mirror refused {@code read}. */
+  boolean issueRead(PreparedRead read) {
     long samplePosition = readCount++ % SAMPLE_INTERVAL;
     if (samplePosition == 0) {
       return issueRecordedRead(read.rowId, read.isLookup);

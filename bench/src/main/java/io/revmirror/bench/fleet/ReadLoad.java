@@ -6,6 +6,9 @@ import io.revmirror.bench.worker.Phase;
 import io.revmirror.bench.worker.PhaseRecorder;
 import io.revmirror.bench.worker.Worker;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Iterator;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Paces one mirror's reads on one thread. Every 2 ms it notes the revision that a default read
@@ -28,6 +31,9 @@ public final class ReadLoad {
   /** Reads that are overdue by more than this are skipped, which lowers the reported rate. */
   private static final long MAX_BACKLOG_NANOS = 100 * Timing.NANOS_PER_MILLISECOND;
 
+  /** One tick in this many is timed, because separating the generator from the reads costs CPU. */
+  private static final int CPU_SAMPLE_INTERVAL = 17;
+
   private final Worker worker;
   private final PhaseRecorder recorder;
   private final Phase phase;
@@ -38,6 +44,7 @@ public final class ReadLoad {
   private long visibleRevision;
   private double dueReadCount;
   private long answeredCount;
+  private long tickCount;
   private final long[] refusedCounts;
 
   public ReadLoad(Worker worker, PhaseRecorder recorder, double readsPerSecond) {
@@ -73,18 +80,35 @@ public final class ReadLoad {
     dueReadCount += readsPerTick * phase.getLoadShare(offsetNanos);
     int readCount = (int) dueReadCount;
     dueReadCount -= readCount;
-    reader.prepareReads(readCount);
-    long initialCpuNanos = CpuMeter.getThreadCpuNanos();
-    // A refusal may follow a wait, so it ends the tick, and the rest of the tick counts as refused.
-    int tickAnsweredCount = 0;
-    while (tickAnsweredCount < readCount && reader.issueRead(tickAnsweredCount)) {
-      tickAnsweredCount++;
-    }
+    boolean isTimed = phase.isMeasured(offsetNanos) && tickCount++ % CPU_SAMPLE_INTERVAL == 0;
+    int tickAnsweredCount =
+        isTimed ? issueTimedBatch(readCount) : issueBatch(readCount, reader::prepareRead);
     if (phase.isMeasured(offsetNanos)) {
       answeredCount += tickAnsweredCount;
-      recorder.getCpuMeter().addReadsSince(initialCpuNanos);
+
       refusedCounts[phase.toMeasuredSecond(offsetNanos)] += readCount - tickAnsweredCount;
     }
+  }
+
+  /** Draws all inputs first, so that the time of the reads excludes the generator. */
+  private int issueTimedBatch(int readCount) {
+    Iterator<MirrorReader.PreparedRead> reads =
+        Stream.generate(reader::prepareRead).limit(readCount).toList().iterator();
+    long initialCpuNanos = CpuMeter.getThreadCpuNanos();
+    int batchAnsweredCount = issueBatch(readCount, reads::next);
+    recorder
+        .getCpuMeter()
+        .addReadNanos(CPU_SAMPLE_INTERVAL * (CpuMeter.getThreadCpuNanos() - initialCpuNanos));
+    return batchAnsweredCount;
+  }
+
+  /** A refusal may follow a wait, so it ends the batch, and the rest counts as refused. */
+  private int issueBatch(int readCount, Supplier<MirrorReader.PreparedRead> reads) {
+    int batchAnsweredCount = 0;
+    while (batchAnsweredCount < readCount && reader.issueRead(reads.get())) {
+      batchAnsweredCount++;
+    }
+    return batchAnsweredCount;
   }
 
   private void recordVisibleRevision(long revision) {

@@ -2,10 +2,10 @@ package io.revmirror.bench.heavy;
 
 import io.revmirror.bench.coordinator.Coordinator;
 import io.revmirror.bench.coordinator.PhaseResult;
-import io.revmirror.bench.coordinator.ScenarioCommand;
 import io.revmirror.bench.coordinator.ScenarioOptions;
 import io.revmirror.bench.driver.revmirror.RevmirrorWriter;
 import io.revmirror.bench.fleet.ControlPhase;
+import io.revmirror.bench.fleet.FixedRateScenario;
 import io.revmirror.bench.fleet.FleetReport;
 import io.revmirror.bench.fleet.FleetWorkload;
 import io.revmirror.bench.report.Progress;
@@ -22,12 +22,9 @@ import picocli.CommandLine.Option;
 @Command(
     name = "heavy",
     description = "One more client repeats an expensive request during the fleet load.")
-public final class HeavyCommand extends ScenarioCommand {
+public final class HeavyCommand extends FixedRateScenario {
   /** The requests address this many rows, and a delete of them exceeds the default commit limit. */
   private static final int MIN_ROW_COUNT = 100_000;
-
-  @Option(names = "--rate", paramLabel = "R", description = "Transactions a second in the fleet.")
-  private int rate = 6000;
 
   @Option(
       names = "--cases",
@@ -52,7 +49,7 @@ public final class HeavyCommand extends ScenarioCommand {
 
   @Override
   protected void validateOptions() {
-    ScenarioOptions.requireAtLeast("--rate", rate, 1);
+
     ScenarioOptions.requireAtLeast("--heavy-rows", smallRowCount, MIN_ROW_COUNT);
     threadCounts.forEach(count -> ScenarioOptions.requireAtLeast("--threads", count, 1));
   }
@@ -65,7 +62,7 @@ public final class HeavyCommand extends ScenarioCommand {
   @Override
   protected Report runScenario(Coordinator coordinator) throws Exception {
     StoreClient store = ((RevmirrorWriter) coordinator.getStore().writer()).getClient();
-    FleetWorkload fleet = new FleetWorkload(rate, getOptions().getReadRate());
+    FleetWorkload fleet = createFleetWorkload();
     ControlPhase control = ControlPhase.runPhase(coordinator, fleet);
     coordinator.getChecker().setUnrecordedRevisionsAllowed(true);
     List<Report> phases = new ArrayList<>();

@@ -2,9 +2,9 @@ package io.revmirror.bench.hot;
 
 import io.revmirror.bench.coordinator.Coordinator;
 import io.revmirror.bench.coordinator.PhaseResult;
-import io.revmirror.bench.coordinator.ScenarioCommand;
 import io.revmirror.bench.coordinator.ScenarioOptions;
 import io.revmirror.bench.fleet.ControlPhase;
+import io.revmirror.bench.fleet.FixedRateScenario;
 import io.revmirror.bench.fleet.FleetReport;
 import io.revmirror.bench.fleet.FleetWorkload;
 import io.revmirror.bench.report.CommitSummary;
@@ -27,15 +27,9 @@ import picocli.CommandLine.Option;
 @Command(
     name = "hot",
     description = "All mirrors contend for one index entry during the fleet load.")
-public final class HotCommand extends ScenarioCommand {
+public final class HotCommand extends FixedRateScenario {
 
   private static final int MAX_UNCONTENDED_SECONDS = 10;
-
-  @Option(
-      names = "--rate",
-      paramLabel = "R",
-      description = "Unrelated transactions a second in the fleet.")
-  private int rate = 6000;
 
   @Option(
       names = "--cases",
@@ -71,7 +65,7 @@ public final class HotCommand extends ScenarioCommand {
   @Override
   protected void validateOptions() {
     ScenarioOptions.requireAtLeast("--saturation-rate", saturationRate, 0);
-    ScenarioOptions.requireAtLeast("--rate", rate, 1);
+
     int entryCount = hotCases.stream().mapToInt(HotCase::getEntryCount).max().orElseThrow();
     for (int rowCount : entryRowCounts) {
       ScenarioOptions.requireAtLeast("--entry-rows", rowCount, 1);
@@ -85,7 +79,7 @@ public final class HotCommand extends ScenarioCommand {
 
   @Override
   protected Report runScenario(Coordinator coordinator) throws Exception {
-    FleetWorkload fleet = new FleetWorkload(rate, getOptions().getReadRate());
+    FleetWorkload fleet = createFleetWorkload();
     ControlPhase control = ControlPhase.runPhase(coordinator, fleet);
     List<Report> phases = new ArrayList<>();
     for (HotEntry.Read read : reads) {
@@ -98,7 +92,8 @@ public final class HotCommand extends ScenarioCommand {
               runCase(
                   coordinator,
                   fleet,
-                  new HotWorkload(hotCase, entry, hotCase.getReadModifyWriteRate(baseRate), rate));
+                  new HotWorkload(
+                      hotCase, entry, hotCase.getReadModifyWriteRate(baseRate), getRate()));
           report.putNumber("uncontended_hot_p50_ms", uncontendedMillis);
           report.putNumber(
               "hot_efficiency",

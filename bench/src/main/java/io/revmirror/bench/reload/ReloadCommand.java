@@ -2,8 +2,8 @@ package io.revmirror.bench.reload;
 
 import io.revmirror.bench.coordinator.Coordinator;
 import io.revmirror.bench.coordinator.PhaseResult;
-import io.revmirror.bench.coordinator.ScenarioCommand;
 import io.revmirror.bench.coordinator.ScenarioOptions;
+import io.revmirror.bench.fleet.FixedRateScenario;
 import io.revmirror.bench.fleet.FleetReport;
 import io.revmirror.bench.fleet.FleetWorkload;
 import io.revmirror.bench.report.Report;
@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
 
 /** Runs the main job while further mirrors start cold or return from a pause past compaction. */
 @Command(name = "reload", description = "The fleet workload while further mirrors start or reload.")
-public final class ReloadCommand extends ScenarioCommand {
+public final class ReloadCommand extends FixedRateScenario {
 
   /** Why the mirrors load. */
   enum Mode {
@@ -31,13 +31,6 @@ public final class ReloadCommand extends ScenarioCommand {
     COLD,
     CACHE
   }
-
-  @Option(
-      names = "--rate",
-      paramLabel = "R",
-      defaultValue = "6000",
-      description = "Transactions a second in the fleet.")
-  private int rate;
 
   @Option(names = "--mode", description = "Why the mirrors load: ${COMPLETION-CANDIDATES}.")
   private Mode mode = Mode.PAUSED;
@@ -75,7 +68,7 @@ public final class ReloadCommand extends ScenarioCommand {
     if (peerBasePort != null && mode != Mode.COLD) {
       throw new IllegalArgumentException("--peers needs --mode cold");
     }
-    ScenarioOptions.requireAtLeast("--rate", rate, 1);
+
     ScenarioOptions.requireAtLeast("--reloading-mirrors", reloadingMirrorCount, 1);
     ScenarioOptions.requireAtLeast("--pause-seconds", getPause().toSeconds(), 1);
   }
@@ -105,7 +98,7 @@ public final class ReloadCommand extends ScenarioCommand {
   }
 
   private Report measureReload(Coordinator coordinator, AdminClient admin) throws Exception {
-    FleetWorkload background = new FleetWorkload(rate, getOptions().getReadRate());
+    FleetWorkload background = createFleetWorkload();
     List<Workload> workloads =
         List.of(
             background,

@@ -21,9 +21,9 @@ public final class CpuMeter {
     return THREADS.getCurrentThreadCpuTime();
   }
 
-  /** Attributes the calling thread's time since {@code initialCpuNanos} to the product's reads. */
-  public void addReadsSince(long initialCpuNanos) {
-    readNanos.add(getThreadCpuNanos() - initialCpuNanos);
+  /** Attributes CPU time of a load thread to the product's reads. */
+  public void addReadNanos(long cpuNanos) {
+    readNanos.add(cpuNanos);
   }
 
   void addCommitCallSince(long initialCpuNanos) {

@@ -1,0 +1,28 @@
+package io.revmirror.bench.fleet;
+
+import io.revmirror.bench.coordinator.ScenarioCommand;
+import io.revmirror.bench.coordinator.ScenarioOptions;
+import picocli.CommandLine.Option;
+
+/** The base of a scenario that runs the fleet workload at one rate in all its phases. */
+public abstract class FixedRateScenario extends ScenarioCommand {
+  private int rate;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "R",
+      defaultValue = "6000",
+      description = "Transactions a second of the fleet workload.")
+  final void setRate(int rate) {
+    ScenarioOptions.requireAtLeast("--rate", rate, 1);
+    this.rate = rate;
+  }
+
+  protected final int getRate() {
+    return rate;
+  }
+
+  protected final FleetWorkload createFleetWorkload() {
+    return new FleetWorkload(rate, getOptions().getReadRate());
+  }
+}
