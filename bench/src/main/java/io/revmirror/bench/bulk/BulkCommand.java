@@ -63,6 +63,7 @@ public final class BulkCommand extends FixedRateScenario {
 
   @Override
   protected void validateOptions() {
+    super.validateOptions();
 
     ScenarioOptions.requireAtLeast("--bulk-rows", Objects.requireNonNullElse(bulkRowCount, 1), 1);
     ScenarioOptions.requireAtLeast("--row-bytes", rowBytes, BulkTable.FIXED_ROW_BYTES);

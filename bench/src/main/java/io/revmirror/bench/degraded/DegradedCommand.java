@@ -67,6 +67,7 @@ public final class DegradedCommand extends FixedRateScenario {
 
   @Override
   protected void validateOptions() {
+    super.validateOptions();
 
     ScenarioOptions.requireAtLeast(
         "--seconds", getOptions().getMeasuredSeconds(), FleetTimeline.RECOVERY_SECONDS + 2);

@@ -36,6 +36,7 @@ public final class FailoverCommand extends FixedRateScenario {
 
   @Override
   protected void validateOptions() {
+    super.validateOptions();
 
     ScenarioOptions.requireAtLeast(
         "--seconds",

@@ -6,16 +6,17 @@ import picocli.CommandLine.Option;
 
 /** The base of a scenario that runs the fleet workload at one rate in all its phases. */
 public abstract class FixedRateScenario extends ScenarioCommand {
-  private int rate;
 
   @Option(
       names = "--rate",
       paramLabel = "R",
       defaultValue = "6000",
       description = "Transactions a second of the fleet workload.")
-  final void setRate(int rate) {
+  private int rate;
+
+  @Override
+  protected void validateOptions() {
     ScenarioOptions.requireAtLeast("--rate", rate, 1);
-    this.rate = rate;
   }
 
   protected final int getRate() {

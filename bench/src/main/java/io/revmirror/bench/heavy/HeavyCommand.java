@@ -49,6 +49,7 @@ public final class HeavyCommand extends FixedRateScenario {
 
   @Override
   protected void validateOptions() {
+    super.validateOptions();
 
     ScenarioOptions.requireAtLeast("--heavy-rows", smallRowCount, MIN_ROW_COUNT);
     threadCounts.forEach(count -> ScenarioOptions.requireAtLeast("--threads", count, 1));

@@ -64,6 +64,7 @@ public final class HotCommand extends FixedRateScenario {
 
   @Override
   protected void validateOptions() {
+    super.validateOptions();
     ScenarioOptions.requireAtLeast("--saturation-rate", saturationRate, 0);
 
     int entryCount = hotCases.stream().mapToInt(HotCase::getEntryCount).max().orElseThrow();

@@ -65,6 +65,7 @@ public final class ReloadCommand extends FixedRateScenario {
 
   @Override
   protected void validateOptions() {
+    super.validateOptions();
     if (peerBasePort != null && mode != Mode.COLD) {
       throw new IllegalArgumentException("--peers needs --mode cold");
     }
