@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.codec;
 
+import io.revmirror.client.internal.codec.JsonTree.Scalar;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,7 +25,7 @@ final class ElementMatcher {
 
   ElementMatcher(StoredPart array, List<JsonTree> updated) throws IOException {
     for (StoredPart element : array.getElements()) {
-      if (element.known.equals(JsonTree.ABSENT)) {
+      if (element.known.equals(Scalar.ABSENT)) {
         skippedElements.add(element);
       } else {
         getUnmatched(element.known).add(element);

@@ -2,6 +2,7 @@ package io.revmirror.client.internal.codec;
 
 import io.revmirror.client.internal.codec.JsonTree.ArrayTree;
 import io.revmirror.client.internal.codec.JsonTree.ObjectTree;
+import io.revmirror.client.internal.codec.JsonTree.Scalar;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -88,14 +89,14 @@ final class JsonMerge {
         throw createRefusal(part);
       }
       // The unknown key could be another spelling of this one, such as "01" for 1.
-      if (hasUnknownKey && member.storedForm.isEmpty() && !member.known.equals(JsonTree.ABSENT)) {
+      if (hasUnknownKey && member.storedForm.isEmpty() && !member.known.equals(Scalar.ABSENT)) {
         throw createRefusal(part);
       }
       JsonTree mergedValue = mergeChangedPart(member, value, false);
       member.storedForm.keySet().stream()
           .filter(alias -> !alias.equals(name))
           .forEach(merged::remove);
-      if (mergedValue.equals(JsonTree.ABSENT)) {
+      if (mergedValue.equals(Scalar.ABSENT)) {
         merged.remove(name);
       } else {
         merged.put(name, mergedValue);

@@ -6,10 +6,6 @@ import java.util.Map;
 /** A JSON value that keeps the order of members and the exact text of numbers. */
 sealed interface JsonTree {
   String ID_MEMBER = "id";
-  JsonTree NULL = new Scalar("null", false);
-
-  /** The value of a member that an object does not have. It is never written. */
-  JsonTree ABSENT = new Scalar("", false);
 
   /** Returns the members of an object, and none for any other value. */
   default Map<String, JsonTree> members() {
@@ -22,7 +18,7 @@ sealed interface JsonTree {
   }
 
   default JsonTree getMember(String name) {
-    return members().getOrDefault(name, ABSENT);
+    return members().getOrDefault(name, Scalar.ABSENT);
   }
 
   default JsonTree getId() {
@@ -30,7 +26,7 @@ sealed interface JsonTree {
   }
 
   default boolean isNullOrAbsent() {
-    return equals(NULL) || equals(ABSENT);
+    return equals(Scalar.NULL) || equals(Scalar.ABSENT);
   }
 
   /** Returns whether this is absent, null, false, zero or empty, which a mapper may omit. */
@@ -46,6 +42,11 @@ sealed interface JsonTree {
   }
 
   record Scalar(String text, boolean isString) implements JsonTree {
+    static final JsonTree NULL = new Scalar("null", false);
+
+    /** The value of a member that an object does not have. It is never written. */
+    static final JsonTree ABSENT = new Scalar("", false);
+
     boolean isNumber() {
       return !isString && !text.isEmpty() && !Character.isLetter(text.charAt(0));
     }

@@ -2,6 +2,7 @@ package io.revmirror.client.internal.codec;
 
 import io.revmirror.client.internal.codec.JsonTree.ArrayTree;
 import io.revmirror.client.internal.codec.JsonTree.ObjectTree;
+import io.revmirror.client.internal.codec.JsonTree.Scalar;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -49,7 +50,7 @@ final class StoredForms {
       objectCount++;
       for (Map.Entry<String, StoredPart> member : part.getMembers().entrySet()) {
         getMember(member.getKey()).addPart(member.getValue());
-        if (member.getValue().known.equals(JsonTree.ABSENT)) {
+        if (member.getValue().known.equals(Scalar.ABSENT)) {
           omittedNames.add(member.getKey());
         }
       }
@@ -71,7 +72,7 @@ final class StoredForms {
   private Map<String, JsonTree> restoreForm(String name, JsonTree updated) throws IOException {
     Set<Map<String, JsonTree>> forms = formsByKnownValue.get(updated);
     if (forms == null) {
-      return updated.equals(JsonTree.ABSENT) ? Map.of() : Map.of(name, restoreChildren(updated));
+      return updated.equals(Scalar.ABSENT) ? Map.of() : Map.of(name, restoreChildren(updated));
     }
     if (forms.size() > 1) {
       throw createAmbiguityException(arrayPath);
@@ -87,7 +88,7 @@ final class StoredForms {
       for (String name : names) {
         StoredForms member = getMember(name);
         if (member.partCount < objectCount) {
-          member.addForm(JsonTree.ABSENT, Map.of());
+          member.addForm(Scalar.ABSENT, Map.of());
         }
         restored.putAll(member.restoreForm(name, updated.getMember(name)));
       }

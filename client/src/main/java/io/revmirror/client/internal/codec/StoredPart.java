@@ -48,7 +48,7 @@ final class StoredPart {
       RoundTrip roundTrip) {
     this.path = path;
     this.storedForm = storedForm;
-    this.stored = storedForm.values().stream().reduce(JsonTree.ABSENT, (_, last) -> last);
+    this.stored = storedForm.values().stream().reduce(Scalar.ABSENT, (_, last) -> last);
     this.known = known;
     this.isEnum = isEnum;
     this.catalog = catalog;
@@ -91,7 +91,7 @@ final class StoredPart {
   JsonTree getId() {
     boolean hasId =
         !known.getId().isNullOrAbsent() && !getMember(JsonTree.ID_MEMBER).stored.isNullOrAbsent();
-    return hasId ? known.getId() : JsonTree.ABSENT;
+    return hasId ? known.getId() : Scalar.ABSENT;
   }
 
   /** Returns the stored elements in order. One that the class skips is known as absent. */
@@ -182,6 +182,6 @@ final class StoredPart {
     if (result.size() > 1) {
       throw new IOException("the class decodes one element of " + path + " as " + result.size());
     }
-    return result.isEmpty() ? JsonTree.ABSENT : result.getFirst();
+    return result.isEmpty() ? Scalar.ABSENT : result.getFirst();
   }
 }
