@@ -55,7 +55,7 @@ final class Ballot {
         || (hasGrantWithDisk(id, DiskState.VERIFIED) && !hasVerifiedGrant(id, membership));
   }
 
-  private boolean hasVerifiedGrant(int id, Membership membership) {
+  boolean hasVerifiedGrant(int id, Membership membership) {
     return hasGrantWithDisk(id, DiskState.VERIFIED)
         && hasMatchingGrant(id, response -> membership.hasIncarnation(id, response.incarnation()));
   }

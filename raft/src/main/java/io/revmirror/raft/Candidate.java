@@ -7,6 +7,7 @@ import io.revmirror.raft.message.VoteRequest;
 import io.revmirror.raft.message.VoteResponse;
 import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,11 +48,16 @@ final class Candidate implements Role {
 
   private void sendRequests() {
     sentNanos = context.getNowNanos();
-    for (int id : context.coldStart().getRequiredIds(ballot, context.getMembership())) {
+    for (int id : getElectorateIds()) {
       if (!ballot.hasGrant(id)) {
-        context.outbox().send(id, request);
+        long incarnation = context.getMembership().getIncarnation(id);
+        context.outbox().send(id, request.withRecipientIncarnation(incarnation));
       }
     }
+  }
+
+  private Set<Integer> getElectorateIds() {
+    return context.coldStart().getRequiredIds(ballot, context.getMembership());
   }
 
   @Override
@@ -106,7 +112,10 @@ final class Candidate implements Role {
   private @Nullable Role countVotes() {
     return switch (request.kind()) {
       case PRE_VOTE -> {
-        if (hasVerifiedMajority()) {
+        if (hasVerifiedMajority()
+            && context
+                .possibleVoters()
+                .isSatisfiedBy(ballot, context.getMembership(), getElectorateIds())) {
           yield new Candidate(context, VoteKind.MAJORITY, ballot);
         }
         yield isColdStartDue() ? new Candidate(context, VoteKind.COLD_START, ballot) : null;

@@ -160,7 +160,7 @@ final class Follower implements Role {
       AppendResponse response =
           new AppendResponse(
               state.getTerm(),
-              state.getIncarnation(),
+              state.getPersistedIncarnation(),
               state.isVerified(),
               round,
               receivedIndex,

@@ -2,6 +2,7 @@ package io.revmirror.raft;
 
 import io.revmirror.raft.message.AppendRequest;
 import io.revmirror.raft.message.AppendResponse;
+import io.revmirror.raft.model.Membership;
 
 /**
  * What the leader knows about one follower's current incarnation, and its side of the rejoin rule.
@@ -78,7 +79,7 @@ final class FollowerProgress {
     round = 0;
     coldStartVoter = !responded && leader.hasColdStartVote(id, incarnation);
     responded = true;
-    if (response.verified()) {
+    if (response.verified() || incarnation == Membership.NO_INCARNATION) {
       admissionIndex = Long.MAX_VALUE;
     } else if (coldStartVoter) {
       admissionIndex = leader.getTermStartIndex();

@@ -8,6 +8,7 @@ import io.revmirror.raft.model.LogPosition;
 import io.revmirror.raft.model.LogWrite;
 import io.revmirror.raft.model.Marker;
 import io.revmirror.raft.model.Member;
+import io.revmirror.raft.model.Membership;
 import io.revmirror.raft.model.RecoveredState;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,10 +21,16 @@ import org.jspecify.annotations.Nullable;
  * <p>A node starts verified only if its disk has reached its marker. Otherwise it draws a new
  * incarnation and its first write deletes the marker, so it stays recovering across restarts. Votes
  * and acknowledgements wait for {@link #onPersisted}, so the marker always covers them.
+ *
+ * <p>An incarnation is durable in {@link HardState#lineage} before any log can name it. So a log
+ * that names one outside the lineage was written while the node id ran on another disk.
  */
 final class PersistentState {
+  private static final int MAX_LINEAGE_LENGTH = 64;
+
   private record PendingWrite(long lastIndex, long startNanos) {}
 
+  private final int nodeId;
   private final RaftLog log;
   private long incarnation;
   private final List<PendingWrite> pendingWrites = new ArrayList<>();
@@ -32,17 +39,23 @@ final class PersistentState {
   private boolean verified;
   private boolean markerOutdated = true;
   private long submittedSequence;
+  private long incarnationSequence;
 
-  PersistentState(RecoveredState recovered, RaftLog log, RandomGenerator random) {
+  PersistentState(int nodeId, RecoveredState recovered, RaftLog log, RandomGenerator random) {
+    this.nodeId = nodeId;
     this.log = log;
     hardState = recovered.hardState();
     submittedHardState = hardState;
+    long loggedIncarnation = log.getMembership().getIncarnation(nodeId);
+    if (hardState.lineage().isEmpty() && loggedIncarnation != Membership.NO_INCARNATION) {
+      setIncarnation(loggedIncarnation); // Version 0.2.0 recorded no lineage.
+    }
     Marker marker = recovered.marker();
     if (marker != null && marker.isReachedBy(hardState, log.getLastPosition())) {
       verified = true;
-      incarnation = marker.incarnation();
+      setIncarnation(marker.incarnation());
     } else {
-      incarnation = random.nextLong();
+      setIncarnation(random.nextLong());
       // A disk that is behind its marker is known to have lost data.
       hardState = hardState.withDamaged(hardState.damaged() || marker != null);
     }
@@ -60,6 +73,29 @@ final class PersistentState {
     return incarnation;
   }
 
+  private void setIncarnation(long newIncarnation) {
+    incarnation = newIncarnation;
+    if (isInLineage(newIncarnation)) {
+      return;
+    }
+    List<Long> lineage = new ArrayList<>(hardState.lineage());
+    if (lineage.size() == MAX_LINEAGE_LENGTH) {
+      lineage.remove(log.getMembership().hasIncarnation(nodeId, lineage.getFirst()) ? 1 : 0);
+    }
+    lineage.add(newIncarnation);
+    hardState = hardState.withLineage(lineage);
+    incarnationSequence = getCoveringSequence();
+  }
+
+  boolean isInLineage(long otherIncarnation) {
+    return hardState.lineage().contains(otherIncarnation);
+  }
+
+  /** Returns the incarnation once a leader may name it, or {@link Membership#NO_INCARNATION}. */
+  long getPersistedIncarnation() {
+    return getPersistedSequence() >= incarnationSequence ? incarnation : Membership.NO_INCARNATION;
+  }
+
   boolean isVerified() {
     return verified;
   }
@@ -72,13 +108,13 @@ final class PersistentState {
   }
 
   void advanceTerm(long term) {
-    hardState = new HardState(term, Member.NONE, hardState.damaged());
+    hardState = hardState.withVote(term, Member.NONE);
   }
 
   /** Votes for {@code candidateId} unless another node has this term's vote. */
   boolean tryVote(int candidateId) {
     if (hardState.votedFor() == Member.NONE) {
-      hardState = new HardState(hardState.term(), candidateId, hardState.damaged());
+      hardState = hardState.withVote(hardState.term(), candidateId);
     }
     return hardState.votedFor() == candidateId;
   }
@@ -105,7 +141,13 @@ final class PersistentState {
   void markRecovering(long newIncarnation) {
     markerOutdated |= verified;
     verified = false;
-    incarnation = newIncarnation;
+    setIncarnation(newIncarnation);
+  }
+
+  /** Like {@link #markRecovering}, and records that the disk has lost data. */
+  void markSuperseded(long newIncarnation) {
+    markRecovering(newIncarnation);
+    hardState = hardState.withDamaged(true);
   }
 
   /** Returns the sequence of the write after which the current state is durable. */

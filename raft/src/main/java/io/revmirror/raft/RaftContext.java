@@ -1,6 +1,8 @@
 package io.revmirror.raft;
 
 import io.revmirror.raft.log.RaftLog;
+import io.revmirror.raft.model.DiskState;
+import io.revmirror.raft.model.LogPosition;
 import io.revmirror.raft.model.Membership;
 import io.revmirror.raft.model.RecoveredState;
 import java.util.random.RandomGenerator;
@@ -14,7 +16,8 @@ record RaftContext(
     PersistentState state,
     Outbox outbox,
     LocalReads reads,
-    ColdStartRule coldStart) {
+    ColdStartRule coldStart,
+    PossibleVoterRule possibleVoters) {
 
   static RaftContext create(
       RaftConfig config, RecoveredState recovered, RandomGenerator random, long nowNanos) {
@@ -27,10 +30,11 @@ record RaftContext(
         random,
         timeouts,
         log,
-        new PersistentState(recovered, log, random),
+        new PersistentState(config.nodeId(), recovered, log, random),
         new Outbox(),
         new LocalReads(random.nextLong(), timeouts),
-        new ColdStartRule(config.nodeId()));
+        new ColdStartRule(config.nodeId()),
+        new PossibleVoterRule());
   }
 
   int getNodeId() {
@@ -59,10 +63,30 @@ record RaftContext(
    * what its own host synced, and the node id may have run on another host since.
    */
   void checkIncarnation() {
-    if (state.isVerified()
-        && !getMembership().hasIncarnation(getNodeId(), state.getIncarnation())) {
+    long loggedIncarnation = getMembership().getIncarnation(getNodeId());
+    if (loggedIncarnation != state.getIncarnation()
+        && !checkLineage(log.getLastPosition(), loggedIncarnation)
+        && state.isVerified()) {
       state.markRecovering(random.nextLong());
     }
+  }
+
+  /**
+   * Marks the disk as superseded if a log that ends at {@code lastPosition}, and is at least as
+   * current as this node's, names an incarnation that never ran on this disk.
+   *
+   * @return whether the disk state changed
+   */
+  boolean checkLineage(LogPosition lastPosition, long loggedIncarnation) {
+    boolean isSuperseded =
+        loggedIncarnation != Membership.NO_INCARNATION
+            && state.getDiskState() != DiskState.DAMAGED
+            && !state.isInLineage(loggedIncarnation)
+            && lastPosition.compareTo(log.getLastPosition()) >= 0;
+    if (isSuperseded) {
+      state.markSuperseded(random.nextLong());
+    }
+    return isSuperseded;
   }
 
   /** Ends everything that applies only while the cluster has no leader. */

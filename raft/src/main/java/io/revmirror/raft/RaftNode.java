@@ -6,6 +6,7 @@ import io.revmirror.raft.message.RaftMessage;
 import io.revmirror.raft.message.VoteRequest;
 import io.revmirror.raft.model.EntryType;
 import io.revmirror.raft.model.LogEntry;
+import io.revmirror.raft.model.LogPosition;
 import io.revmirror.raft.model.LogRead;
 import io.revmirror.raft.model.LogWrite;
 import io.revmirror.raft.model.Member;
@@ -55,6 +56,7 @@ public final class RaftNode {
   public void onMessage(int senderId, RaftMessage message) {
     observeTerm(message.term());
     if (message instanceof VoteRequest request) {
+      checkLineage(request.lastPosition(), request.recipientIncarnation());
       VoteRequestHandler.handleRequest(context, role, senderId, request);
     } else if (message.term() == getTerm()) {
       role = role.onMessage(senderId, message);
@@ -62,6 +64,21 @@ public final class RaftNode {
       // Any message with the later term deposes the sender; a refused vote has no other effect.
       context.outbox().send(senderId, VoteRequestHandler.createResponse(context, 0, false));
     }
+  }
+
+  /**
+   * Reports that a peer's log ends at {@code lastPosition} and names {@code loggedIncarnation} for
+   * this node. If that supersedes this disk, the node counts as damaged until it is admitted again.
+   */
+  public void checkLineage(LogPosition lastPosition, long loggedIncarnation) {
+    if (context.checkLineage(lastPosition, loggedIncarnation)) {
+      role = new Follower(context);
+    }
+  }
+
+  /** Reports whether the host of {@code peerId} refused the last connection attempt. */
+  public void setConnectionRefused(int peerId, boolean isRefused) {
+    context.possibleVoters().setConnectionRefused(peerId, isRefused);
   }
 
   private void observeTerm(long term) {
@@ -285,6 +302,14 @@ public final class RaftNode {
   /** Returns the latest membership in the log, committed or not. */
   public Membership getMembership() {
     return context.getMembership();
+  }
+
+  public LogPosition getLastPosition() {
+    return log.getLastPosition();
+  }
+
+  public long getIncarnation() {
+    return context.state().getIncarnation();
   }
 
   /** Returns the index through which storage has reported the current log as synced. */

@@ -7,13 +7,11 @@ import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.rpc.RpcConnection;
+import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.rpc.RpcListener;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.server.consensus.CoreLoop;
 import io.revmirror.server.service.ConnectionAcceptor;
-import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -22,8 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Learns the cluster id for a node whose data directory is empty. It asks the configured peers in
- * rounds, until at least one answers and all that answer agree. If none answers, as when all have
- * been replaced since, it joins the cluster of a node that dials it.
+ * rounds, until a {@link ClusterIdBallot} has a majority.
  */
 final class ClusterIdDiscovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterIdDiscovery.class);
@@ -33,18 +30,11 @@ final class ClusterIdDiscovery {
   private final NodeConfig config;
   private final Environment environment;
   private final CoreLoop coreLoop;
-  private final ConnectionAcceptor acceptor;
   private final Consumer<UUID> onDiscovered;
-  private final SortedMap<Integer, UUID> clusterIdsByPeer = new TreeMap<>();
-  private boolean hasLoggedDisagreement;
+  private String loggedBallot = "";
 
   ClusterIdDiscovery(
-      NodeConfig config,
-      Environment environment,
-      CoreLoop coreLoop,
-      ConnectionAcceptor acceptor,
-      Consumer<UUID> onDiscovered) {
-    this.acceptor = acceptor;
+      NodeConfig config, Environment environment, CoreLoop coreLoop, Consumer<UUID> onDiscovered) {
     this.config = config;
     this.environment = environment;
     this.coreLoop = coreLoop;
@@ -52,18 +42,27 @@ final class ClusterIdDiscovery {
   }
 
   void queryPeers() {
-    clusterIdsByPeer.clear();
+    ClusterIdBallot ballot = new ClusterIdBallot(config.nodeId(), config.members());
     CompletableFuture<?>[] queries =
         config.members().entrySet().stream()
             .filter(peer -> peer.getKey() != config.nodeId())
-            .map(peer -> queryPeer(peer.getKey(), peer.getValue()))
+            .map(peer -> queryPeer(peer.getKey(), peer.getValue(), ballot))
             .toArray(CompletableFuture<?>[]::new);
     DiskTasks.handleResult(
-        CompletableFuture.allOf(queries), coreLoop, _ -> finishRound(), _ -> finishRound());
+        CompletableFuture.allOf(queries),
+        coreLoop,
+        _ -> finishRound(ballot),
+        _ -> finishRound(ballot));
   }
 
-  private CompletableFuture<?> queryPeer(int peerId, Endpoint endpoint) {
-    Hello hello = Hello.forClient(null, "node-" + config.nodeId());
+  private CompletableFuture<?> queryPeer(int peerId, Endpoint endpoint, ClusterIdBallot ballot) {
+    Hello hello =
+        new Hello(
+            Hello.PROTOCOL_VERSION,
+            Hello.Kind.CLIENT,
+            null,
+            config.nodeId(),
+            "node-" + config.nodeId());
     return RpcConnection.connect(
             environment.getNetwork(),
             coreLoop.getUnguardedLoop(),
@@ -71,32 +70,26 @@ final class ClusterIdDiscovery {
             hello,
             HANDSHAKE_TIMEOUT_NANOS,
             RpcListener.NONE)
-        .thenAccept(
-            connection -> {
-              if (connection.getWelcome().nodeId() == peerId) {
-                clusterIdsByPeer.put(peerId, connection.getWelcome().clusterId());
+        .whenComplete(
+            (connection, error) -> {
+              if (error == null) {
+                ballot.addWelcome(peerId, connection.getWelcome());
+                connection.close();
+              } else if (RpcException.from(error).getCode() == ConnectionAcceptor.EMPTY_NODE_CODE) {
+                ballot.addEmptyPeer(peerId);
               }
-              connection.close();
             });
   }
 
-  private void finishRound() {
-    List<UUID> clusterIds = clusterIdsByPeer.values().stream().distinct().toList();
-    if (clusterIds.size() == 1) {
-      onDiscovered.accept(clusterIds.getFirst());
+  private void finishRound(ClusterIdBallot ballot) {
+    UUID clusterId = ballot.findClusterId();
+    if (clusterId != null) {
+      onDiscovered.accept(clusterId);
       return;
     }
-    UUID callerClusterId = acceptor.findCallerClusterId();
-    if (clusterIds.isEmpty() && callerClusterId != null) {
-      LOGGER.info(
-          "No configured peer answers; joining cluster {}, which dialed this node",
-          callerClusterId);
-      onDiscovered.accept(callerClusterId);
-      return;
-    }
-    if (clusterIds.size() > 1 && !hasLoggedDisagreement) {
-      hasLoggedDisagreement = true;
-      LOGGER.warn("The configured peers belong to different clusters: {}", clusterIdsByPeer);
+    if (!loggedBallot.equals(ballot.toString())) {
+      loggedBallot = ballot.toString();
+      LOGGER.info("Node {} finds no majority for a cluster id: {}", config.nodeId(), ballot);
     }
     coreLoop.schedule(RETRY_DELAY_NANOS, this::queryPeers);
   }

@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of one store node.
@@ -19,6 +21,8 @@ import java.util.TreeMap;
  *     these voters. Later the log decides who is a member, but an endpoint given here overrides the
  *     one in the log, and a cold start waits for every node listed here that was not removed.
  * @param clientLoopCount the number of threads that serve client connections
+ * @param clusterId the only cluster that the node may belong to, or null to take it from the data
+ *     directory or, if that is empty, from the other {@code members}
  */
 public record NodeConfig(
     int nodeId,
@@ -27,7 +31,8 @@ public record NodeConfig(
     StorageConfig storage,
     CommitConfig commit,
     RaftConfig raft,
-    int clientLoopCount) {
+    int clientLoopCount,
+    @Nullable UUID clusterId) {
   private static final int MAX_DEFAULT_CLIENT_LOOP_COUNT = 4;
 
   public NodeConfig {
@@ -58,28 +63,38 @@ public record NodeConfig(
         CommitConfig.DEFAULT,
         RaftConfig.createDefault(nodeId, List.copyOf(sortedMembers.keySet())),
         Math.clamp(
-            Runtime.getRuntime().availableProcessors() / 2, 1, MAX_DEFAULT_CLIENT_LOOP_COUNT));
+            Runtime.getRuntime().availableProcessors() / 2, 1, MAX_DEFAULT_CLIENT_LOOP_COUNT),
+        null);
   }
 
   public NodeConfig withListenEndpoint(Endpoint endpoint) {
-    return new NodeConfig(nodeId, endpoint, members, storage, commit, raft, clientLoopCount);
+    return new NodeConfig(
+        nodeId, endpoint, members, storage, commit, raft, clientLoopCount, clusterId);
   }
 
   public NodeConfig withStorage(StorageConfig config) {
-    return new NodeConfig(nodeId, listenEndpoint, members, config, commit, raft, clientLoopCount);
+    return new NodeConfig(
+        nodeId, listenEndpoint, members, config, commit, raft, clientLoopCount, clusterId);
   }
 
   public NodeConfig withCommit(CommitConfig config) {
-    return new NodeConfig(nodeId, listenEndpoint, members, storage, config, raft, clientLoopCount);
+    return new NodeConfig(
+        nodeId, listenEndpoint, members, storage, config, raft, clientLoopCount, clusterId);
   }
 
   public NodeConfig withRaft(RaftConfig config) {
     return new NodeConfig(
-        nodeId, listenEndpoint, members, storage, commit, config, clientLoopCount);
+        nodeId, listenEndpoint, members, storage, commit, config, clientLoopCount, clusterId);
   }
 
   public NodeConfig withClientLoopCount(int loopCount) {
-    return new NodeConfig(nodeId, listenEndpoint, members, storage, commit, raft, loopCount);
+    return new NodeConfig(
+        nodeId, listenEndpoint, members, storage, commit, raft, loopCount, clusterId);
+  }
+
+  public NodeConfig withClusterId(@Nullable UUID id) {
+    return new NodeConfig(
+        nodeId, listenEndpoint, members, storage, commit, raft, clientLoopCount, id);
   }
 
   private static Endpoint getMemberEndpoint(Map<Integer, Endpoint> members, int nodeId) {

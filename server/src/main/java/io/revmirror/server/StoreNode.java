@@ -114,7 +114,7 @@ public final class StoreNode implements AutoCloseable {
    * Starts a node. The caller closes {@code environment} after the node has terminated.
    *
    * @throws IOException if the port or the data directory is in use, or the directory belongs to
-   *     another node
+   *     another node or cluster
    */
   public static StoreNode start(NodeConfig config, Environment environment) throws IOException {
     StoreNode node = new StoreNode(config, environment);
@@ -193,15 +193,17 @@ public final class StoreNode implements AutoCloseable {
             .getNetwork()
             .listen(config.listenEndpoint(), clientLoops, _ -> acceptor.createHandler());
     NodeIdentity identity = NodeStorage.readIdentity(config.storage(), environment.getDisk());
-    if (identity != null) {
-      openStorage(identity.clusterId());
+    UUID clusterId =
+        config.clusterId() == null && identity != null ? identity.clusterId() : config.clusterId();
+    if (clusterId != null) {
+      openStorage(clusterId);
       return;
     }
     acceptor.setStartupPhase(
-        "has an empty data directory and is asking its peers for the cluster id; a new cluster must be created with `revmirror format`");
+        "has an empty data directory and waits until most other nodes in `members` report one cluster id; start them or set `cluster-id`. A new cluster must be created with `revmirror format`",
+        false);
     coreLoop.execute(
-        new ClusterIdDiscovery(config, environment, coreLoop, acceptor, this::joinCluster)
-            ::queryPeers);
+        new ClusterIdDiscovery(config, environment, coreLoop, this::joinCluster)::queryPeers);
   }
 
   private void joinCluster(UUID clusterId) {
@@ -213,7 +215,7 @@ public final class StoreNode implements AutoCloseable {
   }
 
   private void openStorage(UUID clusterId) throws IOException {
-    acceptor.setStartupPhase("is loading its data directory");
+    acceptor.setStartupPhase("is loading its data directory", true);
     NodeContext context = new NodeContext(config, clusterId, environment, coreLoop);
     StorageEvents events = new StorageEvents(coreLoop);
     CompletableFuture<NodeStorage.Opened> opening =

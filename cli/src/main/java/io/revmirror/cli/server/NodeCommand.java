@@ -21,7 +21,7 @@ import picocli.CommandLine.Spec;
 /** A command that takes the configuration of one node from its options and a configuration file. */
 public abstract class NodeCommand extends Subcommand {
   private static final List<String> COMMAND_LINE_ONLY_KEYS =
-      List.of("config", "help", "json", "endpoints", "cluster-id");
+      List.of("config", "help", "json", "endpoints");
 
   @Spec CommandSpec commandSpec;
 
@@ -117,6 +117,11 @@ public abstract class NodeCommand extends Subcommand {
     commandSpec.defaultValueProvider(this::findDefaultValue);
   }
 
+  /** Returns false for a command that creates a cluster, which must not reuse the file's id. */
+  protected boolean readsClusterIdFromFile() {
+    return false;
+  }
+
   protected final NodeConfig createNodeConfig() {
     NodeConfig config = NodeConfig.createDefault(nodeId, parseMembers(), dataDirectory);
     if (listenEndpoint != null) {
@@ -165,7 +170,9 @@ public abstract class NodeCommand extends Subcommand {
   }
 
   private @Nullable String findDefaultValue(ArgSpec argument) {
-    if (configFile == null || !(argument instanceof OptionSpec option)) {
+    if (configFile == null
+        || !(argument instanceof OptionSpec option)
+        || (getKey(option).equals("cluster-id") && !readsClusterIdFromFile())) {
       return null;
     }
     return option.type() == Path.class

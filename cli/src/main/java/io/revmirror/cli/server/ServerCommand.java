@@ -14,19 +14,32 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** Runs a node until it fails or the process is told to terminate. */
 @Command(name = "server", description = "Run one store node in the foreground.")
 public final class ServerCommand extends NodeCommand {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServerCommand.class);
 
+  @Option(
+      names = "--cluster-id",
+      paramLabel = "UUID",
+      description = "The cluster that an empty node joins. Default: that of most other --members.")
+  @Nullable UUID clusterId;
+
+  @Override
+  protected boolean readsClusterIdFromFile() {
+    return true;
+  }
+
   @Override
   protected void run() throws IOException {
-    NodeConfig config = createNodeConfig();
+    NodeConfig config = createNodeConfig().withClusterId(clusterId);
     requireMemoryBacked(config.storage().markerDirectory());
     TlsConfig tlsConfig = getTlsConfig();
     try (Environment environment = SystemEnvironment.create(tlsConfig);

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A follower's cumulative progress in {@code term}.
  *
+ * @param incarnation {@code Membership.NO_INCARNATION} until the sender has persisted its own
  * @param verified false if the sender is recovering and must not count toward any quorum
  * @param round the greatest {@link AppendRequest#round} received
  * @param receivedIndex the index up to which the sender's log is known to match the leader's

@@ -37,6 +37,9 @@ public record Membership(
   /** The membership known to a node with an empty disk. */
   public static final Membership EMPTY = of(List.of()).withUpgraded(false);
 
+  /** Stands for the incarnation of a node that no leader has started to admit. */
+  public static final long NO_INCARNATION = 0;
+
   private static final byte FORMAT_VERSION = 3;
   private static final byte FORMAT_VERSION_BEFORE_UPGRADE = 2;
   private static final byte FORMAT_VERSION_WITHOUT_INCARNATIONS = 1;
@@ -75,6 +78,14 @@ public record Membership(
   public boolean hasIncarnation(int id, long incarnation) {
     Long recorded = incarnationsById.get(id);
     return recorded != null && recorded == incarnation;
+  }
+
+  public long getIncarnation(int id) {
+    return incarnationsById.getOrDefault(id, NO_INCARNATION);
+  }
+
+  public long countVoters(IntPredicate predicate) {
+    return members.stream().filter(member -> member.voter() && predicate.test(member.id())).count();
   }
 
   public boolean hasVoters() {

@@ -9,9 +9,11 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.cluster.PeerState;
 import io.revmirror.protocol.cluster.Welcome;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.runtime.ConnectionHandler;
+import java.net.ConnectException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,11 +25,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeerConnection implements ConnectionHandler {
   private static final long HEARTBEAT_TICKS = MILLISECONDS.toNanos(250) / RaftDriver.TICK_NANOS;
+  private static final long ACTIVITY_TIMEOUT_TICKS = 3 * HEARTBEAT_TICKS;
   private static final long SILENCE_TIMEOUT_TICKS = SECONDS.toNanos(3) / RaftDriver.TICK_NANOS;
 
   /** Receives the events of all peer connections. */
   interface Listener {
     void onAccepted(PeerConnection connection);
+
+    /** Returns whether the process that sent {@code firstState} may act as its node id. */
+    boolean tryEstablish(PeerConnection connection, PeerState firstState);
 
     void onMessage(int peerId, Message message);
 
@@ -39,16 +45,19 @@ final class PeerConnection implements ConnectionHandler {
   private final int peerId;
   private final Listener listener;
   private @Nullable Connection connection;
+  private boolean isWelcomed;
   private boolean isEstablished;
+  private long processId;
   private boolean isVersionRefused;
+  private boolean isConnectionRefused;
   private long ageTicks;
   private long silentTicks;
   private String closeCause = "the handshake did not complete";
 
-  private PeerConnection(int peerId, Listener listener, boolean isEstablished) {
+  private PeerConnection(int peerId, Listener listener, boolean isWelcomed) {
     this.peerId = peerId;
     this.listener = listener;
-    this.isEstablished = isEstablished;
+    this.isWelcomed = isWelcomed;
   }
 
   static PeerConnection dial(
@@ -81,9 +90,23 @@ final class PeerConnection implements ConnectionHandler {
     return peerId;
   }
 
-  /** Returns whether the handshake succeeded. It stays true after the connection has closed. */
+  /** Returns whether the first {@link PeerState} was accepted. It stays true after a close. */
   boolean isEstablished() {
     return isEstablished;
+  }
+
+  /** Returns whether the connection is established with a process other than {@code otherId}. */
+  boolean hasOtherProcess(long otherId) {
+    return isEstablished && processId != otherId;
+  }
+
+  boolean isActive() {
+    return silentTicks < ACTIVITY_TIMEOUT_TICKS;
+  }
+
+  /** Returns whether the peer's host answered that nothing listens on the port. */
+  boolean isConnectionRefused() {
+    return isConnectionRefused;
   }
 
   boolean usesPreviousVersion() {
@@ -92,6 +115,11 @@ final class PeerConnection implements ConnectionHandler {
 
   boolean isVersionRefused() {
     return isVersionRefused;
+  }
+
+  /** Returns whether both sides accepted the connection: it has outlived a heartbeat interval. */
+  boolean wasStable() {
+    return ageTicks >= HEARTBEAT_TICKS;
   }
 
   String getCloseCause() {
@@ -116,7 +144,7 @@ final class PeerConnection implements ConnectionHandler {
 
   @Override
   public void onOpen(Connection opened) {
-    if (isEstablished) {
+    if (isWelcomed) {
       connection = opened;
       listener.sendHeartbeat(this);
       listener.onAccepted(this);
@@ -128,8 +156,14 @@ final class PeerConnection implements ConnectionHandler {
     silentTicks = 0;
     if (isEstablished) {
       listener.onMessage(peerId, message);
-    } else if (message instanceof Welcome welcome && welcome.nodeId() == peerId) {
+    } else if (isWelcomed
+        && message instanceof PeerState state
+        && listener.tryEstablish(this, state)) {
       isEstablished = true;
+      processId = state.processId();
+      listener.onMessage(peerId, state);
+    } else if (message instanceof Welcome welcome && welcome.nodeId() == peerId) {
+      isWelcomed = true;
       listener.sendHeartbeat(this);
     } else {
       isVersionRefused =
@@ -137,6 +171,7 @@ final class PeerConnection implements ConnectionHandler {
       closeCause =
           switch (message) {
             case Welcome welcome -> "that endpoint belongs to node " + welcome.nodeId();
+            case PeerState _ -> "another process is connected as that node";
             case Failure failure -> failure.code() + ": " + failure.message();
             default -> closeCause;
           };
@@ -149,6 +184,8 @@ final class PeerConnection implements ConnectionHandler {
     if (cause != null) {
       closeCause = String.valueOf(cause.getMessage());
     }
+    // The silence timeout precedes the connect timeout, which is a ConnectException too.
+    isConnectionRefused = cause instanceof ConnectException;
     listener.onClosed(this);
   }
 }

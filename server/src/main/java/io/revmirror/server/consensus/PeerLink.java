@@ -1,6 +1,8 @@
 package io.revmirror.server.consensus;
 
 import io.revmirror.protocol.Endpoint;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +13,9 @@ import org.slf4j.LoggerFactory;
  * The connections to one peer. Both sides dial, because either may not know the other's endpoint.
  * Both prefer the connection that the lower id dialed, so that replies carry the TCP
  * acknowledgements.
+ *
+ * <p>All established connections lead to one process. Otherwise a former host that runs beside the
+ * current one would take the link from it at each dial.
  */
 final class PeerLink {
   private static final int MIN_REDIAL_TICKS = 2;
@@ -20,10 +25,16 @@ final class PeerLink {
   private final NodeContext context;
   private final int peerId;
   private final PeerConnection.Listener listener;
+
+  /** Accepted connections whose first {@code PeerState} has not arrived. */
+  private final List<PeerConnection> pendingConnections = new ArrayList<>();
+
   private @Nullable Endpoint endpoint;
   private @Nullable PeerConnection dialed;
   private @Nullable PeerConnection accepted;
   private boolean dialsPreviousVersion;
+  private boolean isConnectionRefused;
+  private long rejectedProcessId;
   private int backoffTicks;
   private int ticksUntilDial;
   private String loggedDialFailure = "";
@@ -43,11 +54,46 @@ final class PeerLink {
     this.endpoint = endpoint;
   }
 
-  void setAccepted(PeerConnection connection) {
-    if (accepted != null) {
-      accepted.close();
+  void addPendingConnection(PeerConnection connection) {
+    pendingConnections.add(connection);
+  }
+
+  /**
+   * Lets the process {@code processId} use {@code connection}, unless another process is active on
+   * this link. One that {@code hasLoggedIncarnation} replaces even an active one.
+   */
+  boolean tryEstablish(PeerConnection connection, long processId, boolean hasLoggedIncarnation) {
+    List<PeerConnection> conflicts =
+        getConnections().filter(other -> other.hasOtherProcess(processId)).toList();
+    if (!hasLoggedIncarnation && conflicts.stream().anyMatch(PeerConnection::isActive)) {
+      if (rejectedProcessId != processId) {
+        rejectedProcessId = processId;
+        LOGGER.warn(
+            "Node {} ignores a second process with node id {} while the first is connected",
+            context.getNodeId(),
+            peerId);
+      }
+      return false;
     }
-    accepted = connection;
+    conflicts.forEach(PeerConnection::close);
+    if (pendingConnections.remove(connection)) {
+      if (accepted != null) {
+        accepted.close();
+      }
+      accepted = connection;
+    }
+    isConnectionRefused = false;
+    return true;
+  }
+
+  /** Returns whether the peer is not connected, and its host refused the last dial. */
+  boolean isConnectionRefused() {
+    return isConnectionRefused && accepted == null;
+  }
+
+  private Stream<PeerConnection> getConnections() {
+    return Stream.concat(
+        Stream.of(dialed, accepted).filter(Objects::nonNull), pendingConnections.stream());
   }
 
   /** Returns the connection to send on, or null if none is established. */
@@ -58,16 +104,16 @@ final class PeerLink {
 
   /** Returns whether {@code connection} was the last established one. */
   boolean removeConnection(PeerConnection connection) {
+    pendingConnections.remove(connection);
     if (connection.equals(accepted)) {
       accepted = null;
     } else if (connection.equals(dialed)) {
       dialed = null;
       dialsPreviousVersion = connection.isVersionRefused() && !connection.usesPreviousVersion();
+      isConnectionRefused = connection.isConnectionRefused();
       backoffTicks =
           Math.clamp(
-              connection.isEstablished() ? 0 : 2L * backoffTicks,
-              MIN_REDIAL_TICKS,
-              MAX_REDIAL_TICKS);
+              connection.wasStable() ? 0 : 2L * backoffTicks, MIN_REDIAL_TICKS, MAX_REDIAL_TICKS);
       ticksUntilDial = backoffTicks;
       logDialFailure(connection.isEstablished() ? "" : connection.getCloseCause());
     }
@@ -85,7 +131,10 @@ final class PeerLink {
   }
 
   void tick(boolean isClusterUpgraded) {
-    if (accepted != null) {
+    pendingConnections.forEach(PeerConnection::tick);
+    if (accepted != null && accepted.usesPreviousVersion() && isClusterUpgraded) {
+      accepted.close();
+    } else if (accepted != null) {
       accepted.tick();
     }
     // The peer may have been upgraded between its refusal and the next dial.
@@ -103,7 +152,7 @@ final class PeerLink {
   }
 
   void close() {
-    Stream.of(dialed, accepted).filter(Objects::nonNull).forEach(PeerConnection::close);
+    getConnections().forEach(PeerConnection::close);
   }
 
   private void logDialFailure(String failure) {

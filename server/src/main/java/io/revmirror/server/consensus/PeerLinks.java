@@ -13,6 +13,7 @@ import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.raft.message.OutboundMessage;
 import io.revmirror.raft.message.RaftMessage;
+import io.revmirror.raft.model.LogPosition;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,8 @@ final class PeerLinks implements PeerConnection.Listener {
   private final RaftNode raft;
   private final DigestMonitor digestMonitor;
   private final Runnable drainScheduler;
+  private final long processId;
+  private final Endpoint ownEndpoint;
   private final SortedMap<Integer, List<Integer>> configuredIdsByNode = new TreeMap<>();
   private final Map<Integer, Endpoint> announcedEndpoints = new HashMap<>();
   private final SortedMap<Integer, PeerLink> links = new TreeMap<>();
@@ -38,6 +41,8 @@ final class PeerLinks implements PeerConnection.Listener {
     this.raft = raft;
     this.digestMonitor = digestMonitor;
     this.drainScheduler = drainScheduler;
+    processId = context.environment().getRandom().nextLong();
+    ownEndpoint = requireNonNull(context.config().members().get(context.getNodeId()));
     configuredIdsByNode.put(context.getNodeId(), context.config().raft().configuredIds());
     updateMembers(List.of(), List.of());
   }
@@ -89,9 +94,13 @@ final class PeerLinks implements PeerConnection.Listener {
       PeerLink link = links.get(outbound.recipientId());
       PeerConnection connection = link == null ? null : link.selectConnection();
       if (connection != null) {
+        RaftMessage message =
+            connection.usesPreviousVersion()
+                ? RaftMessageCodec.convertToPreviousVersion(outbound.message())
+                : outbound.message();
         connection.sendMessage(
             payloadsByMessage.computeIfAbsent(
-                outbound.message(), message -> new RaftPayload(RaftMessageCodec.encode(message))));
+                message, _ -> new RaftPayload(RaftMessageCodec.encode(message))));
       }
     }
   }
@@ -108,7 +117,18 @@ final class PeerLinks implements PeerConnection.Listener {
 
   @Override
   public void onAccepted(PeerConnection connection) {
-    getOrCreateLink(connection.getPeerId()).setAccepted(connection);
+    getOrCreateLink(connection.getPeerId()).addPendingConnection(connection);
+  }
+
+  @Override
+  public boolean tryEstablish(PeerConnection connection, PeerState firstState) {
+    int peerId = connection.getPeerId();
+    raft.setConnectionRefused(peerId, false);
+    return getOrCreateLink(peerId)
+        .tryEstablish(
+            connection,
+            firstState.processId(),
+            raft.getMembership().hasIncarnation(peerId, firstState.incarnation()));
   }
 
   @Override
@@ -123,6 +143,11 @@ final class PeerLinks implements PeerConnection.Listener {
       case PeerState state -> {
         configuredIdsByNode.put(peerId, state.configuredIds());
         announcedEndpoints.put(peerId, state.endpoint());
+        LogPosition lastPosition = new LogPosition(state.lastIndex(), state.lastTerm());
+        context
+            .coreLoop()
+            .runGuarded(() -> raft.checkLineage(lastPosition, state.recipientIncarnation()));
+        drainScheduler.run();
       }
       case PeerHeartbeat heartbeat -> digestMonitor.onHeartbeat(peerId, heartbeat);
       default ->
@@ -134,7 +159,15 @@ final class PeerLinks implements PeerConnection.Listener {
   @Override
   public void onClosed(PeerConnection connection) {
     PeerLink link = links.get(connection.getPeerId());
-    if (link != null && link.removeConnection(connection)) {
+    if (link == null) {
+      return;
+    }
+    boolean isDisconnected = link.removeConnection(connection);
+    // A former host cannot bind the endpoint that its node id has in the current configuration.
+    raft.setConnectionRefused(
+        connection.getPeerId(),
+        link.isConnectionRefused() && context.config().listenEndpoint().equals(ownEndpoint));
+    if (isDisconnected) {
       context.coreLoop().runGuarded(() -> raft.onPeerDisconnected(connection.getPeerId()));
       drainScheduler.run();
     }
@@ -142,8 +175,16 @@ final class PeerLinks implements PeerConnection.Listener {
 
   @Override
   public void sendHeartbeat(PeerConnection connection) {
-    Endpoint ownEndpoint = requireNonNull(context.config().members().get(context.getNodeId()));
-    connection.sendMessage(new PeerState(context.config().raft().configuredIds(), ownEndpoint));
+    LogPosition lastPosition = raft.getLastPosition();
+    connection.sendMessage(
+        new PeerState(
+            context.config().raft().configuredIds(),
+            ownEndpoint,
+            processId,
+            raft.getIncarnation(),
+            raft.getMembership().getIncarnation(connection.getPeerId()),
+            lastPosition.index(),
+            lastPosition.term()));
     connection.sendMessage(digestMonitor.createHeartbeat());
   }
 

@@ -17,6 +17,7 @@ import io.revmirror.raft.model.DiskState;
 import io.revmirror.raft.model.EntryType;
 import io.revmirror.raft.model.LogEntry;
 import io.revmirror.raft.model.LogPosition;
+import io.revmirror.raft.model.Membership;
 
 /**
  * The wire encoding of Raft messages: a type, the term, then the other fields in declaration order.
@@ -34,7 +35,8 @@ final class RaftMessageCodec {
     READ_INDEX_RESPONSE,
     TIMEOUT_NOW,
     RESIGNATION,
-    SYNC_NOTICE
+    SYNC_NOTICE,
+    VOTE_REQUEST_WITH_INCARNATION
   }
 
   private RaftMessageCodec() {}
@@ -44,12 +46,7 @@ final class RaftMessageCodec {
         switch (message) {
           case AppendRequest request -> writeAppendRequest(request);
           case AppendResponse response -> writeAppendResponse(response);
-          case VoteRequest request ->
-              writePosition(
-                  beginMessage(Type.VOTE_REQUEST, message)
-                      .writeEnum(request.kind())
-                      .writeLong(request.nonce()),
-                  request.lastPosition());
+          case VoteRequest request -> writeVoteRequest(request);
           case VoteResponse response ->
               beginMessage(Type.VOTE_RESPONSE, message)
                   .writeLong(response.nonce())
@@ -76,6 +73,13 @@ final class RaftMessageCodec {
     return writer.toByteArray();
   }
 
+  /** Returns {@code message} without the fields that the previous protocol version lacks. */
+  static RaftMessage convertToPreviousVersion(RaftMessage message) {
+    return message instanceof VoteRequest request
+        ? request.withRecipientIncarnation(Membership.NO_INCARNATION)
+        : message;
+  }
+
   /** Reverses {@link #encode}, or throws a {@code MalformedDataException}. */
   static RaftMessage decode(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
@@ -85,12 +89,9 @@ final class RaftMessageCodec {
         switch (type) {
           case APPEND_REQUEST -> readAppendRequest(term, reader);
           case APPEND_RESPONSE -> readAppendResponse(term, reader);
-          case VOTE_REQUEST ->
-              new VoteRequest(
-                  term,
-                  reader.readEnum(VoteKind.values()),
-                  reader.readLong(),
-                  readPosition(reader));
+          case VOTE_REQUEST -> readVoteRequest(term, reader);
+          case VOTE_REQUEST_WITH_INCARNATION ->
+              readVoteRequest(term, reader).withRecipientIncarnation(reader.readLong());
           case VOTE_RESPONSE ->
               new VoteResponse(
                   term,
@@ -177,6 +178,21 @@ final class RaftMessageCodec {
         reader.readBoolean()
             ? new AppendResponse.Rejection(reader.readVarLong(), readPosition(reader))
             : null);
+  }
+
+  private static ByteWriter writeVoteRequest(VoteRequest request) {
+    boolean hasIncarnation = request.recipientIncarnation() != Membership.NO_INCARNATION;
+    ByteWriter writer =
+        beginMessage(
+            hasIncarnation ? Type.VOTE_REQUEST_WITH_INCARNATION : Type.VOTE_REQUEST, request);
+    writePosition(
+        writer.writeEnum(request.kind()).writeLong(request.nonce()), request.lastPosition());
+    return hasIncarnation ? writer.writeLong(request.recipientIncarnation()) : writer;
+  }
+
+  private static VoteRequest readVoteRequest(long term, ByteReader reader) {
+    return new VoteRequest(
+        term, reader.readEnum(VoteKind.values()), reader.readLong(), readPosition(reader));
   }
 
   private static void writeEntry(LogEntry entry, ByteWriter writer) {

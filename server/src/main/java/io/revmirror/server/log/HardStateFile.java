@@ -5,6 +5,7 @@ import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.raft.model.HardState;
 import io.revmirror.server.disk.DataDirectory;
 import java.io.IOException;
+import java.util.List;
 
 /** Reads and atomically replaces a node's term and vote. */
 public final class HardStateFile {
@@ -15,7 +16,11 @@ public final class HardStateFile {
     ByteReader reader = directory.readState(DataDirectory.HARD_STATE_FILE);
     return reader == null
         ? HardState.LOST
-        : new HardState(reader.readLong(), reader.readInt(), reader.readBoolean());
+        : new HardState(
+            reader.readLong(),
+            reader.readInt(),
+            reader.readBoolean(),
+            reader.hasRemaining() ? reader.readList(ByteReader::readLong) : List.of());
   }
 
   static void writeHardState(DataDirectory directory, HardState state) throws IOException {
@@ -24,6 +29,7 @@ public final class HardStateFile {
         new ByteWriter()
             .writeLong(state.term())
             .writeInt(state.votedFor())
-            .writeBoolean(state.damaged()));
+            .writeBoolean(state.damaged())
+            .writeList(state.lineage(), (incarnation, output) -> output.writeLong(incarnation)));
   }
 }

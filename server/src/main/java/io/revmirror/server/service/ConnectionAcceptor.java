@@ -9,19 +9,21 @@ import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.runtime.ConnectionHandler;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Checks the {@link Hello} of each accepted connection, then treats it as a client or a peer. */
 public final class ConnectionAcceptor {
+  /** The code with which a node that has no cluster id yet refuses other nodes. */
+  public static final ErrorCode EMPTY_NODE_CODE = ErrorCode.PRECONDITION_FAILED;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionAcceptor.class);
 
   private final int nodeId;
   private volatile String startupPhase = "is starting";
   private volatile @Nullable StoreService service;
-  private volatile @Nullable UUID callerClusterId;
+  private volatile boolean isEmpty;
 
   public ConnectionAcceptor(int nodeId) {
     this.nodeId = nodeId;
@@ -35,14 +37,10 @@ public final class ConnectionAcceptor {
    * Sets the cause, following "node N", with which connections are refused until {@link
    * #startServing}.
    */
-  public void setStartupPhase(String phase) {
+  public void setStartupPhase(String phase, boolean hasClusterId) {
+    isEmpty = !hasClusterId;
     startupPhase = phase;
     LOGGER.info("Node {} {}", nodeId, phase);
-  }
-
-  /** Returns the cluster of the last node that dialed this one during its start, or null. */
-  public @Nullable UUID findCallerClusterId() {
-    return callerClusterId;
   }
 
   public void startServing(StoreService startedService) {
@@ -126,10 +124,9 @@ public final class ConnectionAcceptor {
       }
       StoreService store = service;
       if (store == null) {
-        if (hello.kind() == Hello.Kind.PEER && connection.getIdentity().hasRole(Role.NODE)) {
-          callerClusterId = hello.clusterId();
-        }
-        return new Failure(ErrorCode.NOT_READY, "node " + nodeId + " " + startupPhase);
+        return new Failure(
+            isEmpty && hello.nodeId() != 0 ? EMPTY_NODE_CODE : ErrorCode.NOT_READY,
+            "node " + nodeId + " " + startupPhase);
       }
       Failure refusal = findRefusal(store, hello, connection.getIdentity());
       if (refusal != null) {
