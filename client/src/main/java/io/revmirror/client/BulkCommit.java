@@ -1,44 +1,56 @@
 package io.revmirror.client;
 
 import io.revmirror.client.internal.Futures;
-import io.revmirror.protocol.ErrorCode;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Consecutive writes of a {@link BulkWriter}. If the store rejects them, they are committed as two
- * halves in order, which gets past the commit size limit and isolates an invalid row. If it is
- * overloaded, they are sent again with exponential back-off.
+ * Consecutive writes of a {@link BulkWriter}. If the store rejects them or they keep conflicting,
+ * they are committed as two halves in order, which gets past the commit size limit and isolates an
+ * invalid or hot row.
+ *
+ * <p>Safety: each attempt conflicts if one of its keys changed after a revision that had committed
+ * before it was sent. Only a running writer retries, so an abandoned attempt that arrives late
+ * never overwrites what a resumed job, or anyone else, wrote in between.
  */
 final class BulkCommit {
   /** Stands for the per-row work of the store, so that commits of tiny rows stay short too. */
   private static final int MIN_ROW_BYTES = 210;
 
-  private static final long MIN_BACKOFF_MILLIS = 10;
-  private static final long MAX_BACKOFF_MILLIS = 1000;
-  private static final long MAX_TOTAL_BACKOFF_MILLIS = 60_000;
+  private static final int MAX_ATTEMPTS_BEFORE_SPLIT = 3;
 
   /** A put or, without a value, a delete. */
   private record RowWrite(byte[] key, byte @Nullable [] value) {}
 
   private final Client client;
+  private final AtomicLong jobRevision;
   private final List<RowWrite> writes = new ArrayList<>();
   private CompletableFuture<?> completion = new CompletableFuture<>();
   private long byteCount;
 
   // Written by one stage of the completion at a time, and read after it.
   private int savedCount;
-  private long revision;
-  private long totalBackoffMillis;
 
-  BulkCommit(Client client) {
+  /** {@code jobRevision} is the highest revision at which a commit of the job was saved, or 0. */
+  BulkCommit(Client client, AtomicLong jobRevision) {
     this.client = client;
+    this.jobRevision = jobRevision;
+  }
+
+  boolean containsPut(byte[] key) {
+    for (RowWrite write : writes) {
+      if (write.value() != null && Arrays.equals(write.key(), key)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void addWrite(byte[] key, byte @Nullable [] value) {
@@ -76,32 +88,20 @@ final class BulkCommit {
     return savedCount;
   }
 
-  long getRevision() {
-    return revision;
-  }
-
   private CompletableFuture<@Nullable Void> commitWrites(List<RowWrite> part) {
-    return client
-        .transactAsync(transaction -> applyWrites(part, transaction))
+    return OverloadBackoff.runOperation(() -> startTransaction(part))
         .thenAccept(
             result -> {
               savedCount += result.value();
-              revision = result.revision();
+              jobRevision.accumulateAndGet(result.revision(), Math::max);
             })
-        .exceptionallyCompose(failure -> retryWrites(part, failure));
+        .exceptionallyCompose(failure -> commitHalves(part, failure));
   }
 
-  private CompletableFuture<@Nullable Void> retryWrites(List<RowWrite> part, Throwable failure) {
+  private CompletableFuture<@Nullable Void> commitHalves(List<RowWrite> part, Throwable failure) {
     Throwable cause = Futures.unwrapFailure(failure);
-    if (cause instanceof UnavailableException refusal
-        && refusal.getCode() == ErrorCode.OVERLOADED
-        && totalBackoffMillis < MAX_TOTAL_BACKOFF_MILLIS) {
-      long delayMillis = Math.clamp(totalBackoffMillis, MIN_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS);
-      totalBackoffMillis += delayMillis;
-      Executor delayed = CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS);
-      return CompletableFuture.completedFuture(part).thenComposeAsync(this::commitWrites, delayed);
-    }
-    if (part.size() == 1 || !(cause instanceof RejectedException)) {
+    if (part.size() == 1
+        || !(cause instanceof RejectedException || cause instanceof ConflictException)) {
       return CompletableFuture.failedFuture(failure);
     }
     int middle = part.size() / 2;
@@ -109,7 +109,18 @@ final class BulkCommit {
         .thenCompose(_ -> commitWrites(part.subList(middle, part.size())));
   }
 
-  private static int applyWrites(List<RowWrite> part, Transaction transaction) {
+  private CompletableFuture<CommitResult<Integer>> startTransaction(List<RowWrite> part) {
+    AtomicInteger attemptCount = new AtomicInteger();
+    return client.transactAsync(
+        transaction ->
+            applyWrites(part, (DefaultTransaction) transaction, attemptCount.incrementAndGet()));
+  }
+
+  private int applyWrites(List<RowWrite> part, DefaultTransaction transaction, int attemptNumber) {
+    if (attemptNumber > MAX_ATTEMPTS_BEFORE_SPLIT && part.size() > 1) {
+      throw new ConflictException(
+          part.size() + " writes did not commit in " + MAX_ATTEMPTS_BEFORE_SPLIT + " attempts");
+    }
     for (RowWrite write : part) {
       if (write.value() == null) {
         transaction.delete(write.key());
@@ -117,6 +128,9 @@ final class BulkCommit {
         transaction.put(write.key(), write.value());
       }
     }
+    // The job's own revision saves a store client the round trip that opens a view.
+    long knownRevision = attemptNumber == 1 ? jobRevision.get() : 0;
+    transaction.validateWrittenKeys(knownRevision > 0 ? knownRevision : transaction.getRevision());
     return part.size();
   }
 }

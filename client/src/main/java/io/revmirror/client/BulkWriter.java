@@ -1,10 +1,14 @@
 package io.revmirror.client;
 
+import io.revmirror.engine.model.TransactionId;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +17,10 @@ import org.jspecify.annotations.Nullable;
  * used by one thread at a time.
  *
  * <p>A failure is thrown by a later call and by every call after it. Writes from {@link
- * #getSavedCount()} on may or may not have been saved; repeat them to resume the job.
+ * #getSavedCount()} on may or may not have been saved; repeat them to resume the job. That is safe
+ * at once, also after a crash: a commit that arrives late never overwrites a later change. It may
+ * still write keys that nobody has changed since. To prevent that, {@linkplain Client#resolveCommit
+ * resolve} each of {@link #getUnresolvedTransactionIds()}.
  */
 public final class BulkWriter implements AutoCloseable {
   /** Small enough that a transaction queued behind one commit waits about a millisecond. */
@@ -27,15 +34,16 @@ public final class BulkWriter implements AutoCloseable {
   private final Client client;
   private final Deque<BulkCommit> commitsInFlight = new ArrayDeque<>();
   private final Set<ByteBuffer> keysInFlight = new HashSet<>();
+  private final List<TransactionId> unresolvedIds = new ArrayList<>();
+  private final AtomicLong revision = new AtomicLong();
   private BulkCommit openCommit;
   private long savedCount;
-  private long revision;
   private @Nullable RuntimeException failure;
   private boolean isClosed;
 
   BulkWriter(Client client) {
     this.client = client;
-    this.openCommit = new BulkCommit(client);
+    this.openCommit = new BulkCommit(client, revision);
   }
 
   /** Writes {@code value} at a raw key. */
@@ -66,7 +74,7 @@ public final class BulkWriter implements AutoCloseable {
     while (!commitsInFlight.isEmpty()) {
       waitForOldestCommit();
     }
-    return revision;
+    return revision.get();
   }
 
   /**
@@ -75,6 +83,11 @@ public final class BulkWriter implements AutoCloseable {
    */
   public long getSavedCount() {
     return savedCount;
+  }
+
+  /** Returns the commits of a failed writer whose outcomes are unknown. All others are final. */
+  public List<TransactionId> getUnresolvedTransactionIds() {
+    return List.copyOf(unresolvedIds);
   }
 
   /** Flushes the writer, unless it has already reported a failure. */
@@ -88,6 +101,11 @@ public final class BulkWriter implements AutoCloseable {
 
   private void addWrite(byte[] key, byte @Nullable [] value) {
     requireUsable();
+    // Creating and deleting a row in one commit is no change, so it would not fence an abandoned
+    // put of an earlier run.
+    if (value == null && openCommit.containsPut(key)) {
+      sendOpenCommit();
+    }
     // Pipelined commits can be reordered by a retry, so no two of them may share a key.
     while (keysInFlight.contains(ByteBuffer.wrap(key))) {
       waitForOldestCommit();
@@ -110,7 +128,7 @@ public final class BulkWriter implements AutoCloseable {
     openCommit.start();
     openCommit.forEachKey(keysInFlight::add);
     commitsInFlight.add(openCommit);
-    openCommit = new BulkCommit(client);
+    openCommit = new BulkCommit(client, revision);
   }
 
   private void waitForOldestCommit() {
@@ -118,11 +136,14 @@ public final class BulkWriter implements AutoCloseable {
     failure = commit.waitForFailure();
     commit.forEachKey(keysInFlight::remove);
     savedCount += commit.getSavedCount();
-    revision = Math.max(revision, commit.getRevision());
     if (failure != null) {
-      // A commit left in flight could overwrite what the caller writes after this failure.
+      if (failure instanceof OutcomeUnknownException unknown) {
+        unresolvedIds.add(unknown.getTransactionId());
+      }
+      // A commit left in flight would retry, and overwrite what the caller writes next.
       for (BulkCommit laterCommit : commitsInFlight) {
         if (laterCommit.waitForFailure() instanceof OutcomeUnknownException unknown) {
+          unresolvedIds.add(unknown.getTransactionId());
           failure.addSuppressed(unknown);
         }
       }

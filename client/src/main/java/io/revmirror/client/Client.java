@@ -75,7 +75,11 @@ public interface Client extends AutoCloseable {
   /**
    * The non-blocking form of {@link #transact}. A mirror may run the first attempt on the calling
    * thread; everything else runs on the {@linkplain ClientBuilder#executor executor}. Concurrent
-   * transactions commit in any order, and cancelling the future does not stop the transaction.
+   * transactions commit in any order.
+   *
+   * <p>Cancelling the returned future fails while an attempt may commit; if it succeeds, the
+   * transaction has no effect. After {@code orTimeout} nothing more is sent, and an attempt that
+   * may commit is named by a suppressed {@link OutcomeUnknownException}.
    */
   <T extends @Nullable Object> CompletableFuture<CommitResult<T>> transactAsync(
       Function<Transaction, T> body);

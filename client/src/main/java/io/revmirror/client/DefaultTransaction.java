@@ -74,6 +74,16 @@ final class DefaultTransaction extends DefaultView implements Transaction {
   }
 
   @Override
+  public void validateWrittenKeys() {
+    validateWrittenKeys(getRevision());
+  }
+
+  /** Validates from {@code committedRevision} on, which needs no view. */
+  void validateWrittenKeys(long committedRevision) {
+    buffer.validateWrittenKeys(committedRevision);
+  }
+
+  @Override
   public void createIndex(IndexSpec spec) {
     buffer.addIndexWrite(new Write.CreateIndex(requireNonNull(spec, "spec")), spec.name());
   }

@@ -73,6 +73,13 @@ public interface Transaction extends View {
   /** Rejects the commit if {@code indexQuery} would match fewer than {@code minCount} after it. */
   void requireCountAtLeast(Query<?> indexQuery, long minCount);
 
+  /**
+   * Treats the keys that this attempt puts or deletes as read, without fetching their rows. If this
+   * process abandons the commit or dies, a delayed request then cannot overwrite a later write to
+   * them.
+   */
+  void validateWrittenKeys();
+
   /** Creates an index. This must be the only write of the transaction. */
   void createIndex(IndexSpec spec);
 

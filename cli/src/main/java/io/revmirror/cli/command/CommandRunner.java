@@ -35,7 +35,11 @@ public final class CommandRunner {
 
   /** Returns the exit code: 0 on success, 1 for a failure and 2 for invalid usage. */
   public int runCommand(String... arguments) {
-    return commandLine.execute(arguments);
+    try {
+      return commandLine.execute(arguments);
+    } finally {
+      ShutdownDelay.endDelay();
+    }
   }
 
   /**

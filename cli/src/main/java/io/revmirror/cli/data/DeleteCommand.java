@@ -12,6 +12,6 @@ final class DeleteCommand extends WriteCommand {
 
   @Override
   CommitResult<?> commitWrites() {
-    return getClient().delete(Keys.fromString(key));
+    return commitTransaction(transaction -> transaction.delete(Keys.fromString(key)));
   }
 }

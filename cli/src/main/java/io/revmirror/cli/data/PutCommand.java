@@ -30,7 +30,7 @@ final class PutCommand extends WriteCommand {
   @Override
   CommitResult<?> commitWrites() throws IOException {
     byte[] valueBytes = readValue();
-    return getClient().put(key.getBytes(UTF_8), valueBytes);
+    return commitTransaction(transaction -> transaction.put(key.getBytes(UTF_8), valueBytes));
   }
 
   private byte[] readValue() throws IOException {

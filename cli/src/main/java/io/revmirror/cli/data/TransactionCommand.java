@@ -31,6 +31,6 @@ final class TransactionCommand extends WriteCommand {
     }
     TransactionFile transactionFile =
         TransactionFile.readFrom(Path.of(file.equals("-") ? "/dev/stdin" : file));
-    return getClient().write(transactionFile::addTo);
+    return commitTransaction(transactionFile::addTo);
   }
 }

@@ -1,8 +1,12 @@
 package io.revmirror.cli.data;
 
+import io.revmirror.cli.command.ShutdownDelay;
 import io.revmirror.cli.command.Subcommand;
+import io.revmirror.client.Client;
 import io.revmirror.client.CommitResult;
+import io.revmirror.client.Transaction;
 import java.io.IOException;
+import java.util.function.Consumer;
 
 /** A command that makes one commit and prints its revision and transaction id. */
 abstract class WriteCommand extends Subcommand {
@@ -17,5 +21,14 @@ abstract class WriteCommand extends Subcommand {
         new Result(commit.revision(), commit.transactionId().toString()),
         "saved at revision %d (transaction %s)"
             .formatted(commit.revision(), commit.transactionId()));
+  }
+
+  /** Commits {@code writes} so that no signal leaves a request that overwrites a later write. */
+  final CommitResult<?> commitTransaction(Consumer<Transaction> writes) {
+    Client client = getClient();
+    ShutdownDelay.beginDelay(getErrorOutput());
+    // A shell's writes need no view, like an application's: its mirror may be loading or stale.
+    return client.write(
+        getInvocation().isInShell() ? writes : writes.andThen(Transaction::validateWrittenKeys));
   }
 }

@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -61,6 +63,29 @@ class BulkWriterTest {
 
     List<Row<String>> rows = client.read(view -> view.find(table.selectAll())).value();
     assertThat(rows.stream().collect(Collectors.toMap(Row::key, Row::value))).isEqualTo(expected);
+  }
+
+  @Test
+  void overwritesARowThatAnotherClientKeepsChanging() {
+    Table<String> table = Table.ofStrings("contended/");
+    StoreClient otherClient = fixture.connectStoreClient();
+    AtomicBoolean isDone = new AtomicBoolean();
+    otherClient.put(table, "500", "other");
+    CompletableFuture<?> otherWrites =
+        CompletableFuture.runAsync(
+            () -> {
+              while (!isDone.get()) {
+                otherClient.put(table, "500", "other");
+              }
+            },
+            Thread::startVirtualThread);
+    try (BulkWriter writer = client.openBulkWriter()) {
+      IntStream.range(0, 1000).forEach(index -> writer.put(table, "" + index, "bulk"));
+    } finally {
+      isDone.set(true);
+    }
+    otherWrites.join();
+    assertThat(client.read(view -> view.count(table.selectAll())).value()).isEqualTo(1000);
   }
 
   @Test

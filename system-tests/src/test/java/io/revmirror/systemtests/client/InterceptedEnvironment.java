@@ -2,18 +2,26 @@ package io.revmirror.systemtests.client;
 
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.runtime.ConnectionHandler;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.runtime.SystemEnvironment;
 import io.revmirror.systemtests.ForwardingEnvironment;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 
-/** A real environment in which a test can rewrite or drop what a client receives. */
+/**
+ * A real environment in which a test can rewrite or drop what a client receives, and delay its
+ * commits.
+ */
 final class InterceptedEnvironment extends ForwardingEnvironment {
   private volatile UnaryOperator<Message> interceptor = message -> message;
+  private volatile Queue<CommitRequest> withheldCommits;
   private final AtomicLong clockOffsetNanos = new AtomicLong();
 
   InterceptedEnvironment() {
@@ -25,12 +33,33 @@ final class InterceptedEnvironment extends ForwardingEnvironment {
     interceptor = newInterceptor;
   }
 
+  /** Diverts all later commit requests to the returned queue. */
+  Queue<CommitRequest> withholdCommits() {
+    withheldCommits = new ConcurrentLinkedQueue<>();
+    return withheldCommits;
+  }
+
   void advanceClock(Duration duration) {
     clockOffsetNanos.addAndGet(duration.toNanos());
   }
 
   @Override
   public Connection connect(Endpoint endpoint, EventLoop loop, ConnectionHandler handler) {
+    Connection connection = connectWithInterceptor(endpoint, loop, handler);
+    return (Connection)
+        Proxy.newProxyInstance(
+            Connection.class.getClassLoader(),
+            new Class<?>[] {Connection.class},
+            (_, method, arguments) ->
+                withheldCommits != null
+                        && method.getName().equals("send")
+                        && arguments[1] instanceof CommitRequest commit
+                    ? withheldCommits.add(commit)
+                    : method.invoke(connection, arguments));
+  }
+
+  private Connection connectWithInterceptor(
+      Endpoint endpoint, EventLoop loop, ConnectionHandler handler) {
     return super.connect(
         endpoint,
         loop,

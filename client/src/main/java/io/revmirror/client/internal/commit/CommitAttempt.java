@@ -42,7 +42,7 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
   private final CommitPayload payload;
   private final long grantToken;
   private final @Nullable Function<TransactionId, CompletableFuture<?>> idAnnouncer;
-  private final CompletableFuture<?> callResult;
+  private final TransactionFuture<?> callResult;
   private @Nullable Registration registration;
   private boolean isAnnouncing;
   private boolean mayCommit;
@@ -129,6 +129,10 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
 
   private void sendCommit(
       RpcConnection leader, ClientSession session, TransactionId transactionId) {
+    if (!callResult.tryMarkSent(transactionId)) {
+      abort(Failures.fromCode(ErrorCode.CLOSED, "the future was cancelled or has timed out"));
+      return;
+    }
     // A commit that changes nothing is not streamed, and only a put or increment surely changes a
     // row.
     boolean isStreamed =
@@ -165,7 +169,11 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
   /** Ends the attempt, or leaves it for the next {@link #advance()} to resend or resolve. */
   private void onCommitFailure(ClientSession session, RpcException failure) {
     mayCommit = isAmbiguous(failure);
-    if (mayCommit || isLeaderFailure(failure)) {
+    if (mayCommit) {
+      return;
+    }
+    callResult.markNotCommitted();
+    if (isLeaderFailure(failure)) {
       return;
     }
     if (failure.getCode() == ErrorCode.SESSION_EXPIRED) {
@@ -206,6 +214,9 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
 
   private void finishAttempt(AttemptResult result) {
     mayCommit = false;
+    if (!(result instanceof AttemptResult.Saved)) {
+      callResult.markNotCommitted();
+    }
     endRegistration();
     future.complete(result);
   }

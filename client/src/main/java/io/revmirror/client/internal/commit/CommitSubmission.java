@@ -16,5 +16,5 @@ public record CommitSubmission(
     CommitPayload payload,
     long grantToken,
     long deadlineNanos,
-    CompletableFuture<?> callResult,
+    TransactionFuture<?> callResult,
     @Nullable Function<TransactionId, CompletableFuture<?>> idAnnouncer) {}

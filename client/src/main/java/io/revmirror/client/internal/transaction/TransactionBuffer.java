@@ -46,6 +46,7 @@ public final class TransactionBuffer implements SourceView {
   private final RequestLimits limits = new RequestLimits();
   private @Nullable Consumer<TransactionId> beforeCommitAction;
   private @Nullable SourceView base;
+  private long writeValidationRevision;
   private boolean isClosed;
 
   TransactionBuffer(Supplier<SourceView> viewOpener) {
@@ -147,6 +148,15 @@ public final class TransactionBuffer implements SourceView {
     }
   }
 
+  /**
+   * Treats the put and deleted keys as read. The positive {@code committedRevision} is the read
+   * revision, unless the body opens a view.
+   */
+  public void validateWrittenKeys(long committedRevision) {
+    requireOpen();
+    writeValidationRevision = committedRevision;
+  }
+
   public void addBeforeCommitAction(Consumer<TransactionId> action) {
     requireOpen();
     beforeCommitAction = beforeCommitAction == null ? action : beforeCommitAction.andThen(action);
@@ -161,11 +171,15 @@ public final class TransactionBuffer implements SourceView {
   }
 
   CommitPayload buildPayload() {
+    if (writeValidationRevision > 0) {
+      writes.forEach(this::addToReadSet);
+    }
     List<byte[]> readKeys = readSet.getKeys();
     List<ReadRange> readRanges = readSet.getRanges();
     readKeys.forEach(key -> limits.addItem(key.length));
     readRanges.forEach(readRange -> limits.addItem(RequestLimits.getRangeBytes(readRange.range())));
-    long readRevision = readKeys.isEmpty() && readRanges.isEmpty() ? 0 : getRevision();
+    boolean hasReads = !readKeys.isEmpty() || !readRanges.isEmpty();
+    long readRevision = hasReads && base != null ? base.getRevision() : writeValidationRevision;
     return new CommitPayload(
         readRevision, readKeys, readRanges, guards, writes, limits.getByteCount());
   }
@@ -182,6 +196,14 @@ public final class TransactionBuffer implements SourceView {
     isClosed = true;
     if (base != null) {
       base.close();
+    }
+  }
+
+  private void addToReadSet(Write write) {
+    if (write instanceof Write.Put put) {
+      readSet.addKey(put.key());
+    } else if (write instanceof Write.Delete delete) {
+      readSet.addKey(delete.key());
     }
   }
 

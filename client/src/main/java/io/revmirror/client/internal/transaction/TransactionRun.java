@@ -9,6 +9,7 @@ import io.revmirror.client.UnavailableException;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.commit.AttemptResult;
 import io.revmirror.client.internal.commit.CommitSubmission;
+import io.revmirror.client.internal.commit.TransactionFuture;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
@@ -35,7 +36,7 @@ final class TransactionRun<T extends @Nullable Object> {
   private final Executor executor;
   private final long startNanos;
   private final long deadlineNanos;
-  private final CompletableFuture<CommitResult<T>> result = new CompletableFuture<>();
+  private final TransactionFuture<CommitResult<T>> result = new TransactionFuture<>();
   private int attemptCount;
   private int expiredViewCount;
   private long grantToken = Conflict.NO_GRANT;

@@ -32,7 +32,9 @@ final class Application {
     this.process = process;
     mainLoop = process.createEventLoop("main");
     RevisionFloor floor = new RevisionFloor();
-    Executor executor = process.createWorkerPool("callbacks", Integer.MAX_VALUE);
+    Executor callbacks = process.createWorkerPool("callbacks", Integer.MAX_VALUE);
+    // Like the default executor, it lets a task block on a store client's view.
+    Executor executor = task -> callbacks.execute(() -> ApplicationThread.start(process, task));
     MirrorBuilder builder = Mirror.builder();
     if (process.getRandom().nextInt(4) > 0) {
       builder.cacheDirectory(CACHE_DIRECTORY);

@@ -1,0 +1,66 @@
+package io.revmirror.client.internal.commit;
+
+import io.revmirror.client.OutcomeUnknownException;
+import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.ErrorCode;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of a transaction, which the application may abandon by a cancellation or a timeout.
+ *
+ * <p>Safety: sending and abandoning take one lock. So nothing is sent for an abandoned transaction,
+ * and whoever abandons it learns of an attempt that may commit.
+ */
+public final class TransactionFuture<T> extends CompletableFuture<T> {
+  private final Object lock = new Object();
+
+  /** The attempt that has committed or still may. */
+  private @Nullable TransactionId sentId;
+
+  private boolean isAbandoned;
+
+  /** Succeeds only if the transaction has had no effect. */
+  @Override
+  public boolean cancel(boolean mayInterruptIfRunning) {
+    synchronized (lock) {
+      if (sentId != null) {
+        return false;
+      }
+      isAbandoned = true;
+    }
+    return super.cancel(mayInterruptIfRunning);
+  }
+
+  /** Adds the id of a sent attempt to the exception of {@link #orTimeout}. */
+  @Override
+  public boolean completeExceptionally(Throwable failure) {
+    synchronized (lock) {
+      isAbandoned = true;
+      if (sentId != null && failure instanceof TimeoutException) {
+        failure.addSuppressed(
+            new OutcomeUnknownException(ErrorCode.OUTCOME_UNKNOWN, sentId, "its future timed out"));
+      }
+    }
+    return super.completeExceptionally(failure);
+  }
+
+  /** Returns false if the transaction is abandoned, so that the attempt must not be sent. */
+  boolean tryMarkSent(TransactionId transactionId) {
+    synchronized (lock) {
+      if (isAbandoned || isDone()) {
+        return false;
+      }
+      sentId = transactionId;
+      return true;
+    }
+  }
+
+  /** Records that the request last sent did not commit and never will. */
+  void markNotCommitted() {
+    synchronized (lock) {
+      sentId = null;
+    }
+  }
+}
