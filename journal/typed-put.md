@@ -47,3 +47,13 @@ the edited document or to be refused exactly when the rule says so.
 `ofJson` takes the mapper as an `Object`. With one overload for each version, reflection over `Table`, which Spring applies to
 every bean, would need both on the class path. Annotations of the other version are refused, not translated: a serializer class
 of one version cannot run in the other.
+
+## Instants in indexes
+
+`Instant.toString()` omits trailing zeros, so `12:00:00Z` sorts after `12:00:00.500Z`.
+
+| Option | Problem |
+|---|---|
+| An instant field type that the store parses | Right for every writer, but a 0.2.0 mirror cannot decode such an index definition, and the first upgraded application would create it |
+| Override the format of the application's mapper | Equality and unique indexes would miss the rows that the same program wrote with 0.2.0 |
+| **Nine fraction digits in the default mapper, which could not write instants before; detect any other mapper's format and refuse the bounds that it cannot answer exactly** | Spring Boot's default format supports only whole-second bounds, and writers must agree on a format |

@@ -27,7 +27,8 @@ public final class Index<T> {
    *
    * @param values zero or more of: a {@code String} for a string field, a {@code Long}, {@code
    *     Integer}, {@code Short} or {@code Byte} for an integer field, a {@code Boolean} for a
-   *     boolean field
+   *     boolean field, or an enum, {@code UUID} or {@code Instant}, which the table's mapper
+   *     converts
    */
   public Query<T> select(Object... values) {
     return Query.ofIndex(table, name, values.clone());

@@ -109,7 +109,7 @@ public final class Query<T> {
     return maxRowCount != NO_LIMIT;
   }
 
-  private Query<T> withBounds(@Nullable Bound lower, @Nullable Bound upper) {
+  Query<T> withBounds(@Nullable Bound lower, @Nullable Bound upper) {
     return new Query<>(table, selector, lower, upper, cursor, isReverse, maxRowCount);
   }
 }

@@ -29,8 +29,13 @@ record ResolvedQuery(int space, KeyRange range) {
           new ResolvedQuery(
               Keys.ROW_SPACE,
               narrowRange(query, range, bound -> KeyRange.ofKey(encodeKey(query.table, bound))));
-      case Query.IndexSelector(String indexName, Object[] values) ->
-          resolveIndexQuery(query, getReadyIndex(source.getCatalog(), indexName), values);
+      case Query.IndexSelector(String indexName, Object[] values) -> {
+        IndexDefinition index = getReadyIndex(source.getCatalog(), indexName);
+        yield resolveIndexQuery(
+            QueryConversion.convertBounds(query, index.spec().fields(), values.length),
+            index,
+            QueryConversion.convertValues(query.table, index.spec().fields(), values));
+      }
     };
   }
 

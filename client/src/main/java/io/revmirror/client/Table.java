@@ -7,6 +7,7 @@ import io.revmirror.client.internal.codec.BytesCodec;
 import io.revmirror.client.internal.codec.JacksonVersion;
 import io.revmirror.client.internal.codec.JsonBinding;
 import io.revmirror.client.internal.codec.JsonCodec;
+import io.revmirror.client.internal.codec.QueryValues;
 import io.revmirror.client.internal.codec.Utf8Codec;
 import io.revmirror.client.internal.codec.jackson2.Jackson2Binding;
 import io.revmirror.client.internal.codec.jackson3.Jackson3Binding;
@@ -124,6 +125,11 @@ public final class Table<T> {
     } catch (IOException e) {
       throw createCodecException("decode", row.key(), e);
     }
+  }
+
+  /** Returns null unless this is a JSON table. */
+  @Nullable QueryValues getQueryValues() {
+    return codec instanceof JsonCodec<T> json ? json.getQueryValues() : null;
   }
 
   /** Returns false if {@link #encodeValue} is known to ignore {@code previousBytes}. */

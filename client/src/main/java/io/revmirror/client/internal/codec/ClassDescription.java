@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * What a mapper knows about a class.
  *
  * @param properties the properties that the mapper can write
- * @param relatedClasses the declared and registered subtypes, and the mix-in
+ * @param relatedClasses the declared and registered subtypes, the mix-in and element classes
  * @param ignoresCase whether the mapper matches member names case-insensitively
  */
 public record ClassDescription(

@@ -13,6 +13,7 @@ public final class JsonCodec<T> implements ValueCodec<T> {
 
   private final JsonBinding<T> binding;
   private final ClassCatalog catalog;
+  private final QueryValues queryValues;
 
   /**
    * Creates the codec of {@code type}.
@@ -22,7 +23,12 @@ public final class JsonCodec<T> implements ValueCodec<T> {
   public JsonCodec(Class<T> type, JsonBinding<T> binding) {
     this.binding = binding;
     this.catalog = new ClassCatalog(binding);
+    this.queryValues = new QueryValues(type, binding, catalog);
     new AnnotationCheck(binding.getVersion(), catalog).checkClass(type);
+  }
+
+  public QueryValues getQueryValues() {
+    return queryValues;
   }
 
   @Override

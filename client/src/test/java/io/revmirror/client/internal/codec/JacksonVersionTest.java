@@ -54,11 +54,13 @@ class JacksonVersionTest {
     record Nested(Map<String, List<Box<Grant[]>>> grants) {}
     record Component(@JsonSerialize(using = ToStringSerializer.class) long serial) {}
     record Inherited(long expiresAt) implements Bundled {}
+    final class GrantList extends ArrayList<Grant> {}
     record Polymorphic(@JsonSubTypes(@JsonSubTypes.Type(Grant.class)) Expiring value) {}
     for (Class<?> type :
         List.of(
             Grant.class,
             Grant[].class,
+            GrantList.class,
             Nested.class,
             Component.class,
             Inherited.class,

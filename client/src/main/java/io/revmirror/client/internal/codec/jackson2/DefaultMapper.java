@@ -1,7 +1,9 @@
 package io.revmirror.client.internal.codec.jackson2;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.BeanProperty;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
@@ -10,10 +12,12 @@ import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.ser.ContextualSerializer;
 import io.revmirror.client.internal.codec.InstantFormat;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /** The mapper of the tables that are given none. */
 final class DefaultMapper {
@@ -28,7 +32,23 @@ final class DefaultMapper {
 
   private DefaultMapper() {}
 
-  private static final class InstantSerializer extends JsonSerializer<Instant> {
+  private static final class InstantSerializer extends JsonSerializer<Instant>
+      implements ContextualSerializer {
+    @Override
+    public JsonSerializer<?> createContextual(
+        SerializerProvider provider, @Nullable BeanProperty property) throws JsonMappingException {
+      JsonFormat.Value format =
+          property == null
+              ? JsonFormat.Value.empty()
+              : property.findPropertyFormat(provider.getConfig(), Instant.class);
+      if (format.hasPattern() || format.getShape().isNumeric()) {
+        throw JsonMappingException.from(
+            provider,
+            "@JsonFormat on an Instant needs a mapper with JavaTimeModule; pass one to Table.ofJson");
+      }
+      return this;
+    }
+
     @Override
     public void serialize(Instant value, JsonGenerator generator, SerializerProvider provider)
         throws IOException {

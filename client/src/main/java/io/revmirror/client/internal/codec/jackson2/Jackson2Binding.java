@@ -124,6 +124,7 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
         .getSubtypeResolver()
         .collectAndResolveSubtypesByClass(config, bean.getClassInfo())
         .forEach(subtype -> relatedClasses.add(subtype.getType()));
+    collectClasses(bean.getType(), relatedClasses);
     Optional.ofNullable(config.findMixInClassFor(type)).ifPresent(relatedClasses::add);
     return new ClassDescription(
         bean.findProperties().stream()
