@@ -1,5 +1,7 @@
 package io.revmirror.cli.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import io.revmirror.cli.command.TerminalText;
 import io.revmirror.protocol.admin.LogStatus;
 import io.revmirror.protocol.admin.MirrorStatus;
@@ -92,7 +94,7 @@ final class StatusText {
     if (replica != null) {
       Collections.addAll(
           cells,
-          replica.revision(),
+          requireNonNull(node.revision()),
           replica.rowCount(),
           formatBytes(replica.memoryBytes()),
           formatBytes(replica.diskBytes()));

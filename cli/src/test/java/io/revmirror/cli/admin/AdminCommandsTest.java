@@ -53,6 +53,22 @@ class AdminCommandsTest {
   }
 
   @Test
+  void statusShowsTheLogOfANodeThatCannotApplyIt() throws IOException {
+    int leaderId = cluster.waitUntilReady();
+    cluster.stopNode(leaderId % 3 + 1); // A commit now needs the leader's disk.
+    long revision = runForJson("put key value").get("revision").asLong();
+    cluster.close();
+    cluster.startNode(leaderId).getService().join();
+
+    JsonNode node = runForJson("status").get("nodes").get(leaderId - 1);
+    assertThat(node.get("revision").asLong()).isEqualTo(revision);
+    assertThat(node.get("applied_revision").asLong()).isEqualTo(1);
+    assertThat(CommandRun.start(cluster.getEndpoints(), "status").waitForOutput())
+        .containsPattern("\n" + leaderId + " +\\S+ +\\w+ +no +" + revision + " ")
+        .contains("revision " + revision + "; it has applied revision 1");
+  }
+
+  @Test
   void changesMembersAndTheLeader() throws IOException {
     Endpoint endpoint = cluster.startNode(4).getEndpoint();
     assertThat(runForError("member replace 9 4 " + endpoint)).isEqualTo("PRECONDITION_FAILED");
