@@ -1,5 +1,7 @@
 package io.revmirror.client;
 
+import java.util.UUID;
+import io.revmirror.protocol.cluster.ClusterSelector;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -22,6 +24,7 @@ public abstract sealed class ClientBuilder<B extends ClientBuilder<B>>
   private List<Endpoint> endpoints = List.of();
   private String clientName = "pid-" + ProcessHandle.current().pid();
   private @Nullable TlsConfig tlsConfig;
+private @Nullable UUID expectedClusterId;
   private long commitTimeoutNanos = SECONDS.toNanos(10);
   private long readTimeoutNanos = SECONDS.toNanos(3);
   private Executor executor = Thread::startVirtualThread;
@@ -31,8 +34,7 @@ public abstract sealed class ClientBuilder<B extends ClientBuilder<B>>
   ClientBuilder() {}
 
   /**
-   * Sets the nodes to contact first, as comma-separated {@code host:port} pairs. The other members
-   * are discovered through any one of them. Required.
+   * Sets the nodes to contact first, as comma-separated {@code host:port} pairs. The client uses the cluster that has a majority of them, and discovers its other members. Required.
    */
   public B endpoints(String endpoints) {
     return endpoints(Endpoint.parseList(endpoints));
@@ -41,6 +43,16 @@ public abstract sealed class ClientBuilder<B extends ClientBuilder<B>>
   /** Sets the nodes to contact first. */
   public B endpoints(List<Endpoint> endpoints) {
     this.endpoints = endpoints.stream().distinct().toList();
+    return getThis();
+  }
+
+  /**
+   * Restricts the client to one cluster, whose id {@code revmirror status} prints. The client then
+   * does not follow a restore, which creates a new id. Default: null, for the cluster that has a
+   * majority of the endpoints.
+   */
+  public B expectedClusterId(@Nullable UUID expectedClusterId) {
+    this.expectedClusterId = expectedClusterId;
     return getThis();
   }
 
@@ -99,8 +111,7 @@ public abstract sealed class ClientBuilder<B extends ClientBuilder<B>>
       throw new IllegalStateException("endpoints must be set, such as \"store1:7400,store2:7400\"");
     }
     ClientConfig config =
-        new ClientConfig(
-            endpoints,
+        new ClientConfig(new ClusterSelector(endpoints, expectedClusterId),
             clientName,
             commitTimeoutNanos,
             readTimeoutNanos,

@@ -1,5 +1,8 @@
 package io.revmirror.cli.command;
 
+import io.revmirror.client.ClientBuilder;
+import java.util.UUID;
+import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.client.Client;
 import io.revmirror.client.StoreClient;
 import io.revmirror.protocol.Endpoint;
@@ -25,8 +28,7 @@ import picocli.CommandLine.ScopeType;
       "  bench                Run a benchmark. It needs a source checkout."
     })
 public final class Invocation implements AutoCloseable {
-  private static final String LOCAL_ENDPOINTS =
-      "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403,127.0.0.1:7404";
+  
 
   @Option(
       names = {"-h", "--help"},
@@ -47,6 +49,13 @@ public final class Invocation implements AutoCloseable {
       scope = ScopeType.INHERIT,
       description = "Store nodes. Default: $REVMIRROR_ENDPOINTS, or the local cluster.")
   @Nullable String endpoints;
+
+  @Option(
+      names = "--expected-cluster-id",
+      paramLabel = "ID",
+      scope = ScopeType.INHERIT,
+      description = "Use only this cluster. Default: $REVMIRROR_EXPECTED_CLUSTER_ID, or that of most endpoints.")
+  @Nullable String expectedClusterId;
 
   @Option(
       names = "--tls-dir",
@@ -80,7 +89,22 @@ public final class Invocation implements AutoCloseable {
   public List<Endpoint> getEndpoints() {
     String text = getConnectionOptions().endpoints;
     return Endpoint.parseList(
-        text != null ? text : System.getenv().getOrDefault("REVMIRROR_ENDPOINTS", LOCAL_ENDPOINTS));
+        text != null ? text : System.getenv().getOrDefault("REVMIRROR_ENDPOINTS", ClusterSelector.LOCAL_ENDPOINTS));
+  }
+
+  public @Nullable UUID getExpectedClusterId() {
+    String option = getConnectionOptions().expectedClusterId;
+    String text = option != null ? option : System.getenv("REVMIRROR_EXPECTED_CLUSTER_ID");
+    try {
+      return text == null ? null : UUID.fromString(text);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("the expected cluster id '" + text + "' is not a UUID", e);
+    }
+  }
+
+  /** Applies the connection options to {@code builder}. */
+  public <B extends ClientBuilder<B>> B configureBuilder(B builder) {
+    return builder.endpoints(getEndpoints()).expectedClusterId(getExpectedClusterId()).tls(getTlsConfig());
   }
 
   public @Nullable TlsConfig getTlsConfig() {
@@ -108,9 +132,9 @@ public final class Invocation implements AutoCloseable {
 
   /** Returns the client, which this invocation owns and closes. */
   public Client getClient() {
-    List<Endpoint> storeEndpoints = getEndpoints();
+    Invocation options = getConnectionOptions();
     if (client == null) {
-      client = StoreClient.builder().endpoints(storeEndpoints).tls(getTlsConfig()).connect();
+      client = options.configureBuilder(StoreClient.builder()).connect();
     }
     return client;
   }
@@ -119,9 +143,9 @@ public final class Invocation implements AutoCloseable {
     if (shell == null) {
       return this;
     }
-    if (endpoints != null || tlsDirectory != null) {
+    if (endpoints != null || expectedClusterId != null || tlsDirectory != null) {
       throw new IllegalArgumentException(
-          "pass --endpoints and --tls-dir to the shell, not to a line in it");
+          "pass --endpoints, --expected-cluster-id and --tls-dir to the shell, not to a line in it");
     }
     return shell;
   }

@@ -21,7 +21,7 @@ import picocli.CommandLine.Spec;
 /** A command that takes the configuration of one node from its options and a configuration file. */
 public abstract class NodeCommand extends Subcommand {
   private static final List<String> COMMAND_LINE_ONLY_KEYS =
-      List.of("config", "help", "json", "endpoints");
+      List.of("config", "help", "json", "endpoints", "expected-cluster-id");
 
   @Spec CommandSpec commandSpec;
 

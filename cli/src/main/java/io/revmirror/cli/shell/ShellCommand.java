@@ -54,13 +54,11 @@ public final class ShellCommand extends Subcommand {
   private Client openClient() {
     Invocation options = getInvocation();
     if (!usesMirror) {
-      return StoreClient.builder()
-          .endpoints(options.getEndpoints())
-          .tls(options.getTlsConfig())
+      return options.configureBuilder(StoreClient.builder())
           .connect();
     }
     Mirror mirror =
-        Mirror.builder().endpoints(options.getEndpoints()).tls(options.getTlsConfig()).start();
+        options.configureBuilder(Mirror.builder()).start();
     waitWhileLoading(mirror);
     return mirror;
   }

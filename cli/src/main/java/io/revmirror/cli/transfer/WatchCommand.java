@@ -1,5 +1,6 @@
 package io.revmirror.cli.transfer;
 
+import io.revmirror.protocol.cluster.ClusterSelector;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.revmirror.cli.command.Json;
 import io.revmirror.cli.command.Subcommand;
@@ -49,15 +50,14 @@ final class WatchCommand extends Subcommand {
     if (afterRevision < 0) {
       throw new IllegalArgumentException("--after must not be negative: " + afterRevision);
     }
-    List<Endpoint> endpoints = new ArrayList<>(getInvocation().getEndpoints());
-    Collections.shuffle(endpoints);
+    ClusterSelector selector = new ClusterSelector(getInvocation().getEndpoints(), getInvocation().getExpectedClusterId());
     try (Environment environment = SystemEnvironment.create(getInvocation().getTlsConfig())) {
       new WatchStream(
               environment,
               afterRevision,
               revision -> getErrorOutput().println("watching after revision " + revision),
               this::printBatch)
-          .followStream(endpoints);
+          .followStream(selector);
     }
   }
 

@@ -1,5 +1,11 @@
 package io.revmirror.cli.transfer;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.util.Collections;
+import java.util.Map;
+import io.revmirror.protocol.cluster.Welcome;
+import io.revmirror.protocol.cluster.ClusterSelector;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.cli.command.CommandException;
@@ -42,7 +48,8 @@ final class WatchStream implements RpcListener {
   private final LongConsumer onStart;
   private final Predicate<ChangeBatch> consumer;
   private @Nullable UUID clusterId;
-  private long lastReplyNanos;
+  private long leaderTerm;
+private long lastReplyNanos;
   private volatile long revision;
   private boolean hasStarted;
   private volatile @Nullable Failure streamFailure;
@@ -66,7 +73,10 @@ final class WatchStream implements RpcListener {
   }
 
   /** Blocks until the consumer ends the stream, or no node can continue it without a gap. */
-  void followStream(List<Endpoint> endpoints) throws InterruptedException {
+  void followStream(ClusterSelector selector) throws InterruptedException {
+    selectCluster(selector);
+    List<Endpoint> endpoints = new ArrayList<>(selector.endpoints());
+    Collections.shuffle(endpoints);
     while (!isFinished) {
       List<RpcException> errors = new ArrayList<>();
       for (Endpoint endpoint : endpoints) {
@@ -95,18 +105,55 @@ final class WatchStream implements RpcListener {
     }
   }
 
+  private void selectCluster(ClusterSelector selector) {
+    List<RpcException> errors = new CopyOnWriteArrayList<>();
+    Map<Endpoint, Welcome> answers =
+        selector.collectAnswers(endpoint -> queryNode(endpoint, errors)).join();
+    if (answers.isEmpty()) {
+      requireRetryable(errors);
+    }
+    clusterId =
+        selector.selectCluster(answers).orElseThrow(
+            () -> new CommandException(errors.isEmpty() ? ErrorCode.CLUSTER_MISMATCH : ErrorCode.NO_QUORUM, selector.describeAmbiguity(answers)));
+    answers.values().forEach(this::raiseLeaderTerm);
+  }
+
+  private CompletableFuture<Welcome> queryNode(Endpoint endpoint, List<RpcException> errors) {
+    return openConnection(endpoint)
+        .whenComplete(
+            (connection, error) -> {
+              if (error == null) {
+                connection.close();
+              } else {
+                errors.add(RpcException.from(error));
+              }
+            })
+        .thenApply(RpcConnection::getWelcome);
+  }
+
+  private CompletableFuture<RpcConnection> openConnection(Endpoint endpoint) {
+    Hello hello = Hello.forClient(clusterId, "watch");
+    return RpcConnection.connect(environment.getNetwork(), loop, endpoint, hello, CALL_TIMEOUT_NANOS, this);
+  }
+
+  private void raiseLeaderTerm(Welcome welcome) {
+    if (welcome.clusterId().equals(clusterId) && welcome.topology().leaderId() != 0) {
+      leaderTerm = Math.max(leaderTerm, welcome.topology().term());
+    }
+  }
+
+  /** Rejects a node whose term or revision is below one that this stream has seen. */
+  private static void requireAtLeast(String name, long actual, long minimum) {
+    if (actual < minimum) {
+      throw new RpcException(ErrorCode.STALE, RpcException.Delivery.ANSWERED,
+          "the node is at %s %d, but this watch has seen %d".formatted(name, actual, minimum));
+    }
+  }
+
   private void followNode(Endpoint endpoint) throws InterruptedException {
-    RpcConnection connection =
-        RpcConnection.connect(
-                environment.getNetwork(),
-                loop,
-                endpoint,
-                Hello.forClient(clusterId, "watch"),
-                CALL_TIMEOUT_NANOS,
-                this)
-            .join();
+    RpcConnection connection = openConnection(endpoint).join();
     try {
-      clusterId = connection.getWelcome().clusterId();
+      requireAtLeast("term", connection.getWelcome().topology().term(), leaderTerm);
       streamFailure = null;
       subscribe(connection);
       while (!isFinished) {
@@ -123,8 +170,9 @@ final class WatchStream implements RpcListener {
   }
 
   private void subscribe(RpcConnection connection) {
+    long currentRevision = sendProbe(connection).revision();
+    raiseLeaderTerm(connection.getWelcome());
     if (!hasStarted) {
-      long currentRevision = sendProbe(connection).revision();
       if (revision > currentRevision) {
         throw new CommandException(
             ErrorCode.FUTURE_REVISION,
@@ -146,6 +194,9 @@ final class WatchStream implements RpcListener {
 
     Probe probe = new Probe(revision, "WATCHING", 0, 0);
     ProbeReply reply = connection.call(probe, ProbeReply.class, CALL_TIMEOUT_NANOS).join();
+    if (hasStarted) {
+      requireAtLeast("revision", reply.revision(), probe.appliedRevision());
+    }
     lastReplyNanos = environment.nanoTime();
     return reply;
   }
@@ -153,7 +204,7 @@ final class WatchStream implements RpcListener {
   private void requireRetryable(List<RpcException> errors) {
     RpcException error =
         errors.stream().filter(WatchStream::isPermanent).findFirst().orElse(errors.getLast());
-    if (isPermanent(error)
+    if (isPermanent(error) || 2 * errors.stream().filter(cause -> cause.getCode() == ErrorCode.CLUSTER_MISMATCH).count() > errors.size()
         || !hasStarted
         || environment.nanoTime() - lastReplyNanos > UNAVAILABLE_TIMEOUT_NANOS) {
       throw new CommandException(error.getCode(), String.valueOf(error.getMessage()));
@@ -162,7 +213,7 @@ final class WatchStream implements RpcListener {
 
   private static boolean isPermanent(RpcException error) {
     return switch (error.getCode()) {
-      case COMPACTED, HISTORY_MISMATCH, CLUSTER_MISMATCH, PERMISSION_DENIED, UNAUTHENTICATED ->
+      case COMPACTED, HISTORY_MISMATCH, PERMISSION_DENIED, UNAUTHENTICATED ->
           true;
       default -> false;
     };

@@ -1,5 +1,8 @@
 package io.revmirror.client.admin;
 
+import java.util.UUID;
+import io.revmirror.protocol.cluster.ClusterSelector;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.internal.Failures;
@@ -61,25 +64,30 @@ public final class AdminClient implements AutoCloseable {
 
   /** Creates a client in {@code environment}, which the caller closes. */
   public AdminClient(List<Endpoint> endpoints, Environment environment) {
-    this(endpoints, environment, false);
+    this(new ClusterSelector(endpoints, null), environment, false);
   }
 
-  private AdminClient(List<Endpoint> endpoints, Environment environment, boolean ownsEnvironment) {
+  private AdminClient(ClusterSelector selector, Environment environment, boolean ownsEnvironment) {
     this.environment = environment;
     this.ownsEnvironment = ownsEnvironment;
     loop = environment.createEventLoop("revmirror-admin");
     backupWorker = environment.createWorkerPool("revmirror-backup", 1);
     caller = new NodeCaller(environment, loop);
-    statusQuery = new StatusQuery(caller, endpoints.stream().distinct().toList());
+    statusQuery = new StatusQuery(caller, selector);
   }
 
   /**
-   * Creates a client that discovers the members through any of {@code endpoints}.
+   * Creates a client of the cluster that has a majority of {@code endpoints}.
    *
    * @param tlsConfig null for nodes on loopback without TLS
    */
   public static AdminClient create(List<Endpoint> endpoints, @Nullable TlsConfig tlsConfig) {
-    return new AdminClient(endpoints, SystemEnvironment.create(tlsConfig), true);
+    return create(endpoints, tlsConfig, null);
+  }
+
+  /** Like {@link #create(List, TlsConfig)}, but only for {@code expectedClusterId} if it is set. */
+  public static AdminClient create(List<Endpoint> endpoints, @Nullable TlsConfig tlsConfig, @Nullable UUID expectedClusterId) {
+    return new AdminClient(new ClusterSelector(endpoints, expectedClusterId), SystemEnvironment.create(tlsConfig), true);
   }
 
   /** Reports every member. If no node that answers knows the members, it reports the endpoints. */

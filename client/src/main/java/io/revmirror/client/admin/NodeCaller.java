@@ -1,5 +1,8 @@
 package io.revmirror.client.admin;
 
+import io.revmirror.protocol.admin.StatusRequest;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -30,14 +33,17 @@ final class NodeCaller {
 
   private final Environment environment;
   private final EventLoop loop;
-  private final RpcConnectionCache connections;
+  private final Map<Hello, RpcConnectionCache> connectionsByHello = new ConcurrentHashMap<>();
+  private volatile @Nullable UUID clusterId;
 
   NodeCaller(Environment environment, EventLoop loop) {
     this.environment = environment;
     this.loop = loop;
-    connections =
-        new RpcConnectionCache(
-            environment.getNetwork(), loop, createHello(null), CONNECT_TIMEOUT_NANOS);
+    }
+
+  /** Makes nodes of other clusters refuse all later requests, except those for their status. */
+  void setClusterId(UUID clusterId) {
+    this.clusterId = clusterId;
   }
 
   static Hello createHello(@Nullable UUID clusterId) {
@@ -62,6 +68,10 @@ final class NodeCaller {
 
   <T extends Message> CompletableFuture<T> callNode(
       Endpoint endpoint, Message request, Class<T> replyType, long timeoutNanos) {
+    RpcConnectionCache connections =
+        connectionsByHello.computeIfAbsent(
+            createHello(request instanceof StatusRequest ? null : clusterId),
+            hello -> new RpcConnectionCache(environment.getNetwork(), loop, hello, CONNECT_TIMEOUT_NANOS));
     return translateFailure(connections.call(endpoint, request, timeoutNanos))
         .thenApply(
             reply -> {

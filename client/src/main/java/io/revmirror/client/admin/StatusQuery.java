@@ -1,5 +1,12 @@
 package io.revmirror.client.admin;
 
+import static java.util.Objects.requireNonNull;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.Optional;
+import java.util.Map;
+import io.revmirror.protocol.cluster.Welcome;
+import io.revmirror.protocol.cluster.ClusterSelector;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.RevmirrorException;
@@ -28,28 +35,56 @@ final class StatusQuery {
           .thenComparingLong(status -> status.replica().appliedIndex());
 
   private final NodeCaller caller;
-  private final List<Endpoint> endpoints;
+  private final ClusterSelector selector;
 
-  StatusQuery(NodeCaller caller, List<Endpoint> endpoints) {
+  StatusQuery(NodeCaller caller, ClusterSelector selector) {
     this.caller = caller;
-    this.endpoints = endpoints;
+    this.selector = selector;
   }
 
   CompletableFuture<ClusterStatus> queryCluster() {
-    return NodeCaller.collectResults(endpoints.stream().map(this::queryNode).toList())
-        .thenCompose(this::queryMembers)
+    Map<Endpoint, CompletableFuture<NodeReport>> queries = new ConcurrentHashMap<>();
+    Function<Endpoint, CompletableFuture<NodeReport>> queryOnce =
+        endpoint -> queries.computeIfAbsent(endpoint, this::queryNode);
+    CompletableFuture<Map<Endpoint, Welcome>> answers =
+        selector.collectAnswers(queryOnce.andThen(query -> query.thenApply(StatusQuery::toAnswer)));
+    return NodeCaller.collectResults(selector.endpoints().stream().map(queryOnce).toList())
+        .thenCompose(reports -> answers.thenCompose(collected -> queryMembers(reports, collected)))
         .thenApply(ClusterStatus::new);
   }
 
-  private CompletableFuture<List<NodeReport>> queryMembers(List<NodeReport> reports) {
+  /** Throws if the node gave no status, which the selector takes for no answer. */
+  private static Welcome toAnswer(NodeReport report) {
+    NodeStatus status = Optional.ofNullable(report.status()).orElseThrow();
+    return new Welcome(status.clusterId(), status.nodeId(), status.topology());
+  }
 
+  /**
+   * The remainder of a cluster needs no majority of the endpoints: it can commit nothing, and an
+   * operator must be able to inspect it and vouch for it.
+   */
+  private UUID selectCluster(Map<Endpoint, Welcome> answers) {
+    List<UUID> reportedIds = selector.listClusterIds(answers);
+    boolean isUnanimous = reportedIds.size() == 1;
+    return selector
+        .selectCluster(answers)
+        .or(() -> reportedIds.stream().filter(id -> isUnanimous && !ClusterSelector.hasQuorum(answers.values(), id)).findFirst())
+        .orElseThrow(() -> Failures.fromCode(isUnanimous ? ErrorCode.NO_QUORUM : ErrorCode.CLUSTER_MISMATCH, selector.describeAmbiguity(answers)));
+  }
+
+  private CompletableFuture<List<NodeReport>> queryMembers(List<NodeReport> reports, Map<Endpoint, Welcome> answers) {
+    if (answers.isEmpty()) {
+      return CompletableFuture.completedFuture(reports);
+    }
+    UUID clusterId = selectCluster(answers);
+    caller.setClusterId(clusterId);
     List<NodeStatus> statuses =
-        reports.stream().flatMap(report -> Stream.ofNullable(report.status())).toList();
-    List<UUID> clusterIds = statuses.stream().map(NodeStatus::clusterId).distinct().toList();
-    if (clusterIds.size() > 1) {
+        reports.stream().flatMap(report -> Stream.ofNullable(report.status()))
+            .filter(status -> status.clusterId().equals(clusterId)).toList();
+    if (statuses.isEmpty()) {
       throw Failures.fromCode(
-          ErrorCode.CLUSTER_MISMATCH,
-          "the endpoints " + endpoints + " belong to different clusters: " + clusterIds);
+          reports.stream().allMatch(report -> report.status() != null) ? ErrorCode.CLUSTER_MISMATCH : ErrorCode.NO_QUORUM,
+          "no reachable node among " + selector.endpoints() + " is in cluster " + clusterId);
     }
     return statuses.stream()
         .filter(status -> !status.topology().members().isEmpty())
@@ -60,14 +95,18 @@ final class StatusQuery {
                     newest.topology().members().stream()
                         .map(member -> queryMember(newest.clusterId(), member, reports))
                         .toList()))
-        .orElseGet(() -> CompletableFuture.completedFuture(reports));
+        .orElseGet(() -> CompletableFuture.completedFuture(reports.stream().filter(report -> !isForeign(report, clusterId)).toList()));
+  }
+
+  private static boolean isForeign(NodeReport report, UUID clusterId) {
+    return report.status() != null && !report.status().clusterId().equals(clusterId);
   }
 
   private CompletableFuture<NodeReport> queryMember(
       UUID clusterId, Member member, List<NodeReport> reports) {
     return reports.stream()
-        .filter(report -> report.id() == member.id())
-        .findFirst()
+        .filter(report -> report.id() == member.id() && !isForeign(report, clusterId))
+        .max(Comparator.comparing(report -> requireNonNull(report.status()), RECENCY))
         .or(
             () ->
                 reports.stream()

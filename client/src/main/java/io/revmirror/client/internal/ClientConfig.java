@@ -1,5 +1,6 @@
 package io.revmirror.client.internal;
 
+import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.Endpoint;
 import java.util.List;
 import java.util.UUID;
@@ -14,7 +15,7 @@ import java.util.function.Function;
  * @param revisionFloors gives the highest revision of a cluster that this process has seen
  */
 public record ClientConfig(
-    List<Endpoint> endpoints,
+    ClusterSelector selector,
     String clientName,
     long commitTimeoutNanos,
     long readTimeoutNanos,

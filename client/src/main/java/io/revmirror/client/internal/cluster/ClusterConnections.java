@@ -1,5 +1,8 @@
 package io.revmirror.client.internal.cluster;
 
+import java.util.Optional;
+import io.revmirror.protocol.cluster.Welcome;
+import io.revmirror.protocol.cluster.ClusterSelector;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -33,9 +36,10 @@ import org.slf4j.LoggerFactory;
  * Keeps a connection to every node. A new leader therefore announces itself on a connection that is
  * already open, and a failover costs the client neither polling nor a handshake. Loop-confined.
  *
- * <p>The first node to answer fixes the cluster id, and nodes of other clusters are ignored. The
- * client follows a restored cluster, which has a new id, only if no node of the old one answers and
- * a majority of the configured endpoints report the new id.
+ * <p>{@link ClusterSelector} fixes the cluster id. Nodes of other clusters are ignored, and so are
+ * those that the {@link TermFence} excludes. The client follows a restored cluster, which has a new
+ * id, only if no node of the old one answers and a majority of the configured endpoints report the
+ * new id.
  */
 public final class ClusterConnections {
   /** How long an operation waits for a leader: longer than a failover, yet a prompt refusal. */
@@ -44,20 +48,27 @@ public final class ClusterConnections {
   private static final long DISCOVERY_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
   private static final int KEEPALIVE_INTERVAL_TICKS = 10;
 
+  /** How long after the first answer a silent endpoint counts as unreachable. */
+  private static final int SELECTION_TIMEOUT_TICKS = 20;
+
   /** No view has id 0, so nodes ignore this message. */
   private static final CloseView KEEPALIVE = new CloseView(0);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterConnections.class);
 
   private final ClientContext context;
-  private final List<NodeLink> configuredLinks;
+  private final ClusterSelector selector;
+private final List<NodeLink> configuredLinks;
   private final Map<Endpoint, NodeLink> discoveredLinks = new LinkedHashMap<>();
   private final List<Runnable> changeHandlers = new ArrayList<>();
   private Consumer<StreamDemand> demandHandler = _ -> {};
 
   private List<NodeLink> connectedLinks = List.of();
-  private @Nullable UUID clusterId;
+  private volatile @Nullable UUID clusterId;
   private long discoveryDeadlineNanos;
+private long tickCount;
+private long selectionTicks;
+private TermFence fence = new TermFence(this::onLinkChanged);
   private @Nullable RpcConnection leader;
 
   /** Counted in ticks, so that a pause of this process is not taken for a loss of quorum. */
@@ -65,9 +76,13 @@ public final class ClusterConnections {
 
   private volatile AtomicLong revisionFloor = new AtomicLong();
 
+  /** The floor of the clusters that this client used before the current one. */
+  private volatile long inheritedFloor;
+
   public ClusterConnections(ClientContext context) {
     this.context = context;
-    configuredLinks = context.getConfig().endpoints().stream().map(this::createLink).toList();
+    selector = context.getConfig().selector();
+configuredLinks = selector.endpoints().stream().map(this::createLink).toList();
     context.addComponent(this::onTick, this::onClose);
   }
 
@@ -81,13 +96,14 @@ public final class ClusterConnections {
     demandHandler = handler;
   }
 
-  public @Nullable UUID getClusterId() {
+  /** Thread-safe. */
+public @Nullable UUID getClusterId() {
     return clusterId;
   }
 
   /** Returns the highest revision of the cluster that this process has seen. Thread-safe. */
   public long getRevisionFloor() {
-    return revisionFloor.get();
+    return Math.max(revisionFloor.get(), inheritedFloor);
   }
 
   /** Thread-safe. Only the first caller with a new revision writes to shared memory. */
@@ -102,9 +118,23 @@ public final class ClusterConnections {
     return leader != null && leader.isOpen() ? leader : null;
   }
 
-  /** Returns the endpoints of all known nodes, reachable or not. */
+  /** Returns whether answers on {@code connection} come from the cluster's current history. */
+  public boolean isCurrent(RpcConnection connection) {
+    return connection.getWelcome().clusterId().equals(clusterId)
+        && streamLinks()
+            .anyMatch(link -> link.getEndpoint().equals(connection.getEndpoint()) && fence.isAdmitted(link.getTopology()));
+  }
+
+  /** Returns whether the only reachable leader lacks commits that this process has seen. */
+  public boolean hasLostCommits() {
+    return isQuorumLost() && fence.findRegression() != null;
+  }
+
+  /** Returns the endpoints of all known nodes, except those that are connected and ignored. */
   public List<Endpoint> getEndpoints() {
-    return streamLinks().map(NodeLink::getEndpoint).toList();
+    return streamLinks()
+        .filter(link -> !isIgnored(link))
+        .map(NodeLink::getEndpoint).toList();
   }
 
   /** Returns the connected nodes, the best source for a client with {@code seed} first. */
@@ -120,8 +150,7 @@ public final class ClusterConnections {
 
   /** Returns whether all nodes have had time to answer, so that a choice among them is even. */
   public boolean isDiscoveryComplete() {
-    return clusterId != null
-        && (context.hasPassed(discoveryDeadlineNanos)
+    return !connectedLinks.isEmpty() && (context.hasPassed(discoveryDeadlineNanos)
             || streamLinks().noneMatch(NodeLink::isFirstDialPending));
   }
 
@@ -145,22 +174,42 @@ public final class ClusterConnections {
     if (accessFailure != null) {
       return accessFailure;
     }
-    String causes =
-        streamDialFailures()
-            .map(failure -> "; " + failure.getMessage())
-            .collect(Collectors.joining());
-    return Failures.fromCode(
-        ErrorCode.NO_QUORUM,
-        "no leader with a majority is among the %d reachable nodes%s"
-            .formatted(connectedLinks.size(), causes));
+    Map<Endpoint, Welcome> answers = getAnswers();
+    List<UUID> reportedIds = selector.listClusterIds(answers);
+    if (streamClusterLinks().findAny().isEmpty() && !reportedIds.isEmpty()) {
+      return Failures.fromCode(
+          answers.keySet().containsAll(selector.endpoints()) ? ErrorCode.CLUSTER_MISMATCH : ErrorCode.NO_QUORUM,
+          clusterId == null
+              ? selector.describeAmbiguity(answers)
+              : "the reachable endpoints are in clusters " + reportedIds + ", not " + clusterId);
+    }
+    List<String> clauses = new ArrayList<>();
+    clauses.add("no leader with a majority is among the %d reachable nodes".formatted(streamClusterLinks().count()));
+    Optional.ofNullable(fence.findRegression()).ifPresent(clauses::add);
+    streamClusterLinks()
+        .filter(this::isIgnored)
+        .forEach(link -> clauses.add("%s in term %d is ignored after term %d".formatted(link.getEndpoint(), link.getTopology().term(), fence.getAcceptedTerm())));
+    streamDialFailures().forEach(failure -> clauses.add(String.valueOf(failure.getMessage())));
+    return Failures.fromCode(ErrorCode.NO_QUORUM, String.join("; ", clauses));
   }
 
   private void onTick() {
     leaderlessTicks = leader == null ? leaderlessTicks + 1 : 0;
     streamLinks().forEach(NodeLink::dialIfDue);
-    if (leaderlessTicks > 0 && leaderlessTicks % KEEPALIVE_INTERVAL_TICKS == 0) {
+    if (++tickCount % KEEPALIVE_INTERVAL_TICKS == 0) {
       // A node that lost power has left a half-open connection, which only a write reveals.
-      connectedLinks.forEach(link -> link.getConnection().push(KEEPALIVE));
+      streamLinks()
+          .filter(link -> link.getClusterId() != null)
+          .filter(link -> leader == null || isIgnored(link))
+          .forEach(link -> link.getConnection().push(KEEPALIVE));
+    }
+    if (clusterId == null) {
+      selectionTicks = getAnswers().isEmpty() ? 0 : selectionTicks + 1;
+      if (selectionTicks == SELECTION_TIMEOUT_TICKS) {
+        onLinkChanged();
+      }
+    } else {
+      checkNewLeaders();
     }
   }
 
@@ -176,7 +225,8 @@ public final class ClusterConnections {
       return;
     }
     selectCluster();
-    Topology topology = findNewestTopology();
+checkNewLeaders();
+Topology topology = findNewestTopology();
     if (topology != null) {
       discoverMembers(topology);
     }
@@ -189,23 +239,42 @@ public final class ClusterConnections {
   }
 
   private void selectCluster() {
-    if (streamConnectedLinks().findAny().isPresent()) {
+    if (streamClusterLinks().findAny().isPresent()) {
       return;
     }
-    List<UUID> reportedIds =
-        configuredLinks.stream().flatMap(link -> Stream.ofNullable(link.getClusterId())).toList();
-    for (UUID reportedId : reportedIds) {
-      if (clusterId == null
-          || 2 * Collections.frequency(reportedIds, reportedId) > configuredLinks.size()) {
-        if (clusterId != null) {
-          LOGGER.warn("Cluster {} has been replaced by cluster {}", clusterId, reportedId);
-        }
-        clusterId = reportedId;
-        revisionFloor = context.getConfig().revisionFloors().apply(reportedId);
-        discoveryDeadlineNanos = context.getNanoTime() + DISCOVERY_TIMEOUT_NANOS;
-        return;
-      }
+    Map<Endpoint, Welcome> answers = getAnswers();
+    Optional<UUID> selectedId = selector.selectByMajority(answers);
+    boolean hasTriedEndpoints =
+        selectionTicks >= SELECTION_TIMEOUT_TICKS
+            || configuredLinks.stream().noneMatch(NodeLink::isFirstDialPending);
+    if (selectedId.isEmpty() && clusterId == null && hasTriedEndpoints) {
+      selector.listOtherMembers(answers).forEach(this::dialMember);
+      selectedId = selector.selectCluster(answers);
     }
+    selectedId
+        .filter(selector.listClusterIds(answers)::contains)
+        .ifPresent(this::switchCluster);
+  }
+
+  private void switchCluster(UUID selectedId) {
+    if (clusterId != null) {
+      LOGGER.warn("Cluster {} has been replaced by cluster {}", clusterId, selectedId);
+    }
+    clusterId = selectedId;
+    inheritedFloor = getRevisionFloor();
+    revisionFloor = context.getConfig().revisionFloors().apply(selectedId);
+    fence = new TermFence(this::onLinkChanged);
+    discoveryDeadlineNanos = context.getNanoTime() + DISCOVERY_TIMEOUT_NANOS;
+  }
+
+  private void checkNewLeaders() {
+    streamClusterLinks().toList().forEach(link -> fence.checkNewLeader(link, revisionFloor.get()));
+  }
+
+  private Map<Endpoint, Welcome> getAnswers() {
+    Map<Endpoint, Welcome> answers = new LinkedHashMap<>();
+    streamLinks().forEach(link -> answers.compute(link.getEndpoint(), (_, _) -> link.getAnswer()));
+    return answers;
   }
 
   /** Prefers a topology with a leader, then a higher term, then the leader's own report. */
@@ -244,8 +313,11 @@ public final class ClusterConnections {
         link.close();
       }
     }
-    endpoints.forEach(
-        endpoint -> discoveredLinks.computeIfAbsent(endpoint, this::createLink).dialIfDue());
+    endpoints.forEach(this::dialMember);
+  }
+
+  private void dialMember(Endpoint endpoint) {
+    discoveredLinks.computeIfAbsent(endpoint, this::createLink).dialIfDue();
   }
 
   /** Nodes may spell one member's endpoint differently, so a working link is kept. */
@@ -261,7 +333,7 @@ public final class ClusterConnections {
     return configuredLinks.stream()
         .anyMatch(
             link ->
-                link.getEndpoint().equals(member.endpoint()) || link.getNodeId() == member.id());
+                link.getEndpoint().equals(member.endpoint()) || (link.getNodeId() == member.id() && !isIgnored(link)));
   }
 
   private NodeLink createLink(Endpoint endpoint) {
@@ -273,7 +345,17 @@ public final class ClusterConnections {
     return Stream.concat(configuredLinks.stream(), discoveredLinks.values().stream());
   }
 
+  /** Returns whether {@code link} is connected to another cluster or to a fenced node. */
+  private boolean isIgnored(NodeLink link) {
+    UUID reportedId = link.getClusterId();
+    return reportedId != null && !(reportedId.equals(clusterId) && fence.isAdmitted(link.getTopology()));
+  }
+
   private Stream<NodeLink> streamConnectedLinks() {
+    return streamClusterLinks().filter(link -> !isIgnored(link));
+  }
+
+  private Stream<NodeLink> streamClusterLinks() {
     return streamLinks().filter(link -> clusterId != null && clusterId.equals(link.getClusterId()));
   }
 

@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.cluster;
 
+import io.revmirror.protocol.cluster.Welcome;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -104,6 +105,12 @@ public final class NodeLink implements RpcListener {
   public void onClose(RpcConnection source) {
     connection = null;
     changeHandler.run();
+  }
+
+  /** Returns the node's identity with its latest topology, or null while the link is down. */
+  @Nullable Welcome getAnswer() {
+    UUID clusterId = getClusterId();
+    return clusterId == null ? null : new Welcome(clusterId, nodeId, topology);
   }
 
   /** Returns the cluster of the node, or null while the link is down. */

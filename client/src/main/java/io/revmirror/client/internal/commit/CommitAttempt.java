@@ -47,6 +47,9 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
   private boolean isAnnouncing;
   private boolean mayCommit;
 
+  /** The highest revision that the process had seen before the first request. */
+  private long minRevision;
+
   CommitAttempt(
       ClientContext context,
       ClusterConnections cluster,
@@ -109,7 +112,8 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
     if (session == null) {
       return;
     }
-    registration = new Registration(session, session.beginAttempt());
+    minRevision = cluster.getRevisionFloor();
+registration = new Registration(session, session.beginAttempt());
     if (idAnnouncer != null) {
       isAnnouncing = true;
       Futures.addCallback(
@@ -213,6 +217,11 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
   }
 
   private void finishAttempt(AttemptResult result) {
+    if (result instanceof AttemptResult.Saved saved && saved.revision() < minRevision) {
+      abort(Failures.fromCode(ErrorCode.HISTORY_MISMATCH,
+          "the leader reported revision %d, but this process had already seen revision %d".formatted(saved.revision(), minRevision)));
+      return;
+    }
     mayCommit = false;
     if (!(result instanceof AttemptResult.Saved)) {
       callResult.markNotCommitted();

@@ -142,7 +142,8 @@ final class ReadRouter {
       Futures.handleReply(
           connection.call(request, replyType, context.getConfig().readTimeoutNanos()),
           reply -> {
-            if (!future.complete(new OpenedView<>(connection, reply))) {
+            pendingLinks.remove(link);
+ if (!cluster.isCurrent(connection) || !future.complete(new OpenedView<>(connection, reply))) {
               connection.push(new CloseView(viewId));
             }
           },

@@ -223,7 +223,7 @@ public final class MirrorSync implements Replica.Observer, StreamFollower.Observ
             .whenCompleteAsync((_, _) -> replica.closeEngine(), context.getLoop()));
   }
 
-  /** Discards the copy of a replaced cluster, and starts a load if there is no copy. */
+  /** Discards the copy of a replaced history, and starts a load if there is no copy. */
   private void reconcileCopy() {
     UUID clusterId = cluster.getClusterId();
     if (clusterId == null || context.isClosed()) {
@@ -232,6 +232,9 @@ public final class MirrorSync implements Replica.Observer, StreamFollower.Observ
     if (replica.getEngine() != null) {
       if (!clusterId.equals(loadedClusterId)) {
         minServedRevision = Math.max(minServedRevision, replica.getRevision());
+        discardCopy();
+      } else if (cluster.hasLostCommits() && replica.getState(context.getNanoTime()) == MirrorState.STALE) {
+        LOGGER.error("Discarding the mirror's copy: {}", cluster.createNoQuorumFailure().getMessage());
         discardCopy();
       }
     } else if (previousStep.isDone()

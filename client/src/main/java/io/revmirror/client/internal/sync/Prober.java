@@ -90,7 +90,7 @@ final class Prober {
     Futures.addCallback(
         connection.call(probe, ProbeReply.class, PROBE_TIMEOUT_NANOS),
         (reply, _) -> {
-          if (reply != null && connection.getWelcome().clusterId().equals(cluster.getClusterId())) {
+          if (reply != null && cluster.isCurrent(connection)) {
             onAnswered(
                 connection, new AnsweredProbe(sequence, sentNanos, probe.appliedRevision(), reply));
           }

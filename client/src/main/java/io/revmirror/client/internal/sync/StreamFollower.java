@@ -243,7 +243,7 @@ final class StreamFollower implements RpcListener {
     Engine engine = replica.getEngine();
     if (engine == null
         || context.isClosed()
-        || !connection.getWelcome().clusterId().equals(cluster.getClusterId())) {
+        || !cluster.isCurrent(connection)) {
       connection.close();
       return;
     }

@@ -1,0 +1,93 @@
+package io.revmirror.client.internal.cluster;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.revmirror.client.internal.Futures;
+import io.revmirror.protocol.cluster.Topology;
+import io.revmirror.protocol.read.CatalogReply;
+import io.revmirror.protocol.read.CatalogRequest;
+import io.revmirror.protocol.read.CloseView;
+import io.revmirror.protocol.rpc.RpcConnection;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Excludes nodes that have the cluster's id but not its history, such as former hosts that have
+ * elected a leader among themselves. Loop-confined.
+ *
+ * <p>Their term may be lower or higher than that of the real leader. A lower term is never
+ * admitted, nor a second leader of the accepted term. A higher term is accepted once a quorum read
+ * in it has reached the revisions that the process has seen, as it does under every real leader.
+ */
+final class TermFence {
+  private static final long CHECK_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+  /** The views of reads are numbered from 1. */
+  private static final long CHECK_VIEW_ID = Long.MAX_VALUE;
+
+  private final Runnable changeHandler;
+  private final Set<RpcConnection> pendingChecks = new HashSet<>();
+  private long acceptedTerm;
+  private int acceptedLeaderId;
+  private @Nullable String regression;
+
+  TermFence(Runnable changeHandler) {
+    this.changeHandler = changeHandler;
+  }
+
+  /** Returns whether a node that reports {@code topology} may answer the client. */
+  boolean isAdmitted(Topology topology) {
+    return topology.leaderId() == 0
+        ? topology.term() >= acceptedTerm
+        : topology.term() == acceptedTerm && topology.leaderId() == acceptedLeaderId;
+  }
+
+  long getAcceptedTerm() {
+    return acceptedTerm;
+  }
+
+  /** Describes a newer leader that lacks a revision that the process has seen, or returns null. */
+  @Nullable String findRegression() {
+    return regression;
+  }
+
+  /** Accepts a newer leader that {@code link} reports, if it has reached {@code minRevision}. */
+  void checkNewLeader(NodeLink link, long minRevision) {
+    Topology topology = link.getTopology();
+    RpcConnection connection = link.getConnection();
+    if (topology.leaderId() == 0 || topology.term() <= acceptedTerm) {
+      return;
+    }
+    if (minRevision == 0) {
+      acceptLeader(topology);
+    } else if (pendingChecks.add(connection)) {
+      Futures.addCallback(
+          connection.call(new CatalogRequest(CHECK_VIEW_ID), CatalogReply.class, CHECK_TIMEOUT_NANOS),
+          (reply, _) -> {
+            pendingChecks.remove(connection);
+            connection.push(new CloseView(CHECK_VIEW_ID));
+            if (reply != null && topology.term() > acceptedTerm) {
+              onRevisionRead(topology, reply.revision(), minRevision);
+            }
+          });
+    }
+  }
+
+  private void onRevisionRead(Topology topology, long revision, long minRevision) {
+    if (revision >= minRevision) {
+      acceptLeader(topology);
+      changeHandler.run();
+    } else {
+      regression =
+          "the leader of term %d is at revision %d, but this process has seen revision %d"
+              .formatted(topology.term(), revision, minRevision);
+    }
+  }
+
+  private void acceptLeader(Topology topology) {
+    acceptedTerm = topology.term();
+    acceptedLeaderId = topology.leaderId();
+    regression = null;
+  }
+}
