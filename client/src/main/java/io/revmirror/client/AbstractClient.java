@@ -1,5 +1,6 @@
 package io.revmirror.client;
 
+import io.revmirror.client.internal.read.StalenessBound;
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.cluster.ClusterConnections;
@@ -38,7 +39,8 @@ abstract class AbstractClient implements Client {
 
   @Override
   public final <T extends @Nullable Object> ReadResult<T> readFresh(Function<View, T> reader) {
-    Futures.joinFuture(backend.waitUntilFresh());
+    TransactionScope.requireOutsideBody();
+Futures.joinFuture(backend.waitUntilFresh());
     return read(reader);
   }
 
@@ -51,13 +53,16 @@ abstract class AbstractClient implements Client {
   @Override
   public final <T extends @Nullable Object> CompletableFuture<ReadResult<T>> readFreshAsync(
       Function<View, T> reader) {
-    return context.continueOnExecutor(backend.waitUntilFresh(), _ -> runReader(0, reader));
+    TransactionScope.requireOutsideBody();
+long floor = backend.getRevisionFloor();
+return context.continueOnExecutor(backend.waitUntilFresh(), _ -> runReader(floor, reader));
   }
 
   @Override
   public final <T extends @Nullable Object> CompletableFuture<ReadResult<T>> readAtLeastAsync(
       long minRevision, Function<View, T> reader) {
-    long revision = Math.max(minRevision, backend.getRevisionFloor());
+    TransactionScope.requireOutsideBody();
+long revision = Math.max(minRevision, backend.getRevisionFloor());
     return context.continueOnExecutor(
         backend.waitForRevision(revision), _ -> runReader(revision, reader));
   }
@@ -78,13 +83,15 @@ abstract class AbstractClient implements Client {
   @Override
   public final <T extends @Nullable Object> CommitResult<T> transact(
       Function<Transaction, T> body) {
-    return transactions.runBlocking(buffer -> body.apply(new DefaultTransaction(buffer)));
+    TransactionScope.requireOutsideBody();
+return transactions.runBlocking(buffer -> TransactionScope.runBody(body, buffer));
   }
 
   @Override
   public final <T extends @Nullable Object> CompletableFuture<CommitResult<T>> transactAsync(
       Function<Transaction, T> body) {
-    return transactions.runAsync(buffer -> body.apply(new DefaultTransaction(buffer)));
+    TransactionScope.requireOutsideBody();
+return transactions.runAsync(buffer -> TransactionScope.runBody(body, buffer));
   }
 
   @Override
@@ -114,7 +121,8 @@ abstract class AbstractClient implements Client {
   }
 
   private long waitForRevisionFloor(long minRevision) {
-    long revision = Math.max(minRevision, backend.getRevisionFloor());
+    TransactionScope.requireOutsideBody();
+long revision = Math.max(minRevision, backend.getRevisionFloor());
     if (backend.isBehind(revision)) {
       Futures.joinFuture(backend.waitForRevision(revision));
     }
@@ -127,9 +135,8 @@ abstract class AbstractClient implements Client {
       T value;
       try {
         value = reader.apply(new DefaultView(view));
-      } catch (RuntimeException e) {
-        // An exception such as "no such device" is an answer too, so P8 covers it.
-        view.checkStaleness();
+      } catch (Throwable e) {
+StalenessBound.checkFailedCallback(view, e);
         throw e;
       }
       long revision = view.getRevision();

@@ -22,7 +22,7 @@ public interface Client extends AutoCloseable {
    * Runs {@code reader} on a view of one revision. The revision is at most 2 s stale, and at least
    * as new as every revision that this process has read or committed before the call.
    *
-   * <p>The view is valid only until {@code reader} returns. A mirror checks staleness again at that
+   * <p>The view is valid only until {@code reader} returns. Staleness is checked again at that
    * point, so use {@link #pinSnapshot()} for reads that take longer than about a second.
    *
    * @throws UnavailableException if no such revision is available
@@ -60,6 +60,9 @@ public interface Client extends AutoCloseable {
    * Runs {@code body} on the calling thread and commits its writes as one serializable transaction.
    * If anything it read has changed, {@code body} runs again on a newer revision, so it must have
    * no other side effects. It never runs again while an earlier attempt could still commit.
+   *
+   * <p>{@code body} must read and write through its {@link Transaction} only. On its thread, any
+   * client, snapshot or other view throws {@link IllegalStateException}.
    *
    * <p>On return the commit is saved on a majority of nodes, and every later read in this process
    * includes it. A body without writes or guards is a {@link #read}. An exception from {@code body}

@@ -16,6 +16,7 @@ public final class CommitEvent {
   private final long revision;
   private final TransactionId transactionId;
   private final List<RawChange> changes = new ArrayList<>();
+private volatile boolean hasDecodeFailure;
 
   /** Copies the row changes of the current commit of {@code cursor}. */
   CommitEvent(ChangeCursor cursor) {
@@ -41,18 +42,35 @@ public final class CommitEvent {
     return transactionId;
   }
 
-  /** Returns the changes to rows of {@code table}; {@link Table#RAW} gives all changes. */
+  /** Returns the changes to rows of {@code table}; {@link Table#RAW} gives all changes.
+   *
+   * @throws RejectedException if {@code table} cannot decode one of the rows. The listener then
+   *     gets {@link ChangeListener#onReload}, even if it catches the exception.
+   */
   public <T> List<RowChange<T>> getChanges(Table<T> table) {
     return changes.stream()
         .filter(change -> table.containsKey(change.key()))
         .map(
             change ->
                 new RowChange<>(
-                    table, change.key(), Optional.ofNullable(change.row()).map(table::decodeRow)))
+                    table, change.key(), Optional.ofNullable(change.row()).map(row -> decodeRow(table, row))))
         .toList();
   }
 
   boolean hasChanges() {
     return !changes.isEmpty();
+  }
+
+  boolean hasDecodeFailure() {
+    return hasDecodeFailure;
+  }
+
+  private <T> Row<T> decodeRow(Table<T> table, StoredRow row) {
+    try {
+      return table.decodeRow(row);
+    } catch (RuntimeException e) {
+      hasDecodeFailure = true;
+      throw e;
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.revmirror.client;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.client.internal.ClientContext;
@@ -13,12 +14,16 @@ import java.util.function.BooleanSupplier;
 
 /** Assembles a client whose views are on its own replica. */
 final class DefaultMirror extends AbstractClient implements Mirror {
-  private final MirrorSync sync;
+  private static final long LISTENER_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
+
+private final ClientContext context;
+private final MirrorSync sync;
   private final Executor executor;
 
   private DefaultMirror(ClientContext context, ClusterConnections cluster, MirrorSync sync) {
     super(context, cluster, sync.createBackend(), sync.getStreamedOutcomes());
-    this.sync = sync;
+    this.context = context;
+this.sync = sync;
     this.executor = context.getConfig().executor();
   }
 
@@ -43,7 +48,7 @@ final class DefaultMirror extends AbstractClient implements Mirror {
   @Override
   public ListenerRegistration addListener(ChangeListener listener) {
     ListenerDispatcher dispatcher =
-        new ListenerDispatcher(requireNonNull(listener, "listener"), executor);
+        new ListenerDispatcher(requireNonNull(listener, "listener"), executor, this::scheduleListenerRetry);
     sync.addSubscriber(dispatcher);
     return () -> {
       dispatcher.close();
@@ -54,6 +59,10 @@ final class DefaultMirror extends AbstractClient implements Mirror {
   @Override
   public MirrorStatistics getStatistics() {
     return sync.getStatistics();
+  }
+
+  private void scheduleListenerRetry(Runnable retry) {
+    var _ = context.callOnLoop(_ -> context.getLoop().schedule(LISTENER_RETRY_DELAY_NANOS, () -> executor.execute(retry)));
   }
 
   /** Waits until the mirror serves, for as long as each {@code timeoutNanos} brings progress. */

@@ -1,5 +1,6 @@
 package io.revmirror.client;
 
+import java.util.function.BooleanSupplier;
 import io.revmirror.client.internal.sync.BatchSubscriber;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeCursor;
@@ -12,30 +13,39 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Delivers batches to one {@link ChangeListener} on an executor, in order. The applier only appends
- * to a bounded queue; at the bound, the queue collapses into one reload notification.
+ * to a bounded queue; at the bound, the queue collapses into one reload notification. So it does when the listener fails to process a commit. A reload notification that fails is repeated after a delay.
  */
 final class ListenerDispatcher implements BatchSubscriber {
   static final long MAX_QUEUED_BYTES = 32L << 20;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ListenerDispatcher.class);
 
-  private record Delivery(Runnable action, int byteCount) {}
+  /** {@code action} returns whether the listener has processed all of it. */
+private record Delivery(BooleanSupplier action, int byteCount) {
+boolean isReload() {
+return byteCount == 0;
+}
+}
 
   private final ChangeListener listener;
   private final Executor executor;
+private final Executor retryExecutor;
   private final Queue<Delivery> deliveries = new ArrayDeque<>();
   private long queuedBytes;
+private long lastRevision;
   private boolean isDraining;
   private volatile boolean isClosed;
 
-  ListenerDispatcher(ChangeListener listener, Executor executor) {
+  ListenerDispatcher(ChangeListener listener, Executor executor, Executor retryExecutor) {
     this.listener = listener;
     this.executor = executor;
+this.retryExecutor = retryExecutor;
   }
 
   @Override
   public synchronized void onBatch(ChangeBatch batch) {
-    int byteCount = batch.getBytes().length;
+    lastRevision = batch.getRevision();
+int byteCount = batch.getBytes().length;
     if (queuedBytes + byteCount > MAX_QUEUED_BYTES) {
       onReload(batch.getRevision());
     } else {
@@ -45,9 +55,10 @@ final class ListenerDispatcher implements BatchSubscriber {
 
   @Override
   public synchronized void onReload(long revision) {
-    deliveries.clear();
+    lastRevision = revision;
+deliveries.clear();
     queuedBytes = 0;
-    addDelivery(new Delivery(() -> callListener(() -> listener.onReload(revision)), 0));
+    addDelivery(new Delivery(() -> deliverReload(revision), 0));
   }
 
   void close() {
@@ -65,8 +76,18 @@ final class ListenerDispatcher implements BatchSubscriber {
 
   private void drainDeliveries() {
     for (Delivery delivery = pollDelivery(); delivery != null; delivery = pollDelivery()) {
-      delivery.action().run();
+      if (!tryDeliver(delivery)) {
+        replaceQueueByReload();
+        if (delivery.isReload()) {
+          retryExecutor.execute(this::drainDeliveries);
+          return;
+        }
+      }
     }
+  }
+
+  private synchronized void replaceQueueByReload() {
+    onReload(lastRevision);
   }
 
   private synchronized @Nullable Delivery pollDelivery() {
@@ -79,23 +100,31 @@ final class ListenerDispatcher implements BatchSubscriber {
     return delivery;
   }
 
-  private void deliverCommits(ChangeBatch batch) {
+  private boolean deliverCommits(ChangeBatch batch) {
     ChangeCursor cursor = batch.openCursor();
-    while (cursor.nextCommit()) {
+    while (!isClosed && cursor.nextCommit()) {
       CommitEvent event = new CommitEvent(cursor);
       if (event.hasChanges()) {
-        callListener(() -> listener.onCommit(event));
+        listener.onCommit(event);
+      }
+      if (event.hasDecodeFailure()) {
+        return false;
       }
     }
+    return true;
   }
 
-  private void callListener(Runnable call) {
+  private boolean deliverReload(long revision) {
+    listener.onReload(revision);
+    return true;
+  }
+
+  private boolean tryDeliver(Delivery delivery) {
     try {
-      if (!isClosed) {
-        call.run();
-      }
-    } catch (RuntimeException | Error e) {
-      LOGGER.error("A change listener failed", e);
+      return isClosed || delivery.action().getAsBoolean();
+    } catch (Throwable e) {
+      LOGGER.error("A change listener failed, and will be told to reload", e);
+      return false;
     }
   }
 }

@@ -24,6 +24,18 @@ record ResolvedQuery(int space, KeyRange range) {
   private static final KeyRange EMPTY_RANGE = new KeyRange(new byte[0], new byte[0]);
 
   static ResolvedQuery resolveQuery(Query<?> query, RowSource source) {
+    return resolveWithoutCursor(query, source).applyCursor(query, source);
+  }
+
+  private ResolvedQuery applyCursor(Query<?> query, RowSource source) {
+    if (query.cursor == null) {
+      return this;
+    }
+    byte[] position = query.cursor.getPosition(source.getClusterId(), this, query.isReverse);
+    return new ResolvedQuery(space, range.getRemainingRange(position, query.isReverse));
+  }
+
+  static ResolvedQuery resolveWithoutCursor(Query<?> query, RowSource source) {
     return switch (query.selector) {
       case Query.KeySelector(KeyRange range) ->
           new ResolvedQuery(
@@ -92,7 +104,7 @@ record ResolvedQuery(int space, KeyRange range) {
     return range.intersectWith(new KeyRange(range.from(), firstNull));
   }
 
-  /** Applies the bounds and the cursor; {@code toEqualRange} gives the positions of one value. */
+  /** Applies the bounds; {@code toEqualRange} gives the positions of one value. */
   private static KeyRange narrowRange(
       Query<?> query, KeyRange selected, Function<Object, KeyRange> toEqualRange) {
     KeyRange range = selected;
@@ -106,9 +118,7 @@ record ResolvedQuery(int space, KeyRange range) {
       byte[] toExclusive = query.upperBound.inclusive() ? equal.toExclusive() : equal.from();
       range = range.intersectWith(new KeyRange(range.from(), toExclusive));
     }
-    return query.cursor == null
-        ? range
-        : range.getRemainingRange(query.cursor.getPosition(), query.isReverse);
+    return range;
   }
 
   private static byte[] encodeKey(Table<?> table, Object bound) {

@@ -9,36 +9,69 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
+import java.util.function.Consumer;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 class ListenerDispatcherTest implements ChangeListener {
   private final List<String> events = new ArrayList<>();
   private final Queue<Runnable> tasks = new ArrayDeque<>();
-  private final ListenerDispatcher dispatcher = new ListenerDispatcher(this, tasks::add);
+  private final Queue<Runnable> retries = new ArrayDeque<>();
+  private final ListenerDispatcher dispatcher = new ListenerDispatcher(this, tasks::add, retries::add);
+  private Consumer<CommitEvent> commitAction = _ -> {};
+  private int failingReloadCount;
+  private long lastRevision;
 
   @Override
   public void onCommit(CommitEvent event) {
     events.add("commit " + event.getRevision());
-    throw new IllegalStateException("a failure that must not stop later deliveries");
+    commitAction.accept(event);
   }
 
   @Override
   public void onReload(long revision) {
     events.add("reload " + revision);
+    if (failingReloadCount-- > 0) {
+      throw new IllegalStateException("the reload failed");
+    }
   }
 
   @Test
   void overflowCollapsesIntoOneReloadWithoutAGap() {
-    byte[] value = new byte[(int) (ListenerDispatcher.MAX_QUEUED_BYTES / 32)];
-    for (int baseRevision = 0; baseRevision < 34; baseRevision++) {
-      ChangeBatchBuilder builder = new ChangeBatchBuilder(baseRevision, 0);
+    addCommits(34, new byte[(int) (ListenerDispatcher.MAX_QUEUED_BYTES / 32)]);
+    assertThat(events).isEmpty();
+    tasks.remove().run();
+    assertThat(events).containsExactly("reload 32", "commit 33", "commit 34");
+  }
+
+  @Test
+  void failedCommitIsFollowedByReloadsUntilOneSucceeds() {
+    commitAction = event -> assertThat(event.getRevision()).isNotEqualTo(2);
+    failingReloadCount = 1;
+    addCommits(3, new byte[1]);
+    tasks.remove().run();
+    addCommits(1, new byte[1]);
+    assertThat(tasks).isEmpty();
+    retries.remove().run();
+    assertThat(events).containsExactly("commit 1", "commit 2", "reload 3", "reload 3", "commit 4");
+  }
+
+  @Test
+  void caughtDecodeFailureIsFollowedByAReload() {
+    List<Throwable> failures = new ArrayList<>();
+    commitAction = event -> failures.add(catchThrowable(() -> event.getChanges(Table.ofJson("", Long.class))));
+    addCommits(1, new byte[] {'{'});
+    tasks.remove().run();
+    assertThat(failures).singleElement().isInstanceOf(RejectedException.class);
+    assertThat(events).containsExactly("commit 1", "reload 1");
+  }
+
+  private void addCommits(int commitCount, byte[] value) {
+    for (int index = 0; index < commitCount; index++) {
+      ChangeBatchBuilder builder = new ChangeBatchBuilder(lastRevision++, 0);
       builder.beginCommit(TransactionId.NONE);
       builder.putRow(new byte[] {1}, value, 1, 1);
       builder.endCommit();
       dispatcher.onBatch(builder.build(new byte[0]));
     }
-    assertThat(events).isEmpty();
-
-    tasks.remove().run();
-    assertThat(events).containsExactly("reload 32", "commit 33", "commit 34");
   }
 }

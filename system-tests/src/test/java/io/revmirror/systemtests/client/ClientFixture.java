@@ -98,6 +98,10 @@ final class ClientFixture implements AutoCloseable {
     return connectMirror(builder -> builder.environment(interceptedEnvironment));
   }
 
+  Client connectInterceptedClient(ClientKind kind) {
+    return kind == ClientKind.MIRROR ? connectInterceptedMirror() : registerClient(configureBuilder(StoreClient.builder()).environment(interceptedEnvironment).connect());
+  }
+
   StoreClient connectStoreClient() {
     return registerClient(configureBuilder(StoreClient.builder()).connect());
   }

@@ -1,5 +1,6 @@
 package io.revmirror.systemtests.client;
 
+import java.util.concurrent.CompletableFuture;
 import static io.revmirror.systemtests.client.ClientFixture.BY_OWNER;
 import static io.revmirror.systemtests.client.ClientFixture.DEVICES;
 import static io.revmirror.systemtests.client.ClientFixture.TEXT;
@@ -103,9 +104,7 @@ class TransactionTest {
             txn.delete(DEVICES, "d");
           }
           if (isFirstAttempt.getAndSet(false)) {
-            writer.delete(DEVICES, "b");
-          }
-        });
+            CompletableFuture.runAsync(() -> writer.delete(DEVICES, "b")).join(); } });
 
     assertThat(readText(writer, "devices/d")).isPresent();
   }
@@ -341,8 +340,7 @@ class TransactionTest {
               reads.accept(txn);
               txn.put(TEXT, "output", "");
               if (isFirstAttempt.getAndSet(false)) {
-                concurrentChange.run();
-                client.readFresh(View::getRevision);
+                CompletableFuture.runAsync(concurrentChange).thenRunAsync(() -> client.readFresh(View::getRevision)).join();
               }
             })
         .attemptCount();

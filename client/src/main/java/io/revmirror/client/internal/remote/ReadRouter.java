@@ -25,8 +25,8 @@ final class ReadRouter {
   /** How long one node may take to open a view before the next is asked as well. */
   private static final long HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(300);
 
-  /** The first reply on a view, and the connection that holds the view. */
-  record OpenedView<R>(RpcConnection connection, R reply) {}
+  /** The first reply on a view, when its request was sent, and the connection that holds the view. */
+  record OpenedView<R>(RpcConnection connection, R reply, long sentNanos) {}
 
   private final ClientContext context;
   private final ClusterConnections cluster;
@@ -138,12 +138,13 @@ final class ReadRouter {
     private void sendRequest(NodeLink link) {
       RpcConnection connection = link.getConnection();
       pendingLinks.add(link);
-      hedgeNanos = context.getNanoTime() + HEDGE_DELAY_NANOS;
+      long sentNanos = context.getNanoTime();
+hedgeNanos = sentNanos + HEDGE_DELAY_NANOS;
       Futures.handleReply(
           connection.call(request, replyType, context.getConfig().readTimeoutNanos()),
           reply -> {
             pendingLinks.remove(link);
- if (!cluster.isCurrent(connection) || !future.complete(new OpenedView<>(connection, reply))) {
+ if (!cluster.isCurrent(connection) || !future.complete(new OpenedView<>(connection, reply, sentNanos))) {
               connection.push(new CloseView(viewId));
             }
           },

@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.remote;
 
+import io.revmirror.client.internal.read.StalenessBound;
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.cluster.ClusterConnections;
@@ -11,12 +12,14 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Opens every view on a store node, at a revision that a quorum confirms. It is never behind. */
 public final class RemoteBackend implements ReadBackend {
-  private final ClusterConnections cluster;
+  private final ClientContext context;
+private final ClusterConnections cluster;
   private final ReadRouter router;
   private final AtomicLong lastViewId = new AtomicLong();
 
   public RemoteBackend(ClientContext context, ClusterConnections cluster) {
-    this.cluster = cluster;
+    this.context = context;
+this.cluster = cluster;
     this.router = new ReadRouter(context, cluster);
   }
 
@@ -47,8 +50,7 @@ public final class RemoteBackend implements ReadBackend {
 
   @Override
   public SourceView openView(long minRevision) {
-    return new RemoteView(
-        router, lastViewId.incrementAndGet(), revision -> acceptRevision(revision, minRevision));
+    return new RemoteView(this, router, lastViewId.incrementAndGet(), minRevision);
   }
 
   @Override
@@ -56,7 +58,19 @@ public final class RemoteBackend implements ReadBackend {
     return true;
   }
 
-  private void acceptRevision(long revision, long minRevision) {
+  /** A view older than the bound is still current if the store has no later revision. Blocks. */
+  void checkStaleness(long viewRevision, long openedNanos) {
+    if (context.getNanoTime() - openedNanos > StalenessBound.MAX_STALENESS_NANOS) {
+      try (SourceView current = openView(viewRevision)) {
+        if (current.getRevision() != viewRevision) {
+          throw StalenessBound.createStaleFailure(viewRevision);
+        }
+      }
+    }
+  }
+
+  /** Receives the revision of a view before any of its data is returned. */
+  void acceptRevision(long revision, long minRevision) {
     if (revision < minRevision) {
       throw Failures.fromCode(
           ErrorCode.FUTURE_REVISION,

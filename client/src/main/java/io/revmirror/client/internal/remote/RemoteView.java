@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.remote;
 
+import java.util.UUID;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.client.internal.Failures;
@@ -41,9 +42,10 @@ final class RemoteView implements SourceView {
   private static final int MAX_PAGE_ROWS = 8192;
   private static final int MAX_CACHED_BYTES = 2 << 20;
 
-  private final ReadRouter router;
+  private final RemoteBackend backend;
+private final ReadRouter router;
   private final long viewId;
-  private final LongConsumer openHandler;
+  private final long minRevision;
 
   /** The first rows read. A read-modify-write needs them again, to keep unknown JSON members. */
   private final Map<ByteBuffer, StoredRow> cachedRows = new HashMap<>();
@@ -52,13 +54,14 @@ final class RemoteView implements SourceView {
   private @Nullable RpcConnection connection;
   private @Nullable IndexCatalog catalog;
   private long revision;
+private long openedNanos;
   private boolean isClosed;
 
-  /** {@code openHandler} receives the revision before any data is returned, and may reject it. */
-  RemoteView(ReadRouter router, long viewId, LongConsumer openHandler) {
+  RemoteView(RemoteBackend backend, ReadRouter router, long viewId, long minRevision) {
+this.backend = backend;
     this.router = router;
     this.viewId = viewId;
-    this.openHandler = openHandler;
+    this.minRevision = minRevision;
   }
 
   @Override
@@ -70,7 +73,13 @@ final class RemoteView implements SourceView {
   }
 
   @Override
-  public IndexCatalog getCatalog() {
+  public UUID getClusterId() {
+long _ = getRevision(); // Opens the view.
+return requireNonNull(connection).getWelcome().clusterId();
+}
+
+@Override
+public IndexCatalog getCatalog() {
     if (catalog == null) {
       catalog =
           sendRequest(new CatalogRequest(viewId), CatalogReply.class, CatalogReply::revision)
@@ -130,9 +139,12 @@ final class RemoteView implements SourceView {
         .count();
   }
 
-  /** The revision was current at an instant during the call, which makes the read linearizable. */
   @Override
-  public void checkStaleness() {}
+public void checkStaleness() {
+if (revision != 0) {
+backend.checkStaleness(revision, openedNanos);
+}
+}
 
   @Override
   public void close() {
@@ -150,7 +162,8 @@ final class RemoteView implements SourceView {
           Futures.joinFuture(router.openView(viewId, request, replyType));
       connection = opened.connection();
       long openedRevision = revisionGetter.applyAsLong(opened.reply());
-      openHandler.accept(openedRevision);
+      backend.acceptRevision(openedRevision, minRevision);
+openedNanos = opened.sentNanos();
       revision = openedRevision;
       return opened.reply();
     }

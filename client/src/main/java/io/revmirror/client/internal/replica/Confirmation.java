@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.replica;
 
+import io.revmirror.client.internal.read.StalenessBound;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.engine.Engine;
@@ -11,9 +12,9 @@ import io.revmirror.engine.Engine;
  * @param probeSequence the number of the probe; it also answers for all earlier probes
  */
 record Confirmation(Engine engine, long revision, long probeSequence, long probeSentNanos) {
-  static final long MAX_STALENESS_NANOS = SECONDS.toNanos(2);
+  
 
   boolean isFreshAt(long nowNanos) {
-    return nowNanos - probeSentNanos <= MAX_STALENESS_NANOS;
+    return nowNanos - probeSentNanos <= StalenessBound.MAX_STALENESS_NANOS;
   }
 }

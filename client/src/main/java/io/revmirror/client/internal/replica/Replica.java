@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.replica;
 
+import io.revmirror.client.internal.read.StalenessBound;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.client.MirrorState;
@@ -27,7 +28,7 @@ public final class Replica {
   private static final int MAX_PENDING_PROBES = 1024;
 
   /** How long a reload waits for open views. An older default read would be refused anyway. */
-  private static final long VIEW_GRACE_NANOS = Confirmation.MAX_STALENESS_NANOS;
+  private static final long VIEW_GRACE_NANOS = StalenessBound.MAX_STALENESS_NANOS;
 
   /** Receives the events of a replica on the event loop. */
   public interface Observer {

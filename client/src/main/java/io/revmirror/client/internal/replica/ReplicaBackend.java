@@ -1,5 +1,8 @@
 package io.revmirror.client.internal.replica;
 
+import static java.util.Objects.requireNonNull;
+import java.util.UUID;
+import io.revmirror.client.internal.read.StalenessBound;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Failures;
@@ -90,7 +93,11 @@ public final class ReplicaBackend implements ReadBackend {
     return new ReplicaView(this, view, confirmation);
   }
 
-  void checkStaleness(Confirmation captured, long viewRevision) {
+  UUID getClusterId() {
+return requireNonNull(cluster.getClusterId());
+}
+
+void checkStaleness(Confirmation captured, long viewRevision) {
     long nowNanos = context.getNanoTime();
     if (!captured.isFreshAt(nowNanos)) {
       checkNewerConfirmation(captured, viewRevision, nowNanos);
@@ -104,10 +111,7 @@ public final class ReplicaBackend implements ReadBackend {
         || !latest.engine().equals(captured.engine())
         || latest.revision() > viewRevision
         || !latest.isFreshAt(nowNanos)) {
-      throw Failures.fromCode(
-          ErrorCode.STALE,
-          "revision %d could be more than 2 s stale at the end of the read; use pinSnapshot for long reads"
-              .formatted(viewRevision));
+      throw StalenessBound.createStaleFailure(viewRevision);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.transaction;
 
+import java.util.UUID;
 import io.revmirror.client.internal.codec.Utf8Codec;
 import io.revmirror.client.internal.commit.CommitPayload;
 import io.revmirror.client.internal.read.RowSource;
@@ -59,7 +60,12 @@ public final class TransactionBuffer implements SourceView {
   }
 
   @Override
-  public IndexCatalog getCatalog() {
+  public UUID getClusterId() {
+return getBase().getClusterId();
+}
+
+@Override
+public IndexCatalog getCatalog() {
     return getBase().getCatalog();
   }
 

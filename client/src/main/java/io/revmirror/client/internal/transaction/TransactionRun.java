@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.transaction;
 
+import io.revmirror.client.internal.read.StalenessBound;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.client.CommitResult;
@@ -82,8 +83,8 @@ final class TransactionRun<T extends @Nullable Object> {
     T value;
     try {
       value = body.apply(buffer);
-    } catch (RuntimeException e) {
-      buffer.checkStaleness();
+    } catch (Throwable e) {
+StalenessBound.checkFailedCallback(buffer, e);
       throw e;
     }
     if (buffer.isReadOnly()) {

@@ -1,0 +1,38 @@
+# Which cluster and which leader a client trusts
+
+## Problem
+
+In 0.2.0 the first node to answer fixed a client's cluster id. With one of five endpoints in a staging cluster, clients read
+staging's data and wrote to it. Within one cluster id, a client followed any node that called itself leader once the real leader
+was gone, so a former host with an old disk acknowledged commits that were then lost.
+
+## Selecting the cluster
+
+The options were compared by case analysis; `ClusterSelectorTest` holds the cases.
+
+| Option | Fails on |
+|---|---|
+| Strict majority of the endpoints | Two endpoints with one down; three of five listed with two down; five former and five current hosts; the local default with one node |
+| All endpoints that answer agree | Production is down and only the foreign endpoint answers |
+| Count the endpoints that one answering node lists as members | A node reports members at the addresses of its own configuration. A staging disk under production's configuration claimed three of five production endpoints |
+| Most of the cluster's voters are among the endpoints | A foreign single-node cluster |
+| Chosen: count an unreachable endpoint if a majority of the voters list it; accept half if nobody disagrees | Two endpoints, one foreign and the other down |
+
+The remaining case looks exactly like a list of two of which one was retired, which worked in 0.2.0 and must keep working. The
+expected cluster id covers it.
+
+## Fencing superseded hosts
+
+Refusing lower terms is not enough: former hosts elect again at each restart, so their term can be the higher one, and a client
+that adopted it would then refuse the real leader. Checking only the revision of a commit is too late, because the write has been
+applied and each such write brings the wrong group closer to the client's revision. So `TermFence` accepts a higher term only
+after a quorum read in it has reached the process's revision floor. That adds one read round trip to a failover. The check of a
+commit's revision stays as a second line, and gives `OUTCOME_UNKNOWN`.
+
+`vouch` can lose the disks that held the latest terms, so a vouched election advances the term by a million. A process that saw
+no lost revision therefore follows the new leader; one that did refuses reads and writes until the store has caught up.
+
+A new process that lists superseded hosts has seen nothing, and relies on the nodes' own election rules.
+
+A wrong guess: the floor inherited from a replaced cluster was first used for the term check too. A mirror then did not load the
+new cluster until it could serve it, which `FailoverTest` caught.
