@@ -1,5 +1,6 @@
 package io.revmirror.cli.monitoring;
 
+import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -126,7 +127,7 @@ class MonitoringServerTest {
     mirror.write(
         transaction -> {
           if (transaction.get(rawKey).isEmpty()) {
-            mirror.put(rawKey, Keys.fromString("first"));
+            CompletableFuture.runAsync(() -> mirror.put(rawKey, Keys.fromString("first"))).join();
           }
           transaction.put(rawKey, Keys.fromString("second"));
         });
