@@ -26,10 +26,12 @@ expected cluster id covers it.
 Refusing lower terms is not enough: former hosts elect again at each restart, so their term can be the higher one, and a client
 that adopted it would then refuse the real leader. Checking only the revision of a commit is too late, because the write has been
 applied and each such write brings the wrong group closer to the client's revision. So `TermFence` accepts a higher term only
-after a quorum read in it has reached the process's revision floor. That adds one read round trip to a failover. The check of a
+after a quorum read in it has reached the process's revision floor and a mirror's last probe.
+That adds one read round trip to a failover. The check of a
 commit's revision stays as a second line, and gives `OUTCOME_UNKNOWN`.
 
-`vouch` can lose the disks that held the latest terms, so a vouched election advances the term by a million. A process that saw
+`vouch` can lose the disks that held the latest terms, so a vouched election advances the term to the next billion.
+That also tells a mirror that an operator accepted the loss of revisions which it holds but nobody has read. A process that saw
 no lost revision therefore follows the new leader; one that did refuses reads and writes until the store has caught up.
 
 A new process that lists superseded hosts has seen nothing, and relies on the nodes' own election rules.

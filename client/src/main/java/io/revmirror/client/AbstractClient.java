@@ -1,6 +1,5 @@
 package io.revmirror.client;
 
-import io.revmirror.client.internal.read.StalenessBound;
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.cluster.ClusterConnections;
@@ -8,6 +7,7 @@ import io.revmirror.client.internal.commit.CommitSender;
 import io.revmirror.client.internal.commit.StreamedOutcomes;
 import io.revmirror.client.internal.read.ReadBackend;
 import io.revmirror.client.internal.read.SourceView;
+import io.revmirror.client.internal.read.StalenessBound;
 import io.revmirror.client.internal.transaction.TransactionRunner;
 import io.revmirror.engine.model.TransactionId;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +40,7 @@ abstract class AbstractClient implements Client {
   @Override
   public final <T extends @Nullable Object> ReadResult<T> readFresh(Function<View, T> reader) {
     TransactionScope.requireOutsideBody();
-Futures.joinFuture(backend.waitUntilFresh());
+    Futures.joinFuture(backend.waitUntilFresh());
     return read(reader);
   }
 
@@ -54,15 +54,15 @@ Futures.joinFuture(backend.waitUntilFresh());
   public final <T extends @Nullable Object> CompletableFuture<ReadResult<T>> readFreshAsync(
       Function<View, T> reader) {
     TransactionScope.requireOutsideBody();
-long floor = backend.getRevisionFloor();
-return context.continueOnExecutor(backend.waitUntilFresh(), _ -> runReader(floor, reader));
+    long floor = backend.getRevisionFloor();
+    return context.continueOnExecutor(backend.waitUntilFresh(), _ -> runReader(floor, reader));
   }
 
   @Override
   public final <T extends @Nullable Object> CompletableFuture<ReadResult<T>> readAtLeastAsync(
       long minRevision, Function<View, T> reader) {
     TransactionScope.requireOutsideBody();
-long revision = Math.max(minRevision, backend.getRevisionFloor());
+    long revision = Math.max(minRevision, backend.getRevisionFloor());
     return context.continueOnExecutor(
         backend.waitForRevision(revision), _ -> runReader(revision, reader));
   }
@@ -84,14 +84,14 @@ long revision = Math.max(minRevision, backend.getRevisionFloor());
   public final <T extends @Nullable Object> CommitResult<T> transact(
       Function<Transaction, T> body) {
     TransactionScope.requireOutsideBody();
-return transactions.runBlocking(buffer -> TransactionScope.runBody(body, buffer));
+    return transactions.runBlocking(buffer -> TransactionScope.runBody(body, buffer));
   }
 
   @Override
   public final <T extends @Nullable Object> CompletableFuture<CommitResult<T>> transactAsync(
       Function<Transaction, T> body) {
     TransactionScope.requireOutsideBody();
-return transactions.runAsync(buffer -> TransactionScope.runBody(body, buffer));
+    return transactions.runAsync(buffer -> TransactionScope.runBody(body, buffer));
   }
 
   @Override
@@ -122,7 +122,7 @@ return transactions.runAsync(buffer -> TransactionScope.runBody(body, buffer));
 
   private long waitForRevisionFloor(long minRevision) {
     TransactionScope.requireOutsideBody();
-long revision = Math.max(minRevision, backend.getRevisionFloor());
+    long revision = Math.max(minRevision, backend.getRevisionFloor());
     if (backend.isBehind(revision)) {
       Futures.joinFuture(backend.waitForRevision(revision));
     }
@@ -136,7 +136,7 @@ long revision = Math.max(minRevision, backend.getRevisionFloor());
       try {
         value = reader.apply(new DefaultView(view));
       } catch (Throwable e) {
-StalenessBound.checkFailedCallback(view, e);
+        StalenessBound.checkFailedCallback(view, e);
         throw e;
       }
       long revision = view.getRevision();

@@ -152,7 +152,7 @@ public final class BulkWriter implements AutoCloseable {
   }
 
   private void requireUsable() {
-TransactionScope.requireOutsideBody();
+    TransactionScope.requireOutsideBody();
     if (failure != null) {
       throw failure;
     }

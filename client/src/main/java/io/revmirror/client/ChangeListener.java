@@ -2,7 +2,8 @@ package io.revmirror.client;
 
 /**
  * Receives the changes of a {@link Mirror} on its {@linkplain ClientBuilder#executor executor}. A
- * read inside a call sees at least the revision of that call. An exception is logged, and followed by {@link #onReload}.
+ * read inside a call sees at least the revision of that call. An exception is logged, and followed
+ * by {@link #onReload}.
  */
 public interface ChangeListener {
 
@@ -11,8 +12,9 @@ public interface ChangeListener {
 
   /**
    * Called instead of {@link #onCommit} for the commits up to {@code revision}: the mirror has
-   * loaded a snapshot, or this listener fell more than 32 MiB behind, threw or could not decode a row. Rebuild derived state from a
-   * read; later calls continue after {@code revision}. If this method throws, it is called again every second.
+   * loaded a snapshot, or this listener fell more than 32 MiB behind, threw or could not decode a
+   * row. Rebuild derived state from a read; later calls continue after {@code revision}. If this
+   * method throws, it is called again every second.
    */
   void onReload(long revision);
 }

@@ -1,18 +1,18 @@
 package io.revmirror.client;
 
-import java.util.UUID;
-import io.revmirror.protocol.cluster.ClusterSelector;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.internal.ClientConfig;
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.SystemEnvironment;
 import io.revmirror.protocol.security.TlsConfig;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +24,7 @@ public abstract sealed class ClientBuilder<B extends ClientBuilder<B>>
   private List<Endpoint> endpoints = List.of();
   private String clientName = "pid-" + ProcessHandle.current().pid();
   private @Nullable TlsConfig tlsConfig;
-private @Nullable UUID expectedClusterId;
+  private @Nullable UUID expectedClusterId;
   private long commitTimeoutNanos = SECONDS.toNanos(10);
   private long readTimeoutNanos = SECONDS.toNanos(3);
   private Executor executor = Thread::startVirtualThread;
@@ -34,7 +34,8 @@ private @Nullable UUID expectedClusterId;
   ClientBuilder() {}
 
   /**
-   * Sets the nodes to contact first, as comma-separated {@code host:port} pairs. The client uses the cluster that has a majority of them, and discovers its other members. Required.
+   * Sets the nodes to contact first, as comma-separated {@code host:port} pairs. The client uses
+   * the cluster that has a majority of them, and discovers its other members. Required.
    */
   public B endpoints(String endpoints) {
     return endpoints(Endpoint.parseList(endpoints));
@@ -111,7 +112,8 @@ private @Nullable UUID expectedClusterId;
       throw new IllegalStateException("endpoints must be set, such as \"store1:7400,store2:7400\"");
     }
     ClientConfig config =
-        new ClientConfig(new ClusterSelector(endpoints, expectedClusterId),
+        new ClientConfig(
+            new ClusterSelector(endpoints, expectedClusterId),
             clientName,
             commitTimeoutNanos,
             readTimeoutNanos,

@@ -16,7 +16,7 @@ public final class CommitEvent {
   private final long revision;
   private final TransactionId transactionId;
   private final List<RawChange> changes = new ArrayList<>();
-private volatile boolean hasDecodeFailure;
+  private volatile boolean hasDecodeFailure;
 
   /** Copies the row changes of the current commit of {@code cursor}. */
   CommitEvent(ChangeCursor cursor) {
@@ -42,7 +42,8 @@ private volatile boolean hasDecodeFailure;
     return transactionId;
   }
 
-  /** Returns the changes to rows of {@code table}; {@link Table#RAW} gives all changes.
+  /**
+   * Returns the changes to rows of {@code table}; {@link Table#RAW} gives all changes.
    *
    * @throws RejectedException if {@code table} cannot decode one of the rows. The listener then
    *     gets {@link ChangeListener#onReload}, even if it catches the exception.
@@ -53,7 +54,9 @@ private volatile boolean hasDecodeFailure;
         .map(
             change ->
                 new RowChange<>(
-                    table, change.key(), Optional.ofNullable(change.row()).map(row -> decodeRow(table, row))))
+                    table,
+                    change.key(),
+                    Optional.ofNullable(change.row()).map(row -> decodeRow(table, row))))
         .toList();
   }
 

@@ -2,9 +2,9 @@ package io.revmirror.client;
 
 import io.revmirror.engine.codec.ByteWriter;
 import java.nio.ByteBuffer;
-import java.util.UUID;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.UUID;
 
 /**
  * The position of the last row of a {@link Page}, for {@link Query#after}. It holds no revision and
@@ -23,10 +23,13 @@ public final class Cursor {
   }
 
   static Cursor create(UUID clusterId, ResolvedQuery query, boolean isReverse, byte[] position) {
-    ByteWriter scope = new ByteWriter().writeUuid(clusterId).writeVarInt(query.space()).writeBoolean(isReverse);
+    ByteWriter scope =
+        new ByteWriter().writeUuid(clusterId).writeVarInt(query.space()).writeBoolean(isReverse);
     query.range().writeTo(scope);
-    long checksum = UUID.nameUUIDFromBytes(scope.writeBytes(position).toByteArray()).getLeastSignificantBits();
-    return new Cursor(ByteBuffer.allocate(Long.BYTES + position.length).putLong(checksum).put(position).array());
+    long checksum =
+        UUID.nameUUIDFromBytes(scope.writeBytes(position).toByteArray()).getLeastSignificantBits();
+    return new Cursor(
+        ByteBuffer.allocate(Long.BYTES + position.length).putLong(checksum).put(position).array());
   }
 
   /**
@@ -37,14 +40,16 @@ public final class Cursor {
   public static Cursor parse(String text) {
     byte[] bytes = Base64.getUrlDecoder().decode(text);
     if (bytes.length <= Long.BYTES) {
-      throw new IllegalArgumentException("the cursor is too short: " + text.length() + " characters");
+      throw new IllegalArgumentException(
+          "the cursor is too short: " + text.length() + " characters");
     }
     return new Cursor(bytes);
   }
 
   byte[] getPosition(UUID clusterId, ResolvedQuery query, boolean isReverse) {
     byte[] position = Arrays.copyOfRange(bytes, Long.BYTES, bytes.length);
-    if (!query.range().contains(position) || !equals(create(clusterId, query, isReverse, position))) {
+    if (!query.range().contains(position)
+        || !equals(create(clusterId, query, isReverse, position))) {
       throw new IllegalArgumentException(
           "the cursor was modified, or belongs to another query or cluster; start at the first page");
     }

@@ -1,7 +1,7 @@
 package io.revmirror.client;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Futures;
@@ -16,14 +16,14 @@ import java.util.function.BooleanSupplier;
 final class DefaultMirror extends AbstractClient implements Mirror {
   private static final long LISTENER_RETRY_DELAY_NANOS = SECONDS.toNanos(1);
 
-private final ClientContext context;
-private final MirrorSync sync;
+  private final ClientContext context;
+  private final MirrorSync sync;
   private final Executor executor;
 
   private DefaultMirror(ClientContext context, ClusterConnections cluster, MirrorSync sync) {
     super(context, cluster, sync.createBackend(), sync.getStreamedOutcomes());
     this.context = context;
-this.sync = sync;
+    this.sync = sync;
     this.executor = context.getConfig().executor();
   }
 
@@ -48,7 +48,8 @@ this.sync = sync;
   @Override
   public ListenerRegistration addListener(ChangeListener listener) {
     ListenerDispatcher dispatcher =
-        new ListenerDispatcher(requireNonNull(listener, "listener"), executor, this::scheduleListenerRetry);
+        new ListenerDispatcher(
+            requireNonNull(listener, "listener"), executor, this::scheduleListenerRetry);
     sync.addSubscriber(dispatcher);
     return () -> {
       dispatcher.close();
@@ -62,7 +63,12 @@ this.sync = sync;
   }
 
   private void scheduleListenerRetry(Runnable retry) {
-    var _ = context.callOnLoop(_ -> context.getLoop().schedule(LISTENER_RETRY_DELAY_NANOS, () -> executor.execute(retry)));
+    var _ =
+        context.callOnLoop(
+            _ ->
+                context
+                    .getLoop()
+                    .schedule(LISTENER_RETRY_DELAY_NANOS, () -> executor.execute(retry)));
   }
 
   /** Waits until the mirror serves, for as long as each {@code timeoutNanos} brings progress. */

@@ -1,19 +1,21 @@
 package io.revmirror.client;
 
-import java.util.function.BooleanSupplier;
 import io.revmirror.client.internal.sync.BatchSubscriber;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeCursor;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Delivers batches to one {@link ChangeListener} on an executor, in order. The applier only appends
- * to a bounded queue; at the bound, the queue collapses into one reload notification. So it does when the listener fails to process a commit. A reload notification that fails is repeated after a delay.
+ * to a bounded queue; at the bound, the queue collapses into one reload notification. So it does
+ * when the listener fails to process a commit. A reload notification that fails is repeated after a
+ * delay.
  */
 final class ListenerDispatcher implements BatchSubscriber {
   static final long MAX_QUEUED_BYTES = 32L << 20;
@@ -21,31 +23,31 @@ final class ListenerDispatcher implements BatchSubscriber {
   private static final Logger LOGGER = LoggerFactory.getLogger(ListenerDispatcher.class);
 
   /** {@code action} returns whether the listener has processed all of it. */
-private record Delivery(BooleanSupplier action, int byteCount) {
-boolean isReload() {
-return byteCount == 0;
-}
-}
+  private record Delivery(BooleanSupplier action, int byteCount) {
+    boolean isReload() {
+      return byteCount == 0;
+    }
+  }
 
   private final ChangeListener listener;
   private final Executor executor;
-private final Executor retryExecutor;
+  private final Executor retryExecutor;
   private final Queue<Delivery> deliveries = new ArrayDeque<>();
   private long queuedBytes;
-private long lastRevision;
+  private long lastRevision;
   private boolean isDraining;
   private volatile boolean isClosed;
 
   ListenerDispatcher(ChangeListener listener, Executor executor, Executor retryExecutor) {
     this.listener = listener;
     this.executor = executor;
-this.retryExecutor = retryExecutor;
+    this.retryExecutor = retryExecutor;
   }
 
   @Override
   public synchronized void onBatch(ChangeBatch batch) {
     lastRevision = batch.getRevision();
-int byteCount = batch.getBytes().length;
+    int byteCount = batch.getBytes().length;
     if (queuedBytes + byteCount > MAX_QUEUED_BYTES) {
       onReload(batch.getRevision());
     } else {
@@ -56,7 +58,7 @@ int byteCount = batch.getBytes().length;
   @Override
   public synchronized void onReload(long revision) {
     lastRevision = revision;
-deliveries.clear();
+    deliveries.clear();
     queuedBytes = 0;
     addDelivery(new Delivery(() -> deliverReload(revision), 0));
   }

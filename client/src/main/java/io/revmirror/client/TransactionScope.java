@@ -13,7 +13,8 @@ final class TransactionScope {
 
   private TransactionScope() {}
 
-  static <T extends @Nullable Object> T runBody(Function<Transaction, T> body, TransactionBuffer buffer) {
+  static <T extends @Nullable Object> T runBody(
+      Function<Transaction, T> body, TransactionBuffer buffer) {
     Transaction transaction = new DefaultTransaction(buffer);
     return ScopedValue.where(CURRENT_TRANSACTION, transaction).call(() -> body.apply(transaction));
   }

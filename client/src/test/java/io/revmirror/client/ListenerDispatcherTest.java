@@ -1,6 +1,7 @@
 package io.revmirror.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.model.TransactionId;
@@ -8,15 +9,15 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import org.junit.jupiter.api.Test;
 import java.util.function.Consumer;
-import static org.assertj.core.api.Assertions.catchThrowable;
+import org.junit.jupiter.api.Test;
 
 class ListenerDispatcherTest implements ChangeListener {
   private final List<String> events = new ArrayList<>();
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Queue<Runnable> retries = new ArrayDeque<>();
-  private final ListenerDispatcher dispatcher = new ListenerDispatcher(this, tasks::add, retries::add);
+  private final ListenerDispatcher dispatcher =
+      new ListenerDispatcher(this, tasks::add, retries::add);
   private Consumer<CommitEvent> commitAction = _ -> {};
   private int failingReloadCount;
   private long lastRevision;
@@ -58,7 +59,8 @@ class ListenerDispatcherTest implements ChangeListener {
   @Test
   void caughtDecodeFailureIsFollowedByAReload() {
     List<Throwable> failures = new ArrayList<>();
-    commitAction = event -> failures.add(catchThrowable(() -> event.getChanges(Table.ofJson("", Long.class))));
+    commitAction =
+        event -> failures.add(catchThrowable(() -> event.getChanges(Table.ofJson("", Long.class))));
     addCommits(1, new byte[] {'{'});
     tasks.remove().run();
     assertThat(failures).singleElement().isInstanceOf(RejectedException.class);

@@ -12,7 +12,10 @@ abstract class AdminCommand extends Subcommand {
   @Override
   protected final void run() throws IOException {
     try (AdminClient admin =
-        AdminClient.create(getInvocation().getEndpoints(), getInvocation().getTlsConfig(), getInvocation().getExpectedClusterId())) {
+        AdminClient.create(
+            getInvocation().getEndpoints(),
+            getInvocation().getTlsConfig(),
+            getInvocation().getExpectedClusterId())) {
       runWithClient(admin);
     }
   }

@@ -1,16 +1,16 @@
 package io.revmirror.cli.command;
 
-import io.revmirror.client.ClientBuilder;
-import java.util.UUID;
-import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.client.Client;
+import io.revmirror.client.ClientBuilder;
 import io.revmirror.client.StoreClient;
 import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.security.TlsConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -28,7 +28,6 @@ import picocli.CommandLine.ScopeType;
       "  bench                Run a benchmark. It needs a source checkout."
     })
 public final class Invocation implements AutoCloseable {
-  
 
   @Option(
       names = {"-h", "--help"},
@@ -54,7 +53,8 @@ public final class Invocation implements AutoCloseable {
       names = "--expected-cluster-id",
       paramLabel = "ID",
       scope = ScopeType.INHERIT,
-      description = "Use only this cluster. Default: $REVMIRROR_EXPECTED_CLUSTER_ID, or that of most endpoints.")
+      description =
+          "Use only this cluster. Default: $REVMIRROR_EXPECTED_CLUSTER_ID, or that of most endpoints.")
   @Nullable String expectedClusterId;
 
   @Option(
@@ -89,7 +89,9 @@ public final class Invocation implements AutoCloseable {
   public List<Endpoint> getEndpoints() {
     String text = getConnectionOptions().endpoints;
     return Endpoint.parseList(
-        text != null ? text : System.getenv().getOrDefault("REVMIRROR_ENDPOINTS", ClusterSelector.LOCAL_ENDPOINTS));
+        text != null
+            ? text
+            : System.getenv().getOrDefault("REVMIRROR_ENDPOINTS", ClusterSelector.LOCAL_ENDPOINTS));
   }
 
   public @Nullable UUID getExpectedClusterId() {
@@ -104,7 +106,10 @@ public final class Invocation implements AutoCloseable {
 
   /** Applies the connection options to {@code builder}. */
   public <B extends ClientBuilder<B>> B configureBuilder(B builder) {
-    return builder.endpoints(getEndpoints()).expectedClusterId(getExpectedClusterId()).tls(getTlsConfig());
+    return builder
+        .endpoints(getEndpoints())
+        .expectedClusterId(getExpectedClusterId())
+        .tls(getTlsConfig());
   }
 
   public @Nullable TlsConfig getTlsConfig() {

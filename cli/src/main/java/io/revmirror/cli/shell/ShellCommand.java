@@ -54,11 +54,9 @@ public final class ShellCommand extends Subcommand {
   private Client openClient() {
     Invocation options = getInvocation();
     if (!usesMirror) {
-      return options.configureBuilder(StoreClient.builder())
-          .connect();
+      return options.configureBuilder(StoreClient.builder()).connect();
     }
-    Mirror mirror =
-        options.configureBuilder(Mirror.builder()).start();
+    Mirror mirror = options.configureBuilder(Mirror.builder()).start();
     waitWhileLoading(mirror);
     return mirror;
   }

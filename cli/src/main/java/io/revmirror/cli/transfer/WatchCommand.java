@@ -1,6 +1,5 @@
 package io.revmirror.cli.transfer;
 
-import io.revmirror.protocol.cluster.ClusterSelector;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.revmirror.cli.command.Json;
 import io.revmirror.cli.command.Subcommand;
@@ -13,12 +12,9 @@ import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.batch.ChangeType;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
-import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.SystemEnvironment;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -50,7 +46,8 @@ final class WatchCommand extends Subcommand {
     if (afterRevision < 0) {
       throw new IllegalArgumentException("--after must not be negative: " + afterRevision);
     }
-    ClusterSelector selector = new ClusterSelector(getInvocation().getEndpoints(), getInvocation().getExpectedClusterId());
+    ClusterSelector selector =
+        new ClusterSelector(getInvocation().getEndpoints(), getInvocation().getExpectedClusterId());
     try (Environment environment = SystemEnvironment.create(getInvocation().getTlsConfig())) {
       new WatchStream(
               environment,

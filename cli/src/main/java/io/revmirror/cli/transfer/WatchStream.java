@@ -1,11 +1,5 @@
 package io.revmirror.cli.transfer;
 
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.util.Collections;
-import java.util.Map;
-import io.revmirror.protocol.cluster.Welcome;
-import io.revmirror.protocol.cluster.ClusterSelector;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.cli.command.CommandException;
@@ -14,7 +8,9 @@ import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.cluster.Welcome;
 import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.read.ProbeReply;
 import io.revmirror.protocol.rpc.RpcConnection;
@@ -26,9 +22,13 @@ import io.revmirror.protocol.stream.BatchFrame;
 import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.protocol.stream.Subscribed;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +49,7 @@ final class WatchStream implements RpcListener {
   private final Predicate<ChangeBatch> consumer;
   private @Nullable UUID clusterId;
   private long leaderTerm;
-private long lastReplyNanos;
+  private long lastReplyNanos;
   private volatile long revision;
   private boolean hasStarted;
   private volatile @Nullable Failure streamFailure;
@@ -113,8 +113,13 @@ private long lastReplyNanos;
       requireRetryable(errors);
     }
     clusterId =
-        selector.selectCluster(answers).orElseThrow(
-            () -> new CommandException(errors.isEmpty() ? ErrorCode.CLUSTER_MISMATCH : ErrorCode.NO_QUORUM, selector.describeAmbiguity(answers)));
+        selector
+            .selectCluster(answers)
+            .orElseThrow(
+                () ->
+                    new CommandException(
+                        errors.isEmpty() ? ErrorCode.CLUSTER_MISMATCH : ErrorCode.NO_QUORUM,
+                        selector.describeAmbiguity(answers)));
     answers.values().forEach(this::raiseLeaderTerm);
   }
 
@@ -133,7 +138,8 @@ private long lastReplyNanos;
 
   private CompletableFuture<RpcConnection> openConnection(Endpoint endpoint) {
     Hello hello = Hello.forClient(clusterId, "watch");
-    return RpcConnection.connect(environment.getNetwork(), loop, endpoint, hello, CALL_TIMEOUT_NANOS, this);
+    return RpcConnection.connect(
+        environment.getNetwork(), loop, endpoint, hello, CALL_TIMEOUT_NANOS, this);
   }
 
   private void raiseLeaderTerm(Welcome welcome) {
@@ -145,7 +151,9 @@ private long lastReplyNanos;
   /** Rejects a node whose term or revision is below one that this stream has seen. */
   private static void requireAtLeast(String name, long actual, long minimum) {
     if (actual < minimum) {
-      throw new RpcException(ErrorCode.STALE, RpcException.Delivery.ANSWERED,
+      throw new RpcException(
+          ErrorCode.STALE,
+          RpcException.Delivery.ANSWERED,
           "the node is at %s %d, but this watch has seen %d".formatted(name, actual, minimum));
     }
   }
@@ -204,7 +212,12 @@ private long lastReplyNanos;
   private void requireRetryable(List<RpcException> errors) {
     RpcException error =
         errors.stream().filter(WatchStream::isPermanent).findFirst().orElse(errors.getLast());
-    if (isPermanent(error) || 2 * errors.stream().filter(cause -> cause.getCode() == ErrorCode.CLUSTER_MISMATCH).count() > errors.size()
+    if (isPermanent(error)
+        || 2
+                * errors.stream()
+                    .filter(cause -> cause.getCode() == ErrorCode.CLUSTER_MISMATCH)
+                    .count()
+            > errors.size()
         || !hasStarted
         || environment.nanoTime() - lastReplyNanos > UNAVAILABLE_TIMEOUT_NANOS) {
       throw new CommandException(error.getCode(), String.valueOf(error.getMessage()));
@@ -213,8 +226,7 @@ private long lastReplyNanos;
 
   private static boolean isPermanent(RpcException error) {
     return switch (error.getCode()) {
-      case COMPACTED, HISTORY_MISMATCH, PERMISSION_DENIED, UNAUTHENTICATED ->
-          true;
+      case COMPACTED, HISTORY_MISMATCH, PERMISSION_DENIED, UNAUTHENTICATED -> true;
       default -> false;
     };
   }

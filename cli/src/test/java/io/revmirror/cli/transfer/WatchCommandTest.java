@@ -1,6 +1,5 @@
 package io.revmirror.cli.transfer;
 
-import io.revmirror.protocol.Endpoint;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -8,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.revmirror.cli.CommandRun;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
+import io.revmirror.protocol.Endpoint;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,7 +18,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class WatchCommandTest {
   @Test
-  void commandsUseTheClusterOfMostEndpointsOrTheExpectedOne(@TempDir Path directory) throws IOException {
+  void commandsUseTheClusterOfMostEndpointsOrTheExpectedOne(@TempDir Path directory)
+      throws IOException {
     try (EmbeddedCluster production = EmbeddedCluster.start(directory.resolve("production"), 3);
         EmbeddedCluster staging = EmbeddedCluster.start(directory.resolve("staging"), 1)) {
       production.waitUntilReady();
@@ -27,14 +28,24 @@ class WatchCommandTest {
       CommandRun.start(staging.getEndpoints(), "put", "permission", "granted").waitForOutput();
       List<Endpoint> endpoints = new ArrayList<>(staging.getEndpoints());
       endpoints.addAll(production.getEndpoints());
-      String stagingOption = " --expected-cluster-id=" + staging.getNode(1).getStatus().join().clusterId();
+      String stagingOption =
+          " --expected-cluster-id=" + staging.getNode(1).getStatus().join().clusterId();
       for (String command : List.of("watch --after=1 --limit=1", "get permission")) {
-        assertThat(CommandRun.start(endpoints, command.split(" ")).waitForOutput()).contains("revoked");
-        assertThat(CommandRun.start(endpoints, (command + stagingOption).split(" ")).waitForOutput()).contains("granted");
+        assertThat(CommandRun.start(endpoints, (Object[]) command.split(" ")).waitForOutput())
+            .contains("revoked");
+        assertThat(
+                CommandRun.start(endpoints, (Object[]) (command + stagingOption).split(" "))
+                    .waitForOutput())
+            .contains("granted");
       }
       for (String command : List.of("watch", "status")) {
-        assertThat(CommandRun.start(endpoints.subList(0, 2), command).waitForError()).contains("CLUSTER_MISMATCH");
-        assertThat(CommandRun.start(production.getEndpoints(), (command + stagingOption).split(" ")).waitForError()).contains("CLUSTER_MISMATCH");
+        assertThat(CommandRun.start(endpoints.subList(0, 2), command).waitForError())
+            .contains("CLUSTER_MISMATCH");
+        assertThat(
+                CommandRun.start(
+                        production.getEndpoints(), (Object[]) (command + stagingOption).split(" "))
+                    .waitForError())
+            .contains("CLUSTER_MISMATCH");
       }
     }
   }

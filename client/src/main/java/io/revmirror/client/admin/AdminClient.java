@@ -1,8 +1,5 @@
 package io.revmirror.client.admin;
 
-import java.util.UUID;
-import io.revmirror.protocol.cluster.ClusterSelector;
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.internal.Failures;
@@ -20,6 +17,7 @@ import io.revmirror.protocol.admin.TransferLeadershipRequest;
 import io.revmirror.protocol.admin.VerifyReply;
 import io.revmirror.protocol.admin.VerifyRequest;
 import io.revmirror.protocol.admin.VouchRequest;
+import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.commit.Committed;
@@ -35,6 +33,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -86,8 +85,12 @@ public final class AdminClient implements AutoCloseable {
   }
 
   /** Like {@link #create(List, TlsConfig)}, but only for {@code expectedClusterId} if it is set. */
-  public static AdminClient create(List<Endpoint> endpoints, @Nullable TlsConfig tlsConfig, @Nullable UUID expectedClusterId) {
-    return new AdminClient(new ClusterSelector(endpoints, expectedClusterId), SystemEnvironment.create(tlsConfig), true);
+  public static AdminClient create(
+      List<Endpoint> endpoints, @Nullable TlsConfig tlsConfig, @Nullable UUID expectedClusterId) {
+    return new AdminClient(
+        new ClusterSelector(endpoints, expectedClusterId),
+        SystemEnvironment.create(tlsConfig),
+        true);
   }
 
   /** Reports every member. If no node that answers knows the members, it reports the endpoints. */

@@ -1,8 +1,5 @@
 package io.revmirror.client.admin;
 
-import io.revmirror.protocol.admin.StatusRequest;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -14,6 +11,7 @@ import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.admin.StatusRequest;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.rpc.RpcConnectionCache;
 import io.revmirror.protocol.rpc.RpcException;
@@ -21,8 +19,10 @@ import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +39,7 @@ final class NodeCaller {
   NodeCaller(Environment environment, EventLoop loop) {
     this.environment = environment;
     this.loop = loop;
-    }
+  }
 
   /** Makes nodes of other clusters refuse all later requests, except those for their status. */
   void setClusterId(UUID clusterId) {
@@ -71,7 +71,9 @@ final class NodeCaller {
     RpcConnectionCache connections =
         connectionsByHello.computeIfAbsent(
             createHello(request instanceof StatusRequest ? null : clusterId),
-            hello -> new RpcConnectionCache(environment.getNetwork(), loop, hello, CONNECT_TIMEOUT_NANOS));
+            hello ->
+                new RpcConnectionCache(
+                    environment.getNetwork(), loop, hello, CONNECT_TIMEOUT_NANOS));
     return translateFailure(connections.call(endpoint, request, timeoutNanos))
         .thenApply(
             reply -> {

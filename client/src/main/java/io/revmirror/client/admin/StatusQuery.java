@@ -1,12 +1,6 @@
 package io.revmirror.client.admin;
 
 import static java.util.Objects.requireNonNull;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
-import java.util.Optional;
-import java.util.Map;
-import io.revmirror.protocol.cluster.Welcome;
-import io.revmirror.protocol.cluster.ClusterSelector;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.RevmirrorException;
@@ -17,12 +11,18 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.admin.NodeRole;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.admin.StatusRequest;
+import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.cluster.Member;
+import io.revmirror.protocol.cluster.Welcome;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Asks the configured endpoints for their status, then the members that those did not cover. */
@@ -68,22 +68,35 @@ final class StatusQuery {
     boolean isUnanimous = reportedIds.size() == 1;
     return selector
         .selectCluster(answers)
-        .or(() -> reportedIds.stream().filter(id -> isUnanimous && !ClusterSelector.hasQuorum(answers.values(), id)).findFirst())
-        .orElseThrow(() -> Failures.fromCode(isUnanimous ? ErrorCode.NO_QUORUM : ErrorCode.CLUSTER_MISMATCH, selector.describeAmbiguity(answers)));
+        .or(
+            () ->
+                reportedIds.stream()
+                    .filter(id -> isUnanimous && !ClusterSelector.hasQuorum(answers.values(), id))
+                    .findFirst())
+        .orElseThrow(
+            () ->
+                Failures.fromCode(
+                    isUnanimous ? ErrorCode.NO_QUORUM : ErrorCode.CLUSTER_MISMATCH,
+                    selector.describeAmbiguity(answers)));
   }
 
-  private CompletableFuture<List<NodeReport>> queryMembers(List<NodeReport> reports, Map<Endpoint, Welcome> answers) {
+  private CompletableFuture<List<NodeReport>> queryMembers(
+      List<NodeReport> reports, Map<Endpoint, Welcome> answers) {
     if (answers.isEmpty()) {
       return CompletableFuture.completedFuture(reports);
     }
     UUID clusterId = selectCluster(answers);
     caller.setClusterId(clusterId);
     List<NodeStatus> statuses =
-        reports.stream().flatMap(report -> Stream.ofNullable(report.status()))
-            .filter(status -> status.clusterId().equals(clusterId)).toList();
+        reports.stream()
+            .flatMap(report -> Stream.ofNullable(report.status()))
+            .filter(status -> status.clusterId().equals(clusterId))
+            .toList();
     if (statuses.isEmpty()) {
       throw Failures.fromCode(
-          reports.stream().allMatch(report -> report.status() != null) ? ErrorCode.CLUSTER_MISMATCH : ErrorCode.NO_QUORUM,
+          reports.stream().allMatch(report -> report.status() != null)
+              ? ErrorCode.CLUSTER_MISMATCH
+              : ErrorCode.NO_QUORUM,
           "no reachable node among " + selector.endpoints() + " is in cluster " + clusterId);
     }
     return statuses.stream()
@@ -95,7 +108,10 @@ final class StatusQuery {
                     newest.topology().members().stream()
                         .map(member -> queryMember(newest.clusterId(), member, reports))
                         .toList()))
-        .orElseGet(() -> CompletableFuture.completedFuture(reports.stream().filter(report -> !isForeign(report, clusterId)).toList()));
+        .orElseGet(
+            () ->
+                CompletableFuture.completedFuture(
+                    reports.stream().filter(report -> !isForeign(report, clusterId)).toList()));
   }
 
   private static boolean isForeign(NodeReport report, UUID clusterId) {

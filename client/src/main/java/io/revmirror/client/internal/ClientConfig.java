@@ -1,8 +1,6 @@
 package io.revmirror.client.internal;
 
 import io.revmirror.protocol.cluster.ClusterSelector;
-import io.revmirror.protocol.Endpoint;
-import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;

@@ -51,7 +51,9 @@ public record ClusterSelector(List<Endpoint> endpoints, @Nullable UUID expectedC
     List<UUID> candidateIds =
         listClusterIds(answers).stream().filter(id -> ownsEndpoints(answers, id)).toList();
     return selectByMajority(answers)
-        .or(() -> candidateIds.size() == 1 ? Optional.of(candidateIds.getFirst()) : Optional.empty());
+        .or(
+            () ->
+                candidateIds.size() == 1 ? Optional.of(candidateIds.getFirst()) : Optional.empty());
   }
 
   /** Returns the distinct ids that the endpoints report. */
@@ -75,7 +77,9 @@ public record ClusterSelector(List<Endpoint> endpoints, @Nullable UUID expectedC
         answers.stream().filter(answer -> answer.clusterId().equals(clusterId)).toList();
     List<Integer> nodeIds = nodes.stream().map(Welcome::nodeId).toList();
     return nodes.stream()
-        .map(node -> node.topology().members().stream().filter(Member::voter).map(Member::id).toList())
+        .map(
+            node ->
+                node.topology().members().stream().filter(Member::voter).map(Member::id).toList())
         .anyMatch(
             voterIds -> 2 * voterIds.stream().filter(nodeIds::contains).count() > voterIds.size());
   }
@@ -101,7 +105,9 @@ public record ClusterSelector(List<Endpoint> endpoints, @Nullable UUID expectedC
     CompletableFuture<?> allQueries =
         queryAll(endpoints, recordAnswer)
             .thenCompose(
-                _ -> queryAll(majority.isDone() ? List.of() : listOtherMembers(answers), recordAnswer));
+                _ ->
+                    queryAll(
+                        majority.isDone() ? List.of() : listOtherMembers(answers), recordAnswer));
     return CompletableFuture.anyOf(majority, allQueries).thenApply(_ -> Map.copyOf(answers));
   }
 
@@ -139,13 +145,16 @@ public record ClusterSelector(List<Endpoint> endpoints, @Nullable UUID expectedC
     return answers.values().stream()
         .filter(
             answer ->
-                answer.topology().members().stream().map(Member::endpoint).anyMatch(endpoint::equals))
+                answer.topology().members().stream()
+                    .map(Member::endpoint)
+                    .anyMatch(endpoint::equals))
         .toList();
   }
 
   private static CompletableFuture<Void> queryAll(
       List<Endpoint> targets, Function<Endpoint, CompletableFuture<?>> query) {
-    return CompletableFuture.allOf(targets.stream().map(query).toArray(CompletableFuture<?>[]::new));
+    return CompletableFuture.allOf(
+        targets.stream().map(query).toArray(CompletableFuture<?>[]::new));
   }
 
   private Stream<Welcome> streamAnswers(Map<Endpoint, Welcome> answers, UUID clusterId) {

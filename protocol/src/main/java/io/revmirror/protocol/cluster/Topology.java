@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param leaderId 0 if no leader is known
  */
 public record Topology(long term, int leaderId, List<Member> members) implements Message {
+  /** Each election after a {@code vouch} advances the term to the next multiple of this. */
+  public static final long TERMS_PER_VOUCH = 1_000_000_000;
+
   public static Topology readFrom(ByteReader reader) {
     return new Topology(
         reader.readVarLong(), reader.readVarInt(), reader.readList(Member::readFrom));

@@ -38,38 +38,52 @@ class ClusterSelectorTest {
     "BBBB-aaaaa, 10,"
   })
   void selectsTheClusterOfMostEndpoints(String layout, int endpointCount, Character expected) {
-    assertThat(createSelector(BASE_PORT, endpointCount).selectCluster(createAnswers(BASE_PORT, layout)))
+    assertThat(
+            createSelector(BASE_PORT, endpointCount)
+                .selectCluster(createAnswers(BASE_PORT, layout)))
         .isEqualTo(Optional.ofNullable(expected).map(ClusterSelectorTest::toClusterId));
   }
 
   @Test
   void oneForeignNodeCannotClaimUnreachableEndpoints() {
-    assertThat(createSelector(BASE_PORT, 5).selectCluster(createAnswers(BASE_PORT, "bb--B"))).isEmpty();
+    assertThat(createSelector(BASE_PORT, 5).selectCluster(createAnswers(BASE_PORT, "bb--B")))
+        .isEmpty();
   }
 
   @Test
   void localDefaultFindsASingleNodeButNoMemberOfARemoteCluster() {
     ClusterSelector selector = createSelector(LOCAL_BASE_PORT, 5);
-    assertThat(selector.selectCluster(createAnswers(LOCAL_BASE_PORT, "A"))).contains(toClusterId('A'));
+    assertThat(selector.selectCluster(createAnswers(LOCAL_BASE_PORT, "A")))
+        .contains(toClusterId('A'));
     assertThat(selector.selectCluster(createAnswers(LOCAL_BASE_PORT, "aaaaBBB"))).isEmpty();
   }
 
   @Test
   void expectedIdOverridesTheMajority() {
-    ClusterSelector selector = new ClusterSelector(createSelector(BASE_PORT, 3).endpoints(), toClusterId('A'));
+    ClusterSelector selector =
+        new ClusterSelector(createSelector(BASE_PORT, 3).endpoints(), toClusterId('A'));
     assertThat(selector.selectCluster(createAnswers(BASE_PORT, "BBA"))).contains(toClusterId('A'));
   }
 
   @Test
   void collectionEndsAtAMajorityWithoutWaitingForSilentEndpoints() {
     Map<Endpoint, Welcome> answers = createAnswers(BASE_PORT, "BaAAA");
-    assertThat(createSelector(BASE_PORT, 5).collectAnswers(
-            endpoint -> answers.containsKey(endpoint) ? CompletableFuture.completedFuture(answers.get(endpoint)) : new CompletableFuture<>()))
+    assertThat(
+            createSelector(BASE_PORT, 5)
+                .collectAnswers(
+                    endpoint ->
+                        answers.containsKey(endpoint)
+                            ? CompletableFuture.completedFuture(answers.get(endpoint))
+                            : new CompletableFuture<>()))
         .isCompletedWithValue(answers);
   }
 
   private static ClusterSelector createSelector(int basePort, int endpointCount) {
-    return new ClusterSelector(IntStream.range(basePort, basePort + endpointCount).mapToObj(ClusterSelectorTest::toEndpoint).toList(), null);
+    return new ClusterSelector(
+        IntStream.range(basePort, basePort + endpointCount)
+            .mapToObj(ClusterSelectorTest::toEndpoint)
+            .toList(),
+        null);
   }
 
   private static Map<Endpoint, Welcome> createAnswers(int basePort, String layout) {
@@ -82,7 +96,9 @@ class ClusterSelectorTest {
               .toList();
       for (Member member : members) {
         if (layout.charAt(member.id() - 1) == cluster) {
-          answers.put(member.endpoint(), new Welcome(toClusterId(cluster), member.id(), new Topology(1, 0, members)));
+          answers.put(
+              member.endpoint(),
+              new Welcome(toClusterId(cluster), member.id(), new Topology(1, 0, members)));
         }
       }
     }

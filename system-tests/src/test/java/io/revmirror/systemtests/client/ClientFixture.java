@@ -99,7 +99,10 @@ final class ClientFixture implements AutoCloseable {
   }
 
   Client connectInterceptedClient(ClientKind kind) {
-    return kind == ClientKind.MIRROR ? connectInterceptedMirror() : registerClient(configureBuilder(StoreClient.builder()).environment(interceptedEnvironment).connect());
+    return kind == ClientKind.MIRROR
+        ? connectInterceptedMirror()
+        : registerClient(
+            configureBuilder(StoreClient.builder()).environment(interceptedEnvironment).connect());
   }
 
   StoreClient connectStoreClient() {

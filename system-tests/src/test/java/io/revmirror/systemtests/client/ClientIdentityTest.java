@@ -1,55 +1,35 @@
 package io.revmirror.systemtests.client;
 
 import static io.revmirror.systemtests.client.ClientFixture.TEXT;
-import static io.revmirror.systemtests.client.ClientFixture.DEVICES;
-import static io.revmirror.systemtests.client.ClientFixture.BY_OWNER;
 import static io.revmirror.systemtests.client.ClientFixture.TIMEOUT;
 import static io.revmirror.systemtests.client.ClientFixture.assertFailsWith;
 import static io.revmirror.systemtests.client.ClientFixture.readText;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import io.revmirror.client.Client;
 import io.revmirror.client.Mirror;
 import io.revmirror.client.StoreClient;
-import io.revmirror.client.Snapshot;
-import io.revmirror.client.View;
-import io.revmirror.client.Cursor;
-import io.revmirror.client.Query;
-import io.revmirror.client.Row;
-import io.revmirror.client.BulkWriter;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.admin.NodeReport;
-import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
-import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.cluster.Welcome;
+import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.read.CatalogReply;
 import io.revmirror.systemtests.client.ClientFixture.ClientKind;
-import io.revmirror.systemtests.client.ClientFixture.Device;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.ArrayList;
-import java.util.function.Function;
-import java.util.function.Consumer;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Clients ignore nodes of other clusters, and nodes with a superseded history. */
@@ -66,17 +46,29 @@ class ClientIdentityTest {
       staging.connectStoreClient().put(TEXT, "permission", "granted");
       List<Endpoint> endpoints = new ArrayList<>(staging.cluster.getEndpoints());
       endpoints.addAll(production.cluster.getEndpoints());
-      assertThat(readText(production.connectMirror(builder -> builder.endpoints(endpoints)), "permission")).contains("revoked");
+      assertThat(
+              readText(
+                  production.connectMirror(builder -> builder.endpoints(endpoints)), "permission"))
+          .contains("revoked");
       try (AdminClient admin = AdminClient.create(endpoints, null)) {
-        assertThat(admin.waitUntilReady(TIMEOUT).join().nodes()).extracting(NodeReport::endpoint).isEqualTo(production.cluster.getEndpoints());
+        assertThat(admin.waitUntilReady(TIMEOUT).join().nodes())
+            .extracting(NodeReport::endpoint)
+            .isEqualTo(production.cluster.getEndpoints());
         List.of(1, 2, 3).forEach(production.cluster::stopNode);
-        assertThatThrownBy(admin.getStatus()::join).hasMessageContaining("no cluster has a majority");
+        assertThatThrownBy(admin.getStatus()::join)
+            .hasMessageContaining("no cluster has a majority");
       }
-      try (Client client = StoreClient.builder().endpoints(endpoints).commitTimeout(REFUSAL_TIMEOUT).connect()) {
+      try (Client client =
+          StoreClient.builder().endpoints(endpoints).commitTimeout(REFUSAL_TIMEOUT).connect()) {
         assertFailsWith(ErrorCode.NO_QUORUM, () -> client.put(TEXT, "permission", "lost"));
       }
       UUID stagingId = staging.cluster.getNode(1).getStatus().join().clusterId();
-      assertThat(readText(staging.connectMirror(builder -> builder.endpoints(endpoints).expectedClusterId(stagingId)), "permission")).contains("granted");
+      assertThat(
+              readText(
+                  staging.connectMirror(
+                      builder -> builder.endpoints(endpoints).expectedClusterId(stagingId)),
+                  "permission"))
+          .contains("granted");
     }
   }
 
@@ -88,7 +80,13 @@ class ClientIdentityTest {
       InterceptedEnvironment environment = fixture.interceptedEnvironment;
       environment.setInterceptor(message -> hasLowerTerm ? raiseTerm(message) : message);
       Client client = fixture.connectInterceptedClient(kind);
-      client.put(TEXT, "permission", "revoked");
+      if (client instanceof Mirror mirror) {
+        // The mirror holds the commit, but no caller has read it.
+        fixture.connectStoreClient().put(TEXT, "permission", "revoked");
+        mirror.waitUntilReady(TIMEOUT);
+      } else {
+        client.put(TEXT, "permission", "revoked");
+      }
       fixture.cluster.stopNode(1);
       CompletableFuture<Message> reconnection = new CompletableFuture<>();
       environment.setInterceptor(
@@ -96,7 +94,9 @@ class ClientIdentityTest {
             if (hasLowerTerm ? message instanceof Welcome : message instanceof CatalogReply) {
               reconnection.complete(message);
             }
-            return !hasLowerTerm && message instanceof CatalogReply reply ? new CatalogReply(1, reply.catalog()) : message;
+            return !hasLowerTerm && message instanceof CatalogReply reply
+                ? new CatalogReply(1, reply.catalog())
+                : message;
           });
       fixture.cluster.startNode(1);
       fixture.cluster.waitUntilReady();
@@ -114,15 +114,19 @@ class ClientIdentityTest {
     try (ClientFixture fixture = new ClientFixture(directory, 1)) {
       Client client = fixture.connectInterceptedClient(ClientKind.STORE_CLIENT);
       long revision = client.put(TEXT, "key", "first").revision();
-      fixture.interceptedEnvironment.setInterceptor(message -> message instanceof Committed ? new Committed(revision - 1) : message);
+      fixture.interceptedEnvironment.setInterceptor(
+          message -> message instanceof Committed ? new Committed(revision - 1) : message);
       assertFailsWith(ErrorCode.OUTCOME_UNKNOWN, () -> client.put(TEXT, "key", "second"));
     }
   }
 
   private static Message raiseTerm(Message message) {
     return switch (message) {
-      case Topology topology -> new Topology(topology.term() + 100, topology.leaderId(), topology.members());
-      case Welcome welcome -> new Welcome(welcome.clusterId(), welcome.nodeId(), (Topology) raiseTerm(welcome.topology()));
+      case Topology topology ->
+          new Topology(topology.term() + 100, topology.leaderId(), topology.members());
+      case Welcome welcome ->
+          new Welcome(
+              welcome.clusterId(), welcome.nodeId(), (Topology) raiseTerm(welcome.topology()));
       default -> message;
     };
   }

@@ -1,56 +1,38 @@
 package io.revmirror.systemtests.client;
 
-import static io.revmirror.systemtests.client.ClientFixture.TEXT;
-import static io.revmirror.systemtests.client.ClientFixture.DEVICES;
 import static io.revmirror.systemtests.client.ClientFixture.BY_OWNER;
-import static io.revmirror.systemtests.client.ClientFixture.TIMEOUT;
+import static io.revmirror.systemtests.client.ClientFixture.DEVICES;
+import static io.revmirror.systemtests.client.ClientFixture.TEXT;
 import static io.revmirror.systemtests.client.ClientFixture.assertFailsWith;
 import static io.revmirror.systemtests.client.ClientFixture.readText;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
+import io.revmirror.client.BulkWriter;
 import io.revmirror.client.Client;
-import io.revmirror.client.Mirror;
-import io.revmirror.client.StoreClient;
-import io.revmirror.client.Snapshot;
-import io.revmirror.client.View;
 import io.revmirror.client.Cursor;
 import io.revmirror.client.Query;
 import io.revmirror.client.Row;
-import io.revmirror.client.BulkWriter;
-import io.revmirror.client.admin.AdminClient;
-import io.revmirror.client.admin.NodeReport;
+import io.revmirror.client.Snapshot;
+import io.revmirror.client.StoreClient;
+import io.revmirror.client.View;
 import io.revmirror.engine.model.TransactionId;
-import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
-import io.revmirror.protocol.Message;
-import io.revmirror.protocol.commit.Committed;
-import io.revmirror.protocol.cluster.Topology;
-import io.revmirror.protocol.cluster.Welcome;
-import io.revmirror.protocol.read.CatalogReply;
 import io.revmirror.systemtests.client.ClientFixture.ClientKind;
 import io.revmirror.systemtests.client.ClientFixture.Device;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.UUID;
-import java.util.ArrayList;
-import java.util.function.Function;
-import java.util.function.Consumer;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import java.util.function.Function;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Nested calls, slow callbacks and foreign tokens cannot bypass the guarantees of reads. */
 class ReadGuaranteesTest {
@@ -78,7 +60,8 @@ class ReadGuaranteesTest {
   @EnumSource
   void bodyCannotBypassItsTransaction(ClientKind kind) {
     Client client = fixture.connectClient(kind);
-    try (Snapshot snapshot = client.pinSnapshot(); BulkWriter bulkWriter = client.openBulkWriter()) {
+    try (Snapshot snapshot = client.pinSnapshot();
+        BulkWriter bulkWriter = client.openBulkWriter()) {
       List<Runnable> nestedCalls =
           List.of(
               () -> readText(client, "grant"),
@@ -93,16 +76,22 @@ class ReadGuaranteesTest {
               () -> client.transactAsync(View::getRevision).join(),
               () -> bulkWriter.put(TEXT, "nested", ""));
       for (Runnable nestedCall : nestedCalls) {
-        assertThatThrownBy(() -> client.write(txn -> {
-              txn.put(TEXT, "nested", "");
-              nestedCall.run();
-            }))
+        assertThatThrownBy(
+                () ->
+                    client.write(
+                        txn -> {
+                          txn.put(TEXT, "nested", "");
+                          nestedCall.run();
+                        }))
             .isInstanceOf(IllegalStateException.class)
             .hasMessageContaining("Transaction's own get");
-        assertThatThrownBy(client.transactAsync(_ -> {
-              nestedCall.run();
-              return true;
-            })::join)
+        assertThatThrownBy(
+                client.transactAsync(
+                        _ -> {
+                          nestedCall.run();
+                          return true;
+                        })
+                    ::join)
             .hasCauseInstanceOf(IllegalStateException.class);
       }
       assertThat(snapshot.count(BY_OWNER, "acme")).isEqualTo(3);
@@ -116,8 +105,12 @@ class ReadGuaranteesTest {
     List<Runnable> endings =
         List.of(
             () -> {},
-            () -> { throw new SecurityException("granted"); },
-            () -> { throw new AssertionError("granted"); });
+            () -> {
+              throw new SecurityException("granted");
+            },
+            () -> {
+              throw new AssertionError("granted");
+            });
     try (Client client = fixture.connectInterceptedClient(kind)) {
       for (Runnable ending : endings) {
         Function<View, String> reader =
@@ -128,7 +121,9 @@ class ReadGuaranteesTest {
               ending.run();
               return permission;
             };
-        for (ThrowingCallable call : List.<ThrowingCallable>of(() -> client.read(reader), () -> client.transact(reader::apply))) {
+        for (ThrowingCallable call :
+            List.<ThrowingCallable>of(
+                () -> client.read(reader), () -> client.transact(reader::apply))) {
           writer.put(TEXT, "permission", "granted");
           client.readFresh(View::getRevision);
           assertFailsWith(ErrorCode.STALE, call);
@@ -158,7 +153,9 @@ class ReadGuaranteesTest {
     Query<Device> query = BY_OWNER.select("acme");
     Cursor cursor = findCursor(writer, query);
     Cursor tableCursor = findCursor(writer, DEVICES.selectAll());
-    assertThat(client.transact(txn -> txn.find(query.after(cursor))).value()).extracting(Row::key).containsExactly("b", "c");
+    assertThat(client.transact(txn -> txn.find(query.after(cursor))).value())
+        .extracting(Row::key)
+        .containsExactly("b", "c");
     List<Query<?>> invalidQueries =
         List.of(
             query.reverse().after(cursor),

@@ -1,6 +1,5 @@
 package io.revmirror.systemtests.client;
 
-import java.util.concurrent.CompletableFuture;
 import static io.revmirror.systemtests.client.ClientFixture.BY_OWNER;
 import static io.revmirror.systemtests.client.ClientFixture.DEVICES;
 import static io.revmirror.systemtests.client.ClientFixture.TEXT;
@@ -25,6 +24,7 @@ import io.revmirror.systemtests.client.ClientFixture.Device;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -104,7 +104,9 @@ class TransactionTest {
             txn.delete(DEVICES, "d");
           }
           if (isFirstAttempt.getAndSet(false)) {
-            CompletableFuture.runAsync(() -> writer.delete(DEVICES, "b")).join(); } });
+            CompletableFuture.runAsync(() -> writer.delete(DEVICES, "b")).join();
+          }
+        });
 
     assertThat(readText(writer, "devices/d")).isPresent();
   }
@@ -340,7 +342,9 @@ class TransactionTest {
               reads.accept(txn);
               txn.put(TEXT, "output", "");
               if (isFirstAttempt.getAndSet(false)) {
-                CompletableFuture.runAsync(concurrentChange).thenRunAsync(() -> client.readFresh(View::getRevision)).join();
+                CompletableFuture.runAsync(concurrentChange)
+                    .thenRunAsync(() -> client.readFresh(View::getRevision))
+                    .join();
               }
             })
         .attemptCount();

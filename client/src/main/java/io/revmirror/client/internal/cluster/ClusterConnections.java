@@ -1,8 +1,5 @@
 package io.revmirror.client.internal.cluster;
 
-import java.util.Optional;
-import io.revmirror.protocol.cluster.Welcome;
-import io.revmirror.protocol.cluster.ClusterSelector;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -11,22 +8,23 @@ import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.Topology;
+import io.revmirror.protocol.cluster.Welcome;
 import io.revmirror.protocol.read.CloseView;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.stream.StreamDemand;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,7 +56,7 @@ public final class ClusterConnections {
 
   private final ClientContext context;
   private final ClusterSelector selector;
-private final List<NodeLink> configuredLinks;
+  private final List<NodeLink> configuredLinks;
   private final Map<Endpoint, NodeLink> discoveredLinks = new LinkedHashMap<>();
   private final List<Runnable> changeHandlers = new ArrayList<>();
   private Consumer<StreamDemand> demandHandler = _ -> {};
@@ -66,9 +64,9 @@ private final List<NodeLink> configuredLinks;
   private List<NodeLink> connectedLinks = List.of();
   private volatile @Nullable UUID clusterId;
   private long discoveryDeadlineNanos;
-private long tickCount;
-private long selectionTicks;
-private TermFence fence = new TermFence(this::onLinkChanged);
+  private long tickCount;
+  private long selectionTicks;
+  private TermFence fence = new TermFence(this::onLinkChanged);
   private @Nullable RpcConnection leader;
 
   /** Counted in ticks, so that a pause of this process is not taken for a loss of quorum. */
@@ -82,7 +80,7 @@ private TermFence fence = new TermFence(this::onLinkChanged);
   public ClusterConnections(ClientContext context) {
     this.context = context;
     selector = context.getConfig().selector();
-configuredLinks = selector.endpoints().stream().map(this::createLink).toList();
+    configuredLinks = selector.endpoints().stream().map(this::createLink).toList();
     context.addComponent(this::onTick, this::onClose);
   }
 
@@ -97,7 +95,7 @@ configuredLinks = selector.endpoints().stream().map(this::createLink).toList();
   }
 
   /** Thread-safe. */
-public @Nullable UUID getClusterId() {
+  public @Nullable UUID getClusterId() {
     return clusterId;
   }
 
@@ -122,7 +120,15 @@ public @Nullable UUID getClusterId() {
   public boolean isCurrent(RpcConnection connection) {
     return connection.getWelcome().clusterId().equals(clusterId)
         && streamLinks()
-            .anyMatch(link -> link.getEndpoint().equals(connection.getEndpoint()) && fence.isAdmitted(link.getTopology()));
+            .anyMatch(
+                link ->
+                    link.getEndpoint().equals(connection.getEndpoint())
+                        && fence.isAdmitted(link.getTopology()));
+  }
+
+  /** Records the revision of a probe's answer, which every later leader must have. */
+  public void recordProbe(long revision) {
+    fence.recordProbe(revision);
   }
 
   /** Returns whether the only reachable leader lacks commits that this process has seen. */
@@ -132,9 +138,7 @@ public @Nullable UUID getClusterId() {
 
   /** Returns the endpoints of all known nodes, except those that are connected and ignored. */
   public List<Endpoint> getEndpoints() {
-    return streamLinks()
-        .filter(link -> !isIgnored(link))
-        .map(NodeLink::getEndpoint).toList();
+    return streamLinks().filter(link -> !isIgnored(link)).map(NodeLink::getEndpoint).toList();
   }
 
   /** Returns the connected nodes, the best source for a client with {@code seed} first. */
@@ -150,7 +154,8 @@ public @Nullable UUID getClusterId() {
 
   /** Returns whether all nodes have had time to answer, so that a choice among them is even. */
   public boolean isDiscoveryComplete() {
-    return !connectedLinks.isEmpty() && (context.hasPassed(discoveryDeadlineNanos)
+    return !connectedLinks.isEmpty()
+        && (context.hasPassed(discoveryDeadlineNanos)
             || streamLinks().noneMatch(NodeLink::isFirstDialPending));
   }
 
@@ -178,17 +183,28 @@ public @Nullable UUID getClusterId() {
     List<UUID> reportedIds = selector.listClusterIds(answers);
     if (streamClusterLinks().findAny().isEmpty() && !reportedIds.isEmpty()) {
       return Failures.fromCode(
-          answers.keySet().containsAll(selector.endpoints()) ? ErrorCode.CLUSTER_MISMATCH : ErrorCode.NO_QUORUM,
+          answers.keySet().containsAll(selector.endpoints())
+              ? ErrorCode.CLUSTER_MISMATCH
+              : ErrorCode.NO_QUORUM,
           clusterId == null
               ? selector.describeAmbiguity(answers)
               : "the reachable endpoints are in clusters " + reportedIds + ", not " + clusterId);
     }
     List<String> clauses = new ArrayList<>();
-    clauses.add("no leader with a majority is among the %d reachable nodes".formatted(streamClusterLinks().count()));
+    clauses.add(
+        "no leader with a majority is among the %d reachable nodes"
+            .formatted(streamClusterLinks().count()));
     Optional.ofNullable(fence.findRegression()).ifPresent(clauses::add);
     streamClusterLinks()
         .filter(this::isIgnored)
-        .forEach(link -> clauses.add("%s in term %d is ignored after term %d".formatted(link.getEndpoint(), link.getTopology().term(), fence.getAcceptedTerm())));
+        .forEach(
+            link ->
+                clauses.add(
+                    "%s in term %d is ignored after term %d"
+                        .formatted(
+                            link.getEndpoint(),
+                            link.getTopology().term(),
+                            fence.getAcceptedTerm())));
     streamDialFailures().forEach(failure -> clauses.add(String.valueOf(failure.getMessage())));
     return Failures.fromCode(ErrorCode.NO_QUORUM, String.join("; ", clauses));
   }
@@ -225,8 +241,8 @@ public @Nullable UUID getClusterId() {
       return;
     }
     selectCluster();
-checkNewLeaders();
-Topology topology = findNewestTopology();
+    checkNewLeaders();
+    Topology topology = findNewestTopology();
     if (topology != null) {
       discoverMembers(topology);
     }
@@ -251,9 +267,7 @@ Topology topology = findNewestTopology();
       selector.listOtherMembers(answers).forEach(this::dialMember);
       selectedId = selector.selectCluster(answers);
     }
-    selectedId
-        .filter(selector.listClusterIds(answers)::contains)
-        .ifPresent(this::switchCluster);
+    selectedId.filter(selector.listClusterIds(answers)::contains).ifPresent(this::switchCluster);
   }
 
   private void switchCluster(UUID selectedId) {
@@ -333,7 +347,8 @@ Topology topology = findNewestTopology();
     return configuredLinks.stream()
         .anyMatch(
             link ->
-                link.getEndpoint().equals(member.endpoint()) || (link.getNodeId() == member.id() && !isIgnored(link)));
+                link.getEndpoint().equals(member.endpoint())
+                    || (link.getNodeId() == member.id() && !isIgnored(link)));
   }
 
   private NodeLink createLink(Endpoint endpoint) {
@@ -348,7 +363,8 @@ Topology topology = findNewestTopology();
   /** Returns whether {@code link} is connected to another cluster or to a fenced node. */
   private boolean isIgnored(NodeLink link) {
     UUID reportedId = link.getClusterId();
-    return reportedId != null && !(reportedId.equals(clusterId) && fence.isAdmitted(link.getTopology()));
+    return reportedId != null
+        && !(reportedId.equals(clusterId) && fence.isAdmitted(link.getTopology()));
   }
 
   private Stream<NodeLink> streamConnectedLinks() {

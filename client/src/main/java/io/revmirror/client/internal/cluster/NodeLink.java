@@ -1,6 +1,5 @@
 package io.revmirror.client.internal.cluster;
 
-import io.revmirror.protocol.cluster.Welcome;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -11,6 +10,7 @@ import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.Topology;
+import io.revmirror.protocol.cluster.Welcome;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.rpc.RpcListener;

@@ -29,6 +29,7 @@ final class TermFence {
   private final Runnable changeHandler;
   private final Set<RpcConnection> pendingChecks = new HashSet<>();
   private long acceptedTerm;
+  private long probedRevision;
   private int acceptedLeaderId;
   private @Nullable String regression;
 
@@ -43,6 +44,10 @@ final class TermFence {
         : topology.term() == acceptedTerm && topology.leaderId() == acceptedLeaderId;
   }
 
+  void recordProbe(long revision) {
+    probedRevision = Math.max(probedRevision, revision);
+  }
+
   long getAcceptedTerm() {
     return acceptedTerm;
   }
@@ -52,18 +57,23 @@ final class TermFence {
     return regression;
   }
 
-  /** Accepts a newer leader that {@code link} reports, if it has reached {@code minRevision}. */
-  void checkNewLeader(NodeLink link, long minRevision) {
+  /**
+   * Accepts a newer leader that {@code link} reports, if it has reached {@code revisionFloor} and
+   * every probed revision. An operator's vouch may lose the latter, which no caller has seen.
+   */
+  void checkNewLeader(NodeLink link, long revisionFloor) {
     Topology topology = link.getTopology();
     RpcConnection connection = link.getConnection();
     if (topology.leaderId() == 0 || topology.term() <= acceptedTerm) {
       return;
     }
+    long minRevision = Math.max(revisionFloor, followsVouch(topology) ? 0 : probedRevision);
     if (minRevision == 0) {
       acceptLeader(topology);
     } else if (pendingChecks.add(connection)) {
       Futures.addCallback(
-          connection.call(new CatalogRequest(CHECK_VIEW_ID), CatalogReply.class, CHECK_TIMEOUT_NANOS),
+          connection.call(
+              new CatalogRequest(CHECK_VIEW_ID), CatalogReply.class, CHECK_TIMEOUT_NANOS),
           (reply, _) -> {
             pendingChecks.remove(connection);
             connection.push(new CloseView(CHECK_VIEW_ID));
@@ -85,7 +95,14 @@ final class TermFence {
     }
   }
 
+  private boolean followsVouch(Topology topology) {
+    return topology.term() / Topology.TERMS_PER_VOUCH > acceptedTerm / Topology.TERMS_PER_VOUCH;
+  }
+
   private void acceptLeader(Topology topology) {
+    if (followsVouch(topology)) {
+      probedRevision = 0;
+    }
     acceptedTerm = topology.term();
     acceptedLeaderId = topology.leaderId();
     regression = null;

@@ -23,6 +23,7 @@ import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.runtime.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class CommitAttempt extends LeaderCall<AttemptResult> {
   private record Registration(ClientSession session, TransactionId transactionId) {}
 
+  private final LongSupplier revisionFloor;
   private final SessionOpener sessionOpener;
   private final StreamedOutcomes streamedOutcomes;
   private final EventLoop loop;
@@ -58,6 +60,7 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
       CommitSubmission submission,
       CompletableFuture<AttemptResult> future) {
     super(context, cluster, submission.deadlineNanos(), future);
+    this.revisionFloor = cluster::getRevisionFloor;
     this.sessionOpener = sessionOpener;
     this.streamedOutcomes = streamedOutcomes;
     this.loop = context.getLoop();
@@ -112,8 +115,8 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
     if (session == null) {
       return;
     }
-    minRevision = cluster.getRevisionFloor();
-registration = new Registration(session, session.beginAttempt());
+    minRevision = revisionFloor.getAsLong();
+    registration = new Registration(session, session.beginAttempt());
     if (idAnnouncer != null) {
       isAnnouncing = true;
       Futures.addCallback(
@@ -218,8 +221,11 @@ registration = new Registration(session, session.beginAttempt());
 
   private void finishAttempt(AttemptResult result) {
     if (result instanceof AttemptResult.Saved saved && saved.revision() < minRevision) {
-      abort(Failures.fromCode(ErrorCode.HISTORY_MISMATCH,
-          "the leader reported revision %d, but this process had already seen revision %d".formatted(saved.revision(), minRevision)));
+      abort(
+          Failures.fromCode(
+              ErrorCode.HISTORY_MISMATCH,
+              "the leader reported revision %d, but this process had already seen revision %d"
+                  .formatted(saved.revision(), minRevision)));
       return;
     }
     mayCommit = false;

@@ -25,7 +25,7 @@ abstract class LeaderCall<T> {
   final CompletableFuture<T> future;
 
   private final ClientContext context;
-  final ClusterConnections cluster;
+  private final ClusterConnections cluster;
   private final long deadlineNanos;
   private @Nullable RpcConnection pendingLeader;
   private long requestCount;

@@ -25,7 +25,9 @@ final class ReadRouter {
   /** How long one node may take to open a view before the next is asked as well. */
   private static final long HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(300);
 
-  /** The first reply on a view, when its request was sent, and the connection that holds the view. */
+  /**
+   * The first reply on a view, when its request was sent, and the connection that holds the view.
+   */
   record OpenedView<R>(RpcConnection connection, R reply, long sentNanos) {}
 
   private final ClientContext context;
@@ -139,12 +141,13 @@ final class ReadRouter {
       RpcConnection connection = link.getConnection();
       pendingLinks.add(link);
       long sentNanos = context.getNanoTime();
-hedgeNanos = sentNanos + HEDGE_DELAY_NANOS;
+      hedgeNanos = sentNanos + HEDGE_DELAY_NANOS;
       Futures.handleReply(
           connection.call(request, replyType, context.getConfig().readTimeoutNanos()),
           reply -> {
             pendingLinks.remove(link);
- if (!cluster.isCurrent(connection) || !future.complete(new OpenedView<>(connection, reply, sentNanos))) {
+            if (!cluster.isCurrent(connection)
+                || !future.complete(new OpenedView<>(connection, reply, sentNanos))) {
               connection.push(new CloseView(viewId));
             }
           },

@@ -1,11 +1,11 @@
 package io.revmirror.client.internal.remote;
 
-import io.revmirror.client.internal.read.StalenessBound;
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.client.internal.read.ReadBackend;
 import io.revmirror.client.internal.read.SourceView;
+import io.revmirror.client.internal.read.StalenessBound;
 import io.revmirror.protocol.ErrorCode;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -13,13 +13,13 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Opens every view on a store node, at a revision that a quorum confirms. It is never behind. */
 public final class RemoteBackend implements ReadBackend {
   private final ClientContext context;
-private final ClusterConnections cluster;
+  private final ClusterConnections cluster;
   private final ReadRouter router;
   private final AtomicLong lastViewId = new AtomicLong();
 
   public RemoteBackend(ClientContext context, ClusterConnections cluster) {
     this.context = context;
-this.cluster = cluster;
+    this.cluster = cluster;
     this.router = new ReadRouter(context, cluster);
   }
 

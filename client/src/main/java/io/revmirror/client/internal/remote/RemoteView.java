@@ -1,6 +1,5 @@
 package io.revmirror.client.internal.remote;
 
-import java.util.UUID;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.client.internal.Failures;
@@ -29,8 +28,8 @@ import io.revmirror.protocol.rpc.RpcConnection;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +42,7 @@ final class RemoteView implements SourceView {
   private static final int MAX_CACHED_BYTES = 2 << 20;
 
   private final RemoteBackend backend;
-private final ReadRouter router;
+  private final ReadRouter router;
   private final long viewId;
   private final long minRevision;
 
@@ -54,11 +53,11 @@ private final ReadRouter router;
   private @Nullable RpcConnection connection;
   private @Nullable IndexCatalog catalog;
   private long revision;
-private long openedNanos;
+  private long openedNanos;
   private boolean isClosed;
 
   RemoteView(RemoteBackend backend, ReadRouter router, long viewId, long minRevision) {
-this.backend = backend;
+    this.backend = backend;
     this.router = router;
     this.viewId = viewId;
     this.minRevision = minRevision;
@@ -74,12 +73,12 @@ this.backend = backend;
 
   @Override
   public UUID getClusterId() {
-long _ = getRevision(); // Opens the view.
-return requireNonNull(connection).getWelcome().clusterId();
-}
+    long _ = getRevision(); // Opens the view.
+    return requireNonNull(connection).getWelcome().clusterId();
+  }
 
-@Override
-public IndexCatalog getCatalog() {
+  @Override
+  public IndexCatalog getCatalog() {
     if (catalog == null) {
       catalog =
           sendRequest(new CatalogRequest(viewId), CatalogReply.class, CatalogReply::revision)
@@ -140,11 +139,11 @@ public IndexCatalog getCatalog() {
   }
 
   @Override
-public void checkStaleness() {
-if (revision != 0) {
-backend.checkStaleness(revision, openedNanos);
-}
-}
+  public void checkStaleness() {
+    if (revision != 0) {
+      backend.checkStaleness(revision, openedNanos);
+    }
+  }
 
   @Override
   public void close() {
@@ -163,7 +162,7 @@ backend.checkStaleness(revision, openedNanos);
       connection = opened.connection();
       long openedRevision = revisionGetter.applyAsLong(opened.reply());
       backend.acceptRevision(openedRevision, minRevision);
-openedNanos = opened.sentNanos();
+      openedNanos = opened.sentNanos();
       revision = openedRevision;
       return opened.reply();
     }

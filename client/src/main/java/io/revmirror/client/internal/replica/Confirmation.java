@@ -1,8 +1,6 @@
 package io.revmirror.client.internal.replica;
 
 import io.revmirror.client.internal.read.StalenessBound;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.revmirror.engine.Engine;
 
 /**
@@ -12,7 +10,6 @@ import io.revmirror.engine.Engine;
  * @param probeSequence the number of the probe; it also answers for all earlier probes
  */
 record Confirmation(Engine engine, long revision, long probeSequence, long probeSentNanos) {
-  
 
   boolean isFreshAt(long nowNanos) {
     return nowNanos - probeSentNanos <= StalenessBound.MAX_STALENESS_NANOS;

@@ -1,10 +1,10 @@
 package io.revmirror.client.internal.replica;
 
-import io.revmirror.client.internal.read.StalenessBound;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.client.MirrorState;
 import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.read.StalenessBound;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.read.ProbeReply;

@@ -1,18 +1,19 @@
 package io.revmirror.client.internal.replica;
 
 import static java.util.Objects.requireNonNull;
-import java.util.UUID;
-import io.revmirror.client.internal.read.StalenessBound;
+
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.client.internal.read.ReadBackend;
 import io.revmirror.client.internal.read.SourceView;
+import io.revmirror.client.internal.read.StalenessBound;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.ViewExpiredException;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.stream.StreamDemand;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -94,10 +95,10 @@ public final class ReplicaBackend implements ReadBackend {
   }
 
   UUID getClusterId() {
-return requireNonNull(cluster.getClusterId());
-}
+    return requireNonNull(cluster.getClusterId());
+  }
 
-void checkStaleness(Confirmation captured, long viewRevision) {
+  void checkStaleness(Confirmation captured, long viewRevision) {
     long nowNanos = context.getNanoTime();
     if (!captured.isFreshAt(nowNanos)) {
       checkNewerConfirmation(captured, viewRevision, nowNanos);

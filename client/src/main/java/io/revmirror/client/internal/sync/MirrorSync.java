@@ -233,8 +233,10 @@ public final class MirrorSync implements Replica.Observer, StreamFollower.Observ
       if (!clusterId.equals(loadedClusterId)) {
         minServedRevision = Math.max(minServedRevision, replica.getRevision());
         discardCopy();
-      } else if (cluster.hasLostCommits() && replica.getState(context.getNanoTime()) == MirrorState.STALE) {
-        LOGGER.error("Discarding the mirror's copy: {}", cluster.createNoQuorumFailure().getMessage());
+      } else if (cluster.hasLostCommits()
+          && replica.getState(context.getNanoTime()) == MirrorState.STALE) {
+        LOGGER.error(
+            "Discarding the mirror's copy: {}", cluster.createNoQuorumFailure().getMessage());
         discardCopy();
       }
     } else if (previousStep.isDone()

@@ -98,6 +98,7 @@ final class Prober {
   }
 
   private void onAnswered(RpcConnection connection, AnsweredProbe probe) {
+    cluster.recordProbe(probe.reply().revision());
     boolean isFromSource = connection.equals(follower.getConnection());
     boolean isNewest = probe.sequence() > lastAnsweredSequence;
     if (isFromSource) {

@@ -241,9 +241,7 @@ final class StreamFollower implements RpcListener {
 
   private void subscribe(NodeLink link, RpcConnection connection) {
     Engine engine = replica.getEngine();
-    if (engine == null
-        || context.isClosed()
-        || !cluster.isCurrent(connection)) {
+    if (engine == null || context.isClosed() || !cluster.isCurrent(connection)) {
       connection.close();
       return;
     }

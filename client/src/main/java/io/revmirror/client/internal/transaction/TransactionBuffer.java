@@ -1,6 +1,5 @@
 package io.revmirror.client.internal.transaction;
 
-import java.util.UUID;
 import io.revmirror.client.internal.codec.Utf8Codec;
 import io.revmirror.client.internal.commit.CommitPayload;
 import io.revmirror.client.internal.read.RowSource;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -61,11 +61,11 @@ public final class TransactionBuffer implements SourceView {
 
   @Override
   public UUID getClusterId() {
-return getBase().getClusterId();
-}
+    return getBase().getClusterId();
+  }
 
-@Override
-public IndexCatalog getCatalog() {
+  @Override
+  public IndexCatalog getCatalog() {
     return getBase().getCatalog();
   }
 

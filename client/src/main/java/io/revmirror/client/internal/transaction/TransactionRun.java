@@ -1,6 +1,5 @@
 package io.revmirror.client.internal.transaction;
 
-import io.revmirror.client.internal.read.StalenessBound;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.client.CommitResult;
@@ -11,6 +10,7 @@ import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.commit.AttemptResult;
 import io.revmirror.client.internal.commit.CommitSubmission;
 import io.revmirror.client.internal.commit.TransactionFuture;
+import io.revmirror.client.internal.read.StalenessBound;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
@@ -84,7 +84,7 @@ final class TransactionRun<T extends @Nullable Object> {
     try {
       value = body.apply(buffer);
     } catch (Throwable e) {
-StalenessBound.checkFailedCallback(buffer, e);
+      StalenessBound.checkFailedCallback(buffer, e);
       throw e;
     }
     if (buffer.isReadOnly()) {
