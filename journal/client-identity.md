@@ -37,4 +37,5 @@ no lost revision therefore follows the new leader; one that did refuses reads an
 A new process that lists superseded hosts has seen nothing, and relies on the nodes' own election rules.
 
 A wrong guess: the floor inherited from a replaced cluster was first used for the term check too. A mirror then did not load the
-new cluster until it could serve it, which `FailoverTest` caught.
+new cluster until it could serve it, which `FailoverTest` caught. Another: `status` first threw when it could not
+select a cluster, which the fault test hit while its nodes were starting. It now lists the endpoints with the reason.

@@ -1,5 +1,6 @@
 package io.revmirror.client.admin;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -36,6 +37,7 @@ final class StatusQuery {
 
   private final NodeCaller caller;
   private final ClusterSelector selector;
+private volatile @Nullable UUID selectedId;
 
   StatusQuery(NodeCaller caller, ClusterSelector selector) {
     this.caller = caller;
@@ -60,24 +62,22 @@ final class StatusQuery {
   }
 
   /**
-   * The remainder of a cluster needs no majority of the endpoints: it can commit nothing, and an
-   * operator must be able to inspect it and vouch for it.
+   * Keeps an earlier selection while the endpoints are ambiguous. Without one, it accepts the
+   * remainder of a cluster, which can commit nothing and which an operator must inspect and vouch for.
    */
-  private UUID selectCluster(Map<Endpoint, Welcome> answers) {
+  private Optional<UUID> selectCluster(Map<Endpoint, Welcome> answers) {
     List<UUID> reportedIds = selector.listClusterIds(answers);
-    boolean isUnanimous = reportedIds.size() == 1;
-    return selector
-        .selectCluster(answers)
-        .or(
-            () ->
-                reportedIds.stream()
-                    .filter(id -> isUnanimous && !ClusterSelector.hasQuorum(answers.values(), id))
-                    .findFirst())
-        .orElseThrow(
-            () ->
-                Failures.fromCode(
-                    isUnanimous ? ErrorCode.NO_QUORUM : ErrorCode.CLUSTER_MISMATCH,
-                    selector.describeAmbiguity(answers)));
+    selector.selectCluster(answers).ifPresent(id -> selectedId = id);
+    if (selectedId == null && reportedIds.size() > 1) {
+      throw Failures.fromCode(ErrorCode.CLUSTER_MISMATCH, selector.describeAmbiguity(answers));
+    }
+    return Optional.ofNullable(selectedId)
+        .or(() -> reportedIds.stream().filter(id -> !ClusterSelector.hasQuorum(answers.values(), id)).findFirst());
+  }
+
+  /** Reports a node that answered as unreachable, so that no operation is sent to it. */
+  private static NodeReport ignoreAnswer(NodeReport report, String cause) {
+    return report.status() == null ? report : new NodeReport(0, report.endpoint(), NodeRole.UNREACHABLE, cause, null);
   }
 
   private CompletableFuture<List<NodeReport>> queryMembers(
@@ -85,33 +85,27 @@ final class StatusQuery {
     if (answers.isEmpty()) {
       return CompletableFuture.completedFuture(reports);
     }
-    UUID clusterId = selectCluster(answers);
-    caller.setClusterId(clusterId);
-    List<NodeStatus> statuses =
-        reports.stream()
-            .flatMap(report -> Stream.ofNullable(report.status()))
-            .filter(status -> status.clusterId().equals(clusterId))
-            .toList();
-    if (statuses.isEmpty()) {
-      throw Failures.fromCode(
-          reports.stream().allMatch(report -> report.status() != null)
-              ? ErrorCode.CLUSTER_MISMATCH
-              : ErrorCode.NO_QUORUM,
-          "no reachable node among " + selector.endpoints() + " is in cluster " + clusterId);
+    UUID clusterId = selectCluster(answers).orElse(null);
+    if (clusterId == null) {
+      String cause = selector.describeAmbiguity(answers);
+      return CompletableFuture.completedFuture(reports.stream().map(report -> ignoreAnswer(report, cause)).toList());
     }
-    return statuses.stream()
+    if (reports.stream().allMatch(report -> isForeign(report, clusterId))) {
+      throw Failures.fromCode(ErrorCode.CLUSTER_MISMATCH, "none of " + selector.endpoints() + " is in cluster " + clusterId);
+    }
+    caller.setClusterId(clusterId);
+    List<NodeReport> ownReports = reports.stream().map(report -> isForeign(report, clusterId)
+        ? ignoreAnswer(report, "the endpoint belongs to cluster " + toAnswer(report).clusterId()) : report).toList();
+    return ownReports.stream().flatMap(report -> Stream.ofNullable(report.status()))
         .filter(status -> !status.topology().members().isEmpty())
         .max(RECENCY)
         .map(
             newest ->
                 NodeCaller.collectResults(
                     newest.topology().members().stream()
-                        .map(member -> queryMember(newest.clusterId(), member, reports))
+                        .map(member -> queryMember(newest.clusterId(), member, ownReports))
                         .toList()))
-        .orElseGet(
-            () ->
-                CompletableFuture.completedFuture(
-                    reports.stream().filter(report -> !isForeign(report, clusterId)).toList()));
+        .orElseGet(() -> CompletableFuture.completedFuture(ownReports));
   }
 
   private static boolean isForeign(NodeReport report, UUID clusterId) {
@@ -121,7 +115,7 @@ final class StatusQuery {
   private CompletableFuture<NodeReport> queryMember(
       UUID clusterId, Member member, List<NodeReport> reports) {
     return reports.stream()
-        .filter(report -> report.id() == member.id() && !isForeign(report, clusterId))
+        .filter(report -> report.id() == member.id())
         .max(Comparator.comparing(report -> requireNonNull(report.status()), RECENCY))
         .or(
             () ->

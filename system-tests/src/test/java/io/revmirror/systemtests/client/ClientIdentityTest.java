@@ -55,8 +55,11 @@ class ClientIdentityTest {
             .extracting(NodeReport::endpoint)
             .isEqualTo(production.cluster.getEndpoints());
         List.of(1, 2, 3).forEach(production.cluster::stopNode);
-        assertThatThrownBy(admin.getStatus()::join)
-            .hasMessageContaining("no cluster has a majority");
+        assertThat(admin.getStatus().join().getReachableNodes()).isEmpty();
+      }
+      try (AdminClient admin = AdminClient.create(endpoints, null)) {
+        assertThat(admin.getStatus().join().getReachableNodes()).isEmpty();
+        assertThatThrownBy(admin.backup(directory.resolve("backup"), Duration.ZERO)::join).hasMessageContaining("no cluster has a majority");
       }
       try (Client client =
           StoreClient.builder().endpoints(endpoints).commitTimeout(REFUSAL_TIMEOUT).connect()) {
