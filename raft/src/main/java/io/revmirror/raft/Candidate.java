@@ -31,7 +31,7 @@ final class Candidate implements Role {
     this.context = context;
     this.previousBallot = previousBallot;
     if (kind != VoteKind.PRE_VOTE) {
-      context.advanceTerm(context.getTerm() + 1);
+      context.advanceTerm(context.coldStart().getNextTerm(context.getTerm(), kind));
       if (kind == VoteKind.COLD_START) {
         context.state().tryColdStartVote(context.getNodeId());
       } else {

@@ -1,5 +1,6 @@
 package io.revmirror.raft;
 
+import io.revmirror.raft.message.VoteKind;
 import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
 import java.util.List;
@@ -15,6 +16,9 @@ import java.util.TreeSet;
  * from an old disk, and they may have become voters since.
  */
 final class ColdStartRule {
+  /** Clients recognize a vouch by this step; see {@code Topology.TERMS_PER_VOUCH}. */
+  private static final long TERMS_PER_VOUCH = 1_000_000_000;
+
   private final int nodeId;
   private List<Integer> unreachableIds = List.of();
   private List<Integer> absentIds = List.of();
@@ -61,6 +65,13 @@ final class ColdStartRule {
     }
     absentIds = List.copyOf(newAbsentIds);
     vouched = true;
+  }
+
+  /** A vouched election skips the terms that lost disks may have held and clients have seen. */
+  long getNextTerm(long term, VoteKind kind) {
+    return vouched && kind == VoteKind.COLD_START
+        ? (term / TERMS_PER_VOUCH + 1) * TERMS_PER_VOUCH
+        : term + 1;
   }
 
   void recordFailedPreVote(Ballot ballot, Membership membership) {

@@ -1,6 +1,5 @@
 package io.revmirror.client.admin;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -25,6 +24,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Asks the configured endpoints for their status, then the members that those did not cover. */
 final class StatusQuery {
@@ -37,7 +37,7 @@ final class StatusQuery {
 
   private final NodeCaller caller;
   private final ClusterSelector selector;
-private volatile @Nullable UUID selectedId;
+  private volatile @Nullable UUID selectedId;
 
   StatusQuery(NodeCaller caller, ClusterSelector selector) {
     this.caller = caller;
@@ -63,7 +63,8 @@ private volatile @Nullable UUID selectedId;
 
   /**
    * Keeps an earlier selection while the endpoints are ambiguous. Without one, it accepts the
-   * remainder of a cluster, which can commit nothing and which an operator must inspect and vouch for.
+   * remainder of a cluster, which can commit nothing and which an operator must inspect and vouch
+   * for.
    */
   private Optional<UUID> selectCluster(Map<Endpoint, Welcome> answers) {
     List<UUID> reportedIds = selector.listClusterIds(answers);
@@ -72,12 +73,18 @@ private volatile @Nullable UUID selectedId;
       throw Failures.fromCode(ErrorCode.CLUSTER_MISMATCH, selector.describeAmbiguity(answers));
     }
     return Optional.ofNullable(selectedId)
-        .or(() -> reportedIds.stream().filter(id -> !ClusterSelector.hasQuorum(answers.values(), id)).findFirst());
+        .or(
+            () ->
+                reportedIds.stream()
+                    .filter(id -> !ClusterSelector.hasQuorum(answers.values(), id))
+                    .findFirst());
   }
 
   /** Reports a node that answered as unreachable, so that no operation is sent to it. */
   private static NodeReport ignoreAnswer(NodeReport report, String cause) {
-    return report.status() == null ? report : new NodeReport(0, report.endpoint(), NodeRole.UNREACHABLE, cause, null);
+    return report.status() == null
+        ? report
+        : new NodeReport(0, report.endpoint(), NodeRole.UNREACHABLE, cause, null);
   }
 
   private CompletableFuture<List<NodeReport>> queryMembers(
@@ -88,15 +95,27 @@ private volatile @Nullable UUID selectedId;
     UUID clusterId = selectCluster(answers).orElse(null);
     if (clusterId == null) {
       String cause = selector.describeAmbiguity(answers);
-      return CompletableFuture.completedFuture(reports.stream().map(report -> ignoreAnswer(report, cause)).toList());
+      return CompletableFuture.completedFuture(
+          reports.stream().map(report -> ignoreAnswer(report, cause)).toList());
     }
     if (reports.stream().allMatch(report -> isForeign(report, clusterId))) {
-      throw Failures.fromCode(ErrorCode.CLUSTER_MISMATCH, "none of " + selector.endpoints() + " is in cluster " + clusterId);
+      throw Failures.fromCode(
+          ErrorCode.CLUSTER_MISMATCH,
+          "none of " + selector.endpoints() + " is in cluster " + clusterId);
     }
     caller.setClusterId(clusterId);
-    List<NodeReport> ownReports = reports.stream().map(report -> isForeign(report, clusterId)
-        ? ignoreAnswer(report, "the endpoint belongs to cluster " + toAnswer(report).clusterId()) : report).toList();
-    return ownReports.stream().flatMap(report -> Stream.ofNullable(report.status()))
+    List<NodeReport> ownReports =
+        reports.stream()
+            .map(
+                report ->
+                    isForeign(report, clusterId)
+                        ? ignoreAnswer(
+                            report,
+                            "the endpoint belongs to cluster " + toAnswer(report).clusterId())
+                        : report)
+            .toList();
+    return ownReports.stream()
+        .flatMap(report -> Stream.ofNullable(report.status()))
         .filter(status -> !status.topology().members().isEmpty())
         .max(RECENCY)
         .map(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.revmirror.client.Mirror;
+import io.revmirror.client.RevisionFloor;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.Table;
 import io.revmirror.client.UnavailableException;
@@ -12,6 +13,7 @@ import io.revmirror.client.admin.AdminClient;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.server.NodeConfig;
 import io.revmirror.server.RestoredClusterId;
 import io.revmirror.server.StoreNode;
@@ -111,6 +113,28 @@ class DisasterRecoveryTest {
         .hasMessageContaining("revmirror vouch");
     admin.vouch(List.of()).join();
     waitForSavedValue();
+  }
+
+  @Test
+  void mirrorThatServedNoLostCommitFollowsAVouchedCluster() throws IOException {
+    admin.compact(TIMEOUT).join();
+    cluster.stopNode(1);
+    IntStream.of(2, 3, 2).forEach(nodeId -> admin.transferLeadership(nodeId, TIMEOUT).join());
+    mirror.put(ROWS, "key", "lost");
+    mirror.close();
+    mirror =
+        Mirror.builder()
+            .endpoints(cluster.getEndpoints())
+            .revisionFloor(new RevisionFloor())
+            .connect();
+    destroyDisks(2, 3);
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      cluster.startNode(nodeId).getService().join();
+    }
+    admin.vouch(List.of()).join();
+    waitForSavedValue();
+    assertThat(cluster.getNode(1).getStatus().join().topology().term())
+        .isGreaterThanOrEqualTo(Topology.TERMS_PER_VOUCH);
   }
 
   @Test

@@ -59,7 +59,8 @@ class ClientIdentityTest {
       }
       try (AdminClient admin = AdminClient.create(endpoints, null)) {
         assertThat(admin.getStatus().join().getReachableNodes()).isEmpty();
-        assertThatThrownBy(admin.backup(directory.resolve("backup"), Duration.ZERO)::join).hasMessageContaining("no cluster has a majority");
+        assertThatThrownBy(admin.backup(directory.resolve("backup"), Duration.ZERO)::join)
+            .hasMessageContaining("no cluster has a majority");
       }
       try (Client client =
           StoreClient.builder().endpoints(endpoints).commitTimeout(REFUSAL_TIMEOUT).connect()) {
