@@ -3,6 +3,7 @@ package io.revmirror.cli.admin;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.cli.command.TerminalText;
+import io.revmirror.protocol.admin.IndexStatus;
 import io.revmirror.protocol.admin.LogStatus;
 import io.revmirror.protocol.admin.MirrorStatus;
 import io.revmirror.protocol.admin.ReplicaStatus;
@@ -39,14 +40,16 @@ final class StatusText {
                 status.mirrors(),
                 StatusText::getMirrorCells),
             formatTable(
-                List.of("INDEX", "STATE", "ROWS", ""),
+                List.of("INDEX", "STATE", "ROWS"),
                 status.indexes(),
                 index ->
                     List.of(
                         index.name(),
                         index.state(),
-                        index.indexedRowCount() + "/" + index.coveredRowCount(),
-                        index.failure())),
+                        index.indexedRowCount() + "/" + index.coveredRowCount())),
+            status.indexes().stream()
+                .flatMap(StatusText::formatProblems)
+                .collect(Collectors.joining("\n")),
             formatTable(
                 List.of("HOT ENTRY", "INDEX", "CONFLICTS"),
                 status.hotEntries(),
@@ -69,6 +72,13 @@ final class StatusText {
             .toList();
     return "\ncluster version 0.2.0: the rolling upgrade has not completed"
         + (outdatedIds.isEmpty() ? "" : "; nodes " + outdatedIds + " run 0.2.0");
+  }
+
+  private static Stream<String> formatProblems(IndexStatus index) {
+    return index
+        .failure()
+        .lines()
+        .map(line -> index.name() + ": " + TerminalText.escapeControlCharacters(line));
   }
 
   private static String formatDetail(StatusDocument.Node node) {

@@ -8,7 +8,8 @@ import io.revmirror.engine.model.IndexState;
  * An index and the progress of its build.
  *
  * @param indexedRowCount how many of the {@code coveredRowCount} rows the backfill has passed
- * @param failure why the build failed; otherwise empty
+ * @param failure one line for each problem: a failed build, a violating row or an unfinished
+ *     upgrade
  */
 public record IndexStatus(
     String name, IndexState state, long indexedRowCount, long coveredRowCount, String failure) {

@@ -19,7 +19,8 @@ public final class IndexStatuses {
     long coveredRowCount = view.countRows(coveredRange);
     String name = index.spec().name();
     if (index.state() == IndexState.FAILED) {
-      return new IndexStatus(name, index.state(), 0, coveredRowCount, index.failure());
+      return new IndexStatus(
+          name, index.state(), 0, coveredRowCount, toSingleLine(index.failure()));
     }
     long indexedRowCount =
         index.isReady() && index.upgrade().phase() != Phase.REPAIRING
@@ -29,9 +30,14 @@ public final class IndexStatuses {
         name, index.state(), indexedRowCount, coveredRowCount, describeUpgrade(index.upgrade()));
   }
 
+  /** A message can quote a field value with a line break. */
+  private static String toSingleLine(String message) {
+    return message.replace("\n", "\\n").replace("\r", "\\r");
+  }
+
   private static String describeUpgrade(IndexUpgrade upgrade) {
     List<String> parts = new ArrayList<>();
-    upgrade.violations().forEach(violation -> parts.add(violation.message()));
+    upgrade.violations().forEach(violation -> parts.add(toSingleLine(violation.message())));
     switch (upgrade.phase()) {
       case PENDING ->
           parts.add("omits null fields and paths through arrays until every node is upgraded");
@@ -39,6 +45,6 @@ public final class IndexStatuses {
       case CHECKING -> parts.add("further rows may violate the index");
       case COMPLETE -> {}
     }
-    return String.join("; ", parts);
+    return String.join("\n", parts);
   }
 }
