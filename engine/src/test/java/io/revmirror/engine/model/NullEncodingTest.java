@@ -30,7 +30,7 @@ class NullEncodingTest {
               "",
               random
                   .ints(4, 0, 3)
-                  .mapToObj(type -> IndexField.ofJson("/a", FieldType.values()[type]))
+                  .mapToObj(type -> IndexField.ofJson("/a", List.of(FieldType.values()).get(type)))
                   .toArray(IndexField[]::new));
       byte[] previousPosition = {};
       Map<Boolean, byte[]> previousKeyByTree = new HashMap<>();
