@@ -11,6 +11,7 @@ import io.revmirror.client.internal.sync.MirrorSync;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** Assembles a client whose views are on its own replica. */
 final class DefaultMirror extends AbstractClient implements Mirror {
@@ -55,6 +56,12 @@ final class DefaultMirror extends AbstractClient implements Mirror {
       dispatcher.close();
       sync.removeSubscriber(dispatcher);
     };
+  }
+
+  @Override
+  public ListenerRegistration addTraceListener(Consumer<TransactionTrace> listener) {
+    sync.getTracer().addListener(requireNonNull(listener, "listener"));
+    return () -> sync.getTracer().removeListener(listener);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.revmirror.client;
 
 import java.time.Duration;
+import java.util.function.Consumer;
 
 /**
  * A full, indexed copy of the store in this process's off-heap memory. Reads take no lock and no
@@ -32,6 +33,12 @@ public interface Mirror extends Client {
    * listener delays neither the mirror nor other listeners.
    */
   ListenerRegistration addListener(ChangeListener listener);
+
+  /**
+   * Calls {@code listener}, on the executor, with the traces of up to ten committed transactions a
+   * second. Calls may overlap. Without a listener nothing is traced.
+   */
+  ListenerRegistration addTraceListener(Consumer<TransactionTrace> listener);
 
   /** Returns the current state and counters. */
   MirrorStatistics getStatistics();

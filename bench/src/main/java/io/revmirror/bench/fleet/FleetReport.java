@@ -46,6 +46,7 @@ public final class FleetReport {
         .forEach(startDelays::recordNanos);
     startDelays.addToReport(report, "start_delay_");
     EchoLoad.collectLatencies(result).addToReport(report, "echo_");
+    TraceSamples.addToReport(report, result);
     result.addToReport(report);
     report.putNumber("p99_floors", report.getNumber("p99_ms") / report.getNumber("floor_ms"));
     return report;

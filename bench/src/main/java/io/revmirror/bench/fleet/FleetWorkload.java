@@ -31,7 +31,8 @@ public record FleetWorkload(int transactionRate, int readRate, Burst burst) impl
             reads::issueReads,
             transactions::submitTransactions,
             transactions::submitRacedTransactions,
-            () -> EchoLoad.timeRoundTrips(worker, recorder));
+            () -> EchoLoad.timeRoundTrips(worker, recorder),
+            () -> TraceSamples.recordTraces(worker, recorder));
       }
       case DIRECT_WRITER -> {
         DirectWriteLoad writes = new DirectWriteLoad(worker, recorder, transactionRate, burst);

@@ -1,21 +1,33 @@
 package io.revmirror.client.metrics;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.FunctionTimer;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.TimeGauge;
+import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import io.revmirror.client.Mirror;
 import io.revmirror.client.MirrorState;
 import io.revmirror.client.MirrorStatistics;
+import io.revmirror.protocol.trace.TraceStage;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.LongStream;
 
 /** Publishes the statistics of a {@link Mirror} as {@code revmirror.mirror.*} meters. */
 public final class MirrorMetrics implements MeterBinder {
   private static final String PREFIX = "revmirror.mirror.";
+  private static final Duration[] STAGE_BUCKET_BOUNDS =
+      LongStream.of(100, 250, 500, 1_000, 2_500, 5_000, 10_000, 25_000, 100_000)
+          .mapToObj(micros -> Duration.ofNanos(1000 * micros))
+          .toArray(Duration[]::new);
 
   private final Mirror mirror;
   private final Tags tags;
@@ -78,6 +90,25 @@ public final class MirrorMetrics implements MeterBinder {
         "snapshot.bytes",
         "Snapshot bytes received",
         source -> source.getStatistics().snapshotBytes());
+    addStageTimers(registry);
+  }
+
+  private void addStageTimers(MeterRegistry registry) {
+    Map<TraceStage, Timer> timers = new EnumMap<>(TraceStage.class);
+    for (TraceStage stage : TraceStage.values()) {
+      timers.put(
+          stage,
+          Timer.builder(PREFIX + "transaction.stage")
+              .description("Time that sampled transactions spent in a stage")
+              .tags(tags.and("stage", stage.name()))
+              .serviceLevelObjectives(STAGE_BUCKET_BOUNDS)
+              .register(registry));
+    }
+    mirror.addTraceListener(
+        trace ->
+            timers.forEach(
+                (stage, timer) ->
+                    timer.record(requireNonNull(trace.durationsByStage().get(stage)))));
   }
 
   private void addGauge(

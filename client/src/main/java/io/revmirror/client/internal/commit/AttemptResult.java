@@ -11,7 +11,7 @@ public sealed interface AttemptResult {
   record Saved(TransactionId transactionId, long revision) implements AttemptResult {}
 
   /** Something that the attempt read has changed. */
-  record Conflicted(Conflict conflict) implements AttemptResult {}
+  record Conflicted(TransactionId transactionId, Conflict conflict) implements AttemptResult {}
 
   /** The attempt did not commit and never will, but a new attempt may. */
   record Aborted(RevmirrorException cause) implements AttemptResult {}

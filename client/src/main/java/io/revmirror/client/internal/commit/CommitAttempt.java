@@ -165,7 +165,7 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
       session.onCommitted(request);
       finishAttempt(new AttemptResult.Saved(request.transactionId(), committed.revision()));
     } else if (reply instanceof Conflict conflict) {
-      finishAttempt(new AttemptResult.Conflicted(conflict));
+      finishAttempt(new AttemptResult.Conflicted(request.transactionId(), conflict));
     } else if (reply instanceof Failure failure) {
       onCommitFailure(
           session,

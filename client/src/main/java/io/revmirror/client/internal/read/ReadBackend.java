@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.read;
 
+import io.revmirror.client.internal.trace.TraceRecorder;
 import java.util.concurrent.CompletableFuture;
 
 /** Where a client's views come from: its own replica or the store nodes. Thread-safe. */
@@ -29,6 +30,11 @@ public interface ReadBackend {
 
   /** Opens a view at {@code minRevision} or later, or throws. It does not block. */
   SourceView openView(long minRevision);
+
+  /** Returns the recorder of a transaction that began at {@code startNanos}. */
+  default TraceRecorder beginTrace(long startNanos) {
+    return TraceRecorder.NONE;
+  }
 
   /** Returns whether reading from a view blocks on the network. */
   boolean hasBlockingViews();

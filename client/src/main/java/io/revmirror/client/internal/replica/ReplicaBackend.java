@@ -9,6 +9,8 @@ import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.client.internal.read.ReadBackend;
 import io.revmirror.client.internal.read.SourceView;
 import io.revmirror.client.internal.read.StalenessBound;
+import io.revmirror.client.internal.trace.TraceRecorder;
+import io.revmirror.client.internal.trace.TransactionTracer;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.ViewExpiredException;
 import io.revmirror.protocol.ErrorCode;
@@ -28,13 +30,24 @@ public final class ReplicaBackend implements ReadBackend {
   private final ClusterConnections cluster;
   private final Replica replica;
   private final ReplicaWaiters waiters;
+  private final TransactionTracer tracer;
 
   public ReplicaBackend(
-      ClientContext context, ClusterConnections cluster, Replica replica, ReplicaWaiters waiters) {
+      ClientContext context,
+      ClusterConnections cluster,
+      Replica replica,
+      ReplicaWaiters waiters,
+      TransactionTracer tracer) {
     this.context = context;
     this.cluster = cluster;
     this.replica = replica;
     this.waiters = waiters;
+    this.tracer = tracer;
+  }
+
+  @Override
+  public TraceRecorder beginTrace(long startNanos) {
+    return tracer.beginTransaction(startNanos);
   }
 
   @Override

@@ -14,6 +14,7 @@ import io.revmirror.client.internal.replica.AnsweredProbe;
 import io.revmirror.client.internal.replica.Replica;
 import io.revmirror.client.internal.replica.ReplicaBackend;
 import io.revmirror.client.internal.replica.ReplicaWaiters;
+import io.revmirror.client.internal.trace.TransactionTracer;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.read.Probe;
@@ -53,6 +54,7 @@ public final class MirrorSync implements Replica.Observer, StreamFollower.Observ
   private final ProgressReporter progressReporter;
   private final ReplicaWaiters waiters;
   private final EngineLoader loader;
+  private final TransactionTracer tracer;
   private final StreamedOutcomes streamedOutcomes = new StreamedOutcomes(this::subscribeSession);
   private final List<BatchSubscriber> subscribers = new CopyOnWriteArrayList<>();
   private final AtomicLong reloadCount = new AtomicLong();
@@ -77,6 +79,7 @@ public final class MirrorSync implements Replica.Observer, StreamFollower.Observ
     this.progressReporter = new ProgressReporter(context, cluster);
     waiters =
         new ReplicaWaiters(context, cluster, replica, prober::requestProbe, follower::sendDemand);
+    tracer = new TransactionTracer(context, cluster::getLeader, follower::getConnection);
     context.addComponent(this::onTick, this::onClose);
     cluster.addChangeHandler(this::reconcileCopy);
     cluster.setDemandHandler(follower::sendDemand);
@@ -87,7 +90,11 @@ public final class MirrorSync implements Replica.Observer, StreamFollower.Observ
   }
 
   public ReadBackend createBackend() {
-    return new ReplicaBackend(context, cluster, replica, waiters);
+    return new ReplicaBackend(context, cluster, replica, waiters, tracer);
+  }
+
+  public TransactionTracer getTracer() {
+    return tracer;
   }
 
   /** Thread-safe. */
@@ -137,12 +144,15 @@ public final class MirrorSync implements Replica.Observer, StreamFollower.Observ
   public void onBatches(List<ChangeBatch> batches) {
     try {
       long startNanos = context.getNanoTime();
+      tracer.beginApply(startNanos);
       replica.applyBatches(batches);
       batches.forEach(streamedOutcomes::onBatchApplied);
       progressReporter.onBatchesApplied(batches, startNanos);
     } catch (RuntimeException | OutOfMemoryError e) {
       LOGGER.error("Reloading the mirror: cannot apply {}", batches, e);
       discardCopy();
+    } finally {
+      tracer.endApply();
     }
   }
 

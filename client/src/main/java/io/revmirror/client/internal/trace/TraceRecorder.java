@@ -14,7 +14,7 @@ public interface TraceRecorder {
   /** Ends the body, just before its attempt is handed to the event loop. */
   default void endBody() {}
 
-  /** Ends the wait for the store, on the event loop. */
+  /** Ends the wait for the store. */
   default void endAttempt(TransactionId transactionId) {}
 
   default void endTransaction(long revision) {}

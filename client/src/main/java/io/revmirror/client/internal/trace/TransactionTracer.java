@@ -110,10 +110,11 @@ public final class TransactionTracer {
     @Override
     public void endAttempt(TransactionId transactionId) {
       sequences.add(transactionId.sequence());
-      if (isApplying) {
+      boolean isStreamed = context.getLoop().isInEventLoop() && isApplying;
+      if (isStreamed) {
         endStageAt(TraceStage.NETWORK, applyStartNanos);
       }
-      endStage(isApplying ? TraceStage.APPLY : TraceStage.NETWORK);
+      endStage(isStreamed ? TraceStage.APPLY : TraceStage.NETWORK);
     }
 
     @Override

@@ -11,10 +11,12 @@ import io.revmirror.client.internal.commit.AttemptResult;
 import io.revmirror.client.internal.commit.CommitSubmission;
 import io.revmirror.client.internal.commit.TransactionFuture;
 import io.revmirror.client.internal.read.StalenessBound;
+import io.revmirror.client.internal.trace.TraceRecorder;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.commit.Conflict;
+import io.revmirror.protocol.trace.TraceStage;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -37,6 +39,7 @@ final class TransactionRun<T extends @Nullable Object> {
   private final Executor executor;
   private final long startNanos;
   private final long deadlineNanos;
+  private final TraceRecorder trace;
   private final TransactionFuture<CommitResult<T>> result = new TransactionFuture<>();
   private int attemptCount;
   private int expiredViewCount;
@@ -47,6 +50,7 @@ final class TransactionRun<T extends @Nullable Object> {
     this.body = body;
     this.executor = executor;
     startNanos = runner.context.getNanoTime();
+    trace = runner.backend.beginTrace(startNanos);
     deadlineNanos = startNanos + runner.context.getConfig().commitTimeoutNanos();
   }
 
@@ -68,6 +72,7 @@ final class TransactionRun<T extends @Nullable Object> {
 
   private void runAttempt(long minRevision) {
     attemptCount++;
+    trace.endStage(TraceStage.CALLER_WAKE_UP);
     Runnable nextStep;
     try (TransactionBuffer buffer =
         new TransactionBuffer(() -> runner.backend.openView(minRevision))) {
@@ -103,6 +108,7 @@ final class TransactionRun<T extends @Nullable Object> {
             action == null
                 ? null
                 : id -> CompletableFuture.runAsync(() -> action.accept(id), executor));
+    trace.endBody();
     return () ->
         Futures.addCallback(
             runner.sender.submitAttempt(submission),
@@ -125,16 +131,21 @@ final class TransactionRun<T extends @Nullable Object> {
       case null -> executor.execute(() -> failTransaction(requireNonNull(failure)));
       case AttemptResult.Saved saved ->
           runAfter(
-              runner.makeVisible(saved.revision(), saved.transactionId().sessionId()),
+              runner
+                  .makeVisible(saved.revision(), saved.transactionId().sessionId())
+                  .thenRun(() -> trace.endAttempt(saved.transactionId())),
               () -> completeTransaction(value, saved));
       case AttemptResult.Aborted aborted -> rerunUnlessExpired(0, aborted::cause);
-      case AttemptResult.Conflicted(Conflict conflict) -> {
+      case AttemptResult.Conflicted(TransactionId transactionId, Conflict conflict) -> {
+        trace.endAttempt(transactionId);
         runner.conflictCount.increment();
         grantToken = conflict.grantToken();
         Futures.addCallback(
             RetryPolicy.waitForRetry(runner.backend, conflict),
-            (_, _) ->
-                rerunUnlessExpired(conflict.revision(), () -> createConflictFailure(conflict)));
+            (_, _) -> {
+              trace.endStage(TraceStage.CATCH_UP);
+              rerunUnlessExpired(conflict.revision(), () -> createConflictFailure(conflict));
+            });
       }
     }
   }
@@ -153,6 +164,7 @@ final class TransactionRun<T extends @Nullable Object> {
   }
 
   private void completeTransaction(T value, AttemptResult.Saved saved) {
+    trace.endTransaction(saved.revision());
     runner.commitCount.increment();
     runner.totalCommitNanos.add(runner.context.getNanoTime() - startNanos);
     result.complete(
