@@ -9,6 +9,7 @@ import io.revmirror.client.internal.read.ReadBackend;
 import io.revmirror.client.internal.read.SourceView;
 import io.revmirror.client.internal.read.StalenessBound;
 import io.revmirror.client.internal.transaction.TransactionRunner;
+import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.TransactionId;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -92,6 +93,11 @@ abstract class AbstractClient implements Client {
       Function<Transaction, T> body) {
     TransactionScope.requireOutsideBody();
     return transactions.runAsync(buffer -> TransactionScope.runBody(body, buffer));
+  }
+
+  @Override
+  public final CommitResult<@Nullable Void> createIndex(IndexSpec spec) {
+    return IndexCreator.createIndex(this, spec);
   }
 
   @Override

@@ -140,6 +140,19 @@ class AccessControlTest {
   }
 
   @Test
+  void writerCanDeclareOnlyAnExistingReadableIndex() {
+    IndexField field = IndexField.ofKeySegment(0, FieldType.STRING);
+    IndexSpec existing = IndexSpec.of("invoices", "invoices/", field);
+    try (StoreClient billing = connectClient(billingTls)) {
+      assertThat(billing.createIndex(existing).transactionId()).isEqualTo(TransactionId.NONE);
+
+      assertDenied(() -> billing.createIndex(existing.asUnique()));
+      assertDenied(() -> billing.createIndex(IndexSpec.of("new", "invoices/", field)));
+      assertDenied(() -> billing.createIndex(IndexSpec.of("secrets", "secrets/", field)));
+    }
+  }
+
+  @Test
   void prefixesLimitWritesReadsAndGuards() {
     try (StoreClient billing = connectClient(billingTls)) {
       billing.write(
