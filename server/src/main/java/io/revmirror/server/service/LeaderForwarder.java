@@ -1,5 +1,6 @@
 package io.revmirror.server.service;
 
+import io.revmirror.protocol.cluster.ForwardedPayload.Lease;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -27,12 +28,18 @@ import java.util.function.Function;
  * Delivers the opaque requests of a protocol adapter to the adapter on the leader. Thread-safe.
  *
  * <p>A request is sent again only if it certainly had no effect: it never left this process, or the
- * recipient answered {@code NOT_LEADER}.
+ * recipient answered {@code NOT_LEADER} or that its lease had expired.
+ *
+ * <p>Safety: a request has no id that a retry could fence. So the leader accepts it only with a
+ * recent lease, and the sender reports an unknown outcome only once that lease has expired or a later
+ * term has a leader. A request that the network still holds at that point never executes.
  */
 final class LeaderForwarder {
   private static final long FAILOVER_TIMEOUT_NANOS = SECONDS.toNanos(2);
   private static final long CONNECT_TIMEOUT_NANOS = SECONDS.toNanos(1);
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(7);
+  private static final long LEASE_NANOS = SECONDS.toNanos(2);
+  private static final long CLOCK_DRIFT_NANOS = LEASE_NANOS / 10;
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
   private static final long CALL_OVERHEAD_BYTES = 1 << 10;
   private static final long MAX_IN_FLIGHT_BYTES = 64 << 20;
@@ -42,6 +49,7 @@ final class LeaderForwarder {
   private final EventLoop loop;
   private final RpcConnectionCache connections;
   private final AtomicLong inFlightBytes = new AtomicLong();
+  private volatile Lease latestLease = new Lease(0, 0);
   private volatile Function<byte[], CompletableFuture<byte[]>> handler =
       _ ->
           CompletableFuture.failedFuture(
@@ -79,17 +87,27 @@ final class LeaderForwarder {
   }
 
   void handleForwarded(ForwardedPayload request, Consumer<Message> receiver) {
-    FailureReplies.sendWhenDone(
-        CompletableFuture.completedFuture(request.bytes())
-            .thenCompose(handler)
-            .thenApply(ForwardedPayload::new),
-        receiver);
+    Topology topology = driver.getTopology();
+    Lease lease = request.lease();
+    Lease newLease = new Lease(topology.term(), context.getNanoTime());
+    if (topology.leaderId() != context.getNodeId()) {
+      receiver.accept(new Failure(ErrorCode.NOT_LEADER, "node " + context.getNodeId() + " is not the leader"));
+    } else if (lease != null
+        && (lease.term() != newLease.term() || newLease.issueNanos() - lease.issueNanos() > LEASE_NANOS)) {
+      receiver.accept(new ForwardedPayload(new byte[0], newLease, true));
+    } else {
+      FailureReplies.sendWhenDone(
+          CompletableFuture.completedFuture(request.bytes())
+              .thenCompose(handler)
+              .thenApply(reply -> new ForwardedPayload(reply, newLease, false)),
+          receiver);
+    }
   }
 
   private final class ForwardedCall {
     final ForwardedPayload request;
     final CompletableFuture<byte[]> result = new CompletableFuture<>();
-    final long deadlineNanos = context.getNanoTime() + FAILOVER_TIMEOUT_NANOS;
+    final long startNanos = context.getNanoTime();
 
     ForwardedCall(ForwardedPayload request) {
       this.request = request;
@@ -103,17 +121,19 @@ final class LeaderForwarder {
       } else if (leader.id() == context.getNodeId()) {
         handleForwarded(request, this::onReply);
       } else {
+        Lease lease = latestLease;
+        long expiryNanos = context.getNanoTime() + LEASE_NANOS + CLOCK_DRIFT_NANOS;
         DiskTasks.handleResult(
-            connections.call(leader.endpoint(), request, CALL_TIMEOUT_NANOS),
+            connections.call(leader.endpoint(), new ForwardedPayload(request.bytes(), lease, false), CALL_TIMEOUT_NANOS),
             loop,
             this::onReply,
-            exception -> onNoReply(RpcException.from(exception)));
+            exception -> onNoReply(RpcException.from(exception), lease.term(), expiryNanos));
       }
     }
 
     void onReply(Message reply) {
       switch (reply) {
-        case ForwardedPayload payload -> result.complete(payload.bytes());
+        case ForwardedPayload payload -> onPayload(payload);
         case Failure failure when failure.code() == ErrorCode.NOT_LEADER ->
             scheduleRetry(failure.message());
         case Failure failure -> failCall(failure.code(), failure.message());
@@ -122,16 +142,32 @@ final class LeaderForwarder {
       }
     }
 
-    void onNoReply(RpcException failure) {
-      if (failure.isPossiblySent()) {
+    void onPayload(ForwardedPayload reply) {
+      if (reply.lease() != null) {
+        latestLease = reply.lease();
+      }
+      if (!reply.isLeaseExpired()) {
+        result.complete(reply.bytes());
+      } else if (context.getNanoTime() - startNanos < CALL_TIMEOUT_NANOS) {
+        sendRequest();
+      } else {
+        failCall(ErrorCode.OVERLOADED, "the request kept reaching the leader after its lease");
+      }
+    }
+
+    void onNoReply(RpcException failure, long leaseTerm, long expiryNanos) {
+      Topology topology = driver.getTopology();
+      if (!failure.isPossiblySent()) {
+        scheduleRetry(String.valueOf(failure.getMessage()));
+      } else if (context.getNanoTime() - expiryNanos >= 0 || (topology.term() > leaseTerm && topology.leaderId() != 0)) {
         failCall(ErrorCode.OUTCOME_UNKNOWN, "the leader did not reply: " + failure.getMessage());
       } else {
-        scheduleRetry(String.valueOf(failure.getMessage()));
+        loop.schedule(RETRY_DELAY_NANOS, () -> onNoReply(failure, leaseTerm, expiryNanos));
       }
     }
 
     void scheduleRetry(String cause) {
-      if (context.getNanoTime() - deadlineNanos >= 0) {
+      if (context.getNanoTime() - startNanos >= FAILOVER_TIMEOUT_NANOS) {
         failCall(ErrorCode.NO_QUORUM, "no leader accepted the request: " + cause);
       } else {
         loop.schedule(RETRY_DELAY_NANOS, this::sendRequest);

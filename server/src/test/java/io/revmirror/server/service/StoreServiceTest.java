@@ -1,5 +1,7 @@
 package io.revmirror.server.service;
 
+import io.revmirror.protocol.cluster.ForwardedPayload;
+import io.revmirror.protocol.cluster.ForwardedPayload.Lease;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -83,6 +85,17 @@ class StoreServiceTest {
   }
 
   @Test
+  void delayedRequestIsNotExecuted() {
+    Lease lease = deliverToLeader(new Lease(0, 0)).lease();
+    assertThat(deliverToLeader(new Lease(lease.term(), lease.issueNanos() - 2_000_000_001L)).isLeaseExpired()).isTrue();
+    assertThat(deliverToLeader(new Lease(lease.term() - 1, lease.issueNanos())).isLeaseExpired()).isTrue();
+    try (EngineView view = follower.openLinearizableView().join()) {
+      assertThat(view.getRow(KEY)).isNull();
+    }
+    assertThat(deliverToLeader(null).bytes()).as("reply to the previous version").containsExactly(7);
+  }
+
+  @Test
   void forwardedRejectionKeepsItsCode() {
     assertFails(
         follower.callLeader(new byte[Limits.MAX_VALUE_BYTES + 1]), ErrorCode.VALUE_TOO_LARGE);
@@ -129,5 +142,12 @@ class StoreServiceTest {
         .cause()
         .isInstanceOfSatisfying(
             CommitException.class, e -> assertThat(e.getCode()).isEqualTo(expectedCode));
+  }
+
+  private ForwardedPayload deliverToLeader(Lease lease) {
+    CompletableFuture<Object> reply = new CompletableFuture<>();
+    cluster.getNode(leaderId).getService().join().getForwarder()
+        .handleForwarded(new ForwardedPayload(new byte[] {7}, lease, false), reply::complete);
+    return (ForwardedPayload) reply.join();
   }
 }
