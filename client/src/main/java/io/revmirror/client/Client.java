@@ -151,6 +151,22 @@ public interface Client extends AutoCloseable {
     return IndexWaiter.waitForIndex(this, indexName, timeout);
   }
 
+  /**
+   * Deletes every row whose raw key starts with the non-empty {@code prefix}, in key order and in
+   * many commits. A row written meanwhile may remain. After a failure, call it again.
+   */
+  default DeletionResult deletePrefix(byte[] prefix) {
+    return deletePrefix(prefix, _ -> {});
+  }
+
+  /**
+   * Like {@link #deletePrefix(byte[])}, and passes the running total to {@code progressListener} on
+   * the calling thread after each commit. An exception from it ends the deletion and propagates.
+   */
+  default DeletionResult deletePrefix(byte[] prefix, Consumer<DeletionResult> progressListener) {
+    return new PrefixDeletion(this, prefix).deleteRows(progressListener);
+  }
+
   /** Returns a writer for jobs that are too large for one commit. */
   default BulkWriter openBulkWriter() {
     return new BulkWriter(this);

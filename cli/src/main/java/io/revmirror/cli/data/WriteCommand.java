@@ -15,7 +15,7 @@ abstract class WriteCommand extends Subcommand {
   abstract CommitResult<?> commitWrites() throws IOException;
 
   @Override
-  protected final void run() throws IOException {
+  protected void run() throws IOException {
     CommitResult<?> commit = commitWrites();
     printResult(
         new Result(commit.revision(), commit.transactionId().toString()),

@@ -54,7 +54,7 @@ record CsvCell(String text, String encoding) {
     };
   }
 
-  private static boolean isSpace(char character) {
+  static boolean isSpace(char character) {
     return Character.isWhitespace(character) || Character.isSpaceChar(character);
   }
 }

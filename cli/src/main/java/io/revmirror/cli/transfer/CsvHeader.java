@@ -19,25 +19,48 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isPadded whether a space follows every delimiter, so that spaces around cells are layout
  */
-record CsvHeader(List<String> names, char delimiter, boolean isPadded) {
-  private static final String DELIMITERS = ",;\t|";
+record CsvHeader(List<String> names, char delimiter, boolean isPadded, QuoteMode quoteMode) {
+  static final String DELIMITERS = ",;\t|";
   private static final CsvFactory FACTORY = new CsvFactory();
   private static final CsvFactory TRIMMING_FACTORY =
       CsvFactory.builder().enable(CsvParser.Feature.TRIM_SPACES).build();
 
-  /** Returns {@code line} as a header if some delimiter gives it a column {@code keyColumn}. */
-  static @Nullable CsvHeader parseHeader(String line, String keyColumn) throws IOException {
+  /**
+   * Returns the row {@code text} as a header if a delimiter gives it a column {@code keyColumn}.
+   */
+  static @Nullable CsvHeader parseHeader(String text, String keyColumn, QuoteMode quoteMode)
+      throws IOException {
+    String unquoted = text.replaceAll("\"[^\"]*\"", "_");
+    CsvHeader header = null;
     for (int index = 0; index < DELIMITERS.length(); index++) {
       char delimiter = DELIMITERS.charAt(index);
       boolean isPadded =
-          line.indexOf(delimiter) >= 0 && line.replace(delimiter + " ", "").indexOf(delimiter) < 0;
-      CsvHeader header = new CsvHeader(splitNames(line, delimiter), delimiter, isPadded);
-      if (header.findColumn(keyColumn) >= 0) {
-        header.requireDistinctNames();
-        return header;
+          unquoted.indexOf(delimiter) >= 0
+              && unquoted.replace(delimiter + " ", "").indexOf(delimiter) < 0;
+      CsvHeader candidate =
+          new CsvHeader(splitNames(text, delimiter, quoteMode), delimiter, isPadded, quoteMode);
+      if (candidate.findColumn(keyColumn) < 0) {
+        continue;
+      }
+      if (header != null && !header.listNamedColumns().equals(candidate.listNamedColumns())) {
+        throw new IllegalArgumentException(
+            "the header is %s or %s, depending on the delimiter; quote the names that contain one"
+                .formatted(header.names, candidate.names));
+      }
+      if (header == null || candidate.names.size() > header.names.size()) {
+        candidate.requireDistinctNames();
+        header = candidate;
       }
     }
-    return null;
+    return header;
+  }
+
+  List<String> listNamedColumns() {
+    return names.stream().filter(name -> !name.isEmpty()).toList();
+  }
+
+  CsvParser createRowParser(Reader reader) throws IOException {
+    return createParser(reader, delimiter, isPadded, quoteMode);
   }
 
   /** Returns the index of the column, or -1. Case matters only if two names differ by it alone. */
@@ -58,10 +81,11 @@ record CsvHeader(List<String> names, char delimiter, boolean isPadded) {
     return index;
   }
 
-  static CsvParser createParser(Reader reader, char delimiter, boolean trimsSpaces)
-      throws IOException {
+  private static CsvParser createParser(
+      Reader reader, char delimiter, boolean trimsSpaces, QuoteMode quoteMode) throws IOException {
     CsvParser parser = (trimsSpaces ? TRIMMING_FACTORY : FACTORY).createParser(reader);
-    parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(delimiter));
+    CsvSchema schema = CsvSchema.emptySchema().withColumnSeparator(delimiter);
+    parser.setSchema(quoteMode == QuoteMode.LITERAL ? schema.withoutQuoteChar() : schema);
     return parser;
   }
 
@@ -74,10 +98,12 @@ record CsvHeader(List<String> names, char delimiter, boolean isPadded) {
     return cells;
   }
 
-  private static List<String> splitNames(String line, char delimiter) throws IOException {
-    try (CsvParser parser = createParser(Reader.of(line), delimiter, true)) {
+  private static List<String> splitNames(String text, char delimiter, QuoteMode quoteMode)
+      throws IOException {
+    try (CsvParser parser = createParser(Reader.of(text), delimiter, true, quoteMode)) {
       parser.nextToken();
-      return readCells(parser).stream().map(String::strip).toList();
+      List<String> names = readCells(parser).stream().map(String::strip).toList();
+      return parser.nextToken() == null ? names : List.of();
     } catch (JsonProcessingException _) {
       return List.of(); // The quotes do not fit this delimiter.
     }

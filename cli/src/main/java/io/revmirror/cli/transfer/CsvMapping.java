@@ -29,6 +29,9 @@ final class CsvMapping {
   private final int valueEncodingColumn;
   private final ColumnType[] types;
 
+  /** The cell count of the first row, or of the header if that is higher; 0 before that row. */
+  private int rowWidth;
+
   CsvMapping(CsvHeader header, @Nullable String keyField, Map<String, ColumnType> typesByName) {
     this.header = header;
     keyColumn = header.requireColumn(keyField == null ? "key" : keyField);
@@ -45,6 +48,13 @@ final class CsvMapping {
 
   RowParser.ParsedRow convertRow(List<String> cells) throws IOException {
     requireCellsMatchHeader(cells);
+    if (rowWidth == 0
+        && valueColumn < 0
+        && cells.get(keyColumn).equalsIgnoreCase(header.names().get(keyColumn))) {
+      throw new IllegalArgumentException(
+          "this row and the one above it both name the key column; remove the one that is not the header");
+    }
+    requireConstantWidth(Math.max(cells.size(), types.length));
     CsvCell key = getCell(cells, keyColumn, keyEncodingColumn);
     if (key.encoding().isBlank()) {
       requireUnalteredKey(key.text());
@@ -72,7 +82,7 @@ final class CsvMapping {
   }
 
   private void requireCellsMatchHeader(List<String> cells) {
-    if (cells.equals(header.names())) {
+    if (cells.containsAll(header.names())) {
       throw new IllegalArgumentException("the row repeats the header");
     }
     for (int column = 0; column < Math.max(cells.size(), types.length); column++) {
@@ -86,6 +96,16 @@ final class CsvMapping {
                 .formatted(column + 1, cells.get(column)));
       }
     }
+  }
+
+  /** An unquoted delimiter shifts the later cells, and the excess one may be empty. */
+  private void requireConstantWidth(int width) {
+    if (rowWidth != 0 && width != rowWidth) {
+      throw new IllegalArgumentException(
+          "the row has %d cells and an earlier row has %d; quote each cell that contains '%c'"
+              .formatted(width, rowWidth, header.delimiter()));
+    }
+    rowWidth = width;
   }
 
   private static void requireUnalteredKey(String key) {

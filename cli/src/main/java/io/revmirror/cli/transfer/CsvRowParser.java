@@ -10,17 +10,18 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads CSV as spreadsheets save it. The header is the first line with the key column, which also
+ * Reads CSV as spreadsheets save it. The header is the first row with the key column, which also
  * determines the delimiter; titles above it and empty rows are skipped.
  */
 final class CsvRowParser implements RowParser {
   private static final int MAX_HEADER_LINE = 20;
 
-  private record Body(CsvParser parser, CsvMapping mapping, long headerLine) {}
+  private record Body(CsvHeader header, CsvParser parser, CsvMapping mapping, long headerLine) {}
 
   private final BufferedReader reader;
   private final @Nullable String keyField;
   private final Map<String, ColumnType> typesByName;
+  private final QuoteMode quoteMode;
   private final Consumer<String> noteOutput;
   private @Nullable Body body;
   private List<String> cells = List.of();
@@ -30,10 +31,12 @@ final class CsvRowParser implements RowParser {
       BufferedReader reader,
       @Nullable String keyField,
       Map<String, ColumnType> typesByName,
+      QuoteMode quoteMode,
       Consumer<String> noteOutput) {
     this.reader = reader;
     this.keyField = keyField;
     this.typesByName = typesByName;
+    this.quoteMode = quoteMode;
     this.noteOutput = noteOutput;
   }
 
@@ -43,7 +46,8 @@ final class CsvRowParser implements RowParser {
       CsvHeader header = readHeader();
       body =
           new Body(
-              CsvHeader.createParser(reader, header.delimiter(), header.isPadded()),
+              header,
+              header.createRowParser(reader),
               new CsvMapping(header, keyField, typesByName),
               lineNumber);
     }
@@ -51,6 +55,8 @@ final class CsvRowParser implements RowParser {
       lineNumber = body.headerLine() + body.parser().currentLocation().getLineNr();
       cells = CsvHeader.readCells(body.parser());
       if (!cells.stream().allMatch(String::isBlank)) {
+        // Skipped rows are checked too, because a merged one would hide the rows inside it.
+        CsvQuoteCheck.checkRow(body.header(), cells);
         return true;
       }
     }
@@ -69,12 +75,12 @@ final class CsvRowParser implements RowParser {
 
   private CsvHeader readHeader() throws IOException {
     String keyColumn = keyField == null ? "key" : keyField;
-    for (lineNumber = 1; lineNumber <= MAX_HEADER_LINE; lineNumber++) {
-      CsvHeader header =
-          CsvHeader.parseHeader(Objects.requireNonNullElse(reader.readLine(), ""), keyColumn);
+    while (lineNumber < MAX_HEADER_LINE) {
+      long startLine = lineNumber + 1;
+      CsvHeader header = CsvHeader.parseHeader(readRowText(), keyColumn, quoteMode);
       if (header != null) {
-        if (lineNumber > 1) {
-          noteOutput.accept("skipping the lines above the header on line " + lineNumber);
+        if (startLine > 1) {
+          noteOutput.accept("skipping the lines above the header on line " + startLine);
         }
         return header;
       }
@@ -86,5 +92,45 @@ final class CsvRowParser implements RowParser {
             + " lines is a header with a column '"
             + keyColumn
             + "'; name the key column with --key-field");
+  }
+
+  /** Reads a title or header, whose delimiter is unknown, up to a line break outside quotes. */
+  private String readRowText() throws IOException {
+    long startLine = ++lineNumber;
+    StringBuilder text = new StringBuilder();
+    boolean isQuoted = false;
+    boolean mayOpenQuote = true;
+    for (int character = reader.read(); character >= 0; character = reader.read()) {
+      if (character == '\r' || character == '\n') {
+        String lineBreak = readLineBreak((char) character);
+        if (!isQuoted) {
+          break;
+        }
+        text.append(lineBreak);
+        lineNumber++;
+        continue;
+      }
+      text.append((char) character);
+      if (character == '"' && quoteMode != QuoteMode.LITERAL && (isQuoted || mayOpenQuote)) {
+        isQuoted = !isQuoted;
+        mayOpenQuote = true; // A doubled quote closes and reopens the cell.
+      } else if (character != ' ') {
+        mayOpenQuote = CsvHeader.DELIMITERS.indexOf(character) >= 0;
+      }
+    }
+    if (isQuoted) {
+      lineNumber = startLine;
+      throw new IllegalArgumentException("malformed CSV: a quote is never closed");
+    }
+    return text.toString();
+  }
+
+  private String readLineBreak(char firstCharacter) throws IOException {
+    reader.mark(1);
+    if (firstCharacter == '\r' && reader.read() == '\n') {
+      return "\r\n";
+    }
+    reader.reset();
+    return String.valueOf(firstCharacter);
   }
 }

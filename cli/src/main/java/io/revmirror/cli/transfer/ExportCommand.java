@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvGenerator;
 import io.revmirror.cli.command.Json;
+import io.revmirror.cli.command.ProgressTimer;
 import io.revmirror.cli.command.Subcommand;
 import io.revmirror.cli.data.JsonRow;
 import io.revmirror.client.Query;

@@ -4,21 +4,31 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.revmirror.cli.command.CommandException;
+import io.revmirror.cli.command.ProgressTimer;
+import io.revmirror.cli.command.ShutdownDelay;
 import io.revmirror.cli.command.Subcommand;
 import io.revmirror.client.BulkWriter;
 import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.View;
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
 import io.revmirror.protocol.ErrorCode;
 import java.io.BufferedReader;
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.nio.channels.Channels;
+import java.nio.channels.ClosedByInterruptException;
+import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +72,18 @@ final class ImportCommand extends Subcommand {
       description = "Skip the rows that start before line N.")
   long firstLine = 1;
 
+  @Option(
+      names = "--quotes",
+      paramLabel = "MODE",
+      description =
+          "CSV quotes are enclosing or literal. The default, checked, refuses ambiguous ones.")
+  QuoteMode quoteMode = QuoteMode.CHECKED;
+
+  @Option(
+      names = "--allow-similar-names",
+      description = "Accept names that differ from an indexed member only in case or spacing.")
+  boolean allowsSimilarNames;
+
   @Option(names = "--dry-run", description = "Check the file without connecting to the store.")
   boolean isDryRun;
 
@@ -73,8 +95,12 @@ final class ImportCommand extends Subcommand {
     if (!typesByName.isEmpty() && (keyField == null || !isCsv())) {
       throw new IllegalArgumentException("--type needs a CSV file and --key-field");
     }
-    try (InputStream input =
-        file.equals(FileFormat.STANDARD_STREAM) ? System.in : Files.newInputStream(file)) {
+    // An interrupt ends a blocked read only on a channel.
+    try (FileChannel channel =
+        file.equals(FileFormat.STANDARD_STREAM)
+            ? new FileInputStream(FileDescriptor.in).getChannel()
+            : FileChannel.open(file)) {
+      InputStream input = Channels.newInputStream(channel);
       if (isDryRun) {
         long rowCount = readRows(input, (_, _) -> {});
         printResult(new DryRunResult(rowCount), rowCount + " rows are well-formed");
@@ -85,7 +111,10 @@ final class ImportCommand extends Subcommand {
   }
 
   private void importRows(InputStream input) {
+    IndexedNameCheck nameCheck =
+        new IndexedNameCheck(allowsSimilarNames ? List.of() : listIndexes());
     BulkWriter writer = getClient().openBulkWriter();
+    ShutdownDelay.beginDelay(getErrorOutput());
     ImportJob job = new ImportJob(writer, firstLine);
     ProgressTimer timer = new ProgressTimer();
     try {
@@ -93,6 +122,7 @@ final class ImportCommand extends Subcommand {
         readRows(
             input,
             (lineNumber, row) -> {
+              nameCheck.checkRow(row);
               job.addRow(lineNumber, row);
               if (timer.isReportDue()) {
                 getErrorOutput().println(job.describeProgress());
@@ -113,13 +143,17 @@ final class ImportCommand extends Subcommand {
     }
   }
 
+  private List<IndexSpec> listIndexes() {
+    return getClient().read(View::listIndexes).value().stream().map(IndexDefinition::spec).toList();
+  }
+
   /** Passes on each row with its line number, and returns their count. */
   private long readRows(InputStream input, BiConsumer<Long, RowParser.ParsedRow> action) {
     RowLengthLimit limit = new RowLengthLimit(new InputStreamReader(input, charset.newDecoder()));
     BufferedReader reader = new BufferedReader(limit);
     RowParser parser =
         isCsv()
-            ? new CsvRowParser(reader, keyField, typesByName, getErrorOutput()::println)
+            ? new CsvRowParser(reader, keyField, typesByName, quoteMode, getErrorOutput()::println)
             : new JsonLinesParser(reader, keyField);
     long rowCount = 0;
     try {
@@ -135,7 +169,9 @@ final class ImportCommand extends Subcommand {
       return rowCount;
     } catch (IOException | IllegalArgumentException e) {
       throw createLineError(
-          ErrorCode.INVALID_REQUEST, Math.max(1, parser.getLineNumber()), describeCause(e));
+          e instanceof ClosedByInterruptException ? ErrorCode.CLOSED : ErrorCode.INVALID_REQUEST,
+          Math.max(1, parser.getLineNumber()),
+          describeCause(e));
     }
   }
 
@@ -165,6 +201,7 @@ final class ImportCommand extends Subcommand {
           "text on or after this line is not "
               + charset
               + "; save the file as UTF-8, or pass --encoding, such as windows-1252 or UTF-16";
+      case ClosedByInterruptException _ -> "the import was interrupted";
       case JsonProcessingException e ->
           "malformed " + (isCsv() ? "CSV" : "JSON Lines") + ": " + e.getOriginalMessage();
       default -> String.valueOf(exception.getMessage());

@@ -37,7 +37,13 @@ final class ImportJob {
   }
 
   String describeProgress() {
-    return writer.getSavedCount() + " rows saved; resume with --from-line " + getResumeLine();
+    String progress =
+        writer.getSavedCount() + " rows saved; resume with --from-line " + getResumeLine();
+    return writer.getUnresolvedTransactionIds().isEmpty()
+        ? progress
+        : progress
+            + "; later rows may still be saved until you resolve "
+            + writer.getUnresolvedTransactionIds();
   }
 
   private void dropSavedLines() {

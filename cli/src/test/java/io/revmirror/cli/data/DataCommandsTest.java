@@ -39,6 +39,21 @@ class DataCommandsTest {
   }
 
   @Test
+  void prefixDeletionPreviewsUnlessConfirmed() {
+    List.of("a", "a/1", "a/2", "a0").forEach(key -> runForJson("put " + key + " x"));
+    assertThat(runForJson("delete --prefix a/"))
+        .hasToString(
+            "{\"revision\":5,\"deleted_count\":0,\"matched_count\":2,\"first_keys\":[\"a/1\",\"a/2\"]}");
+    assertThat(
+            CommandRun.start(cluster.getEndpoints(), "delete", "--prefix", "", "--yes")
+                .waitForError())
+        .contains("must not be empty");
+    assertThat(runForJson("delete --prefix a/ --yes"))
+        .hasToString("{\"revision\":6,\"deleted_count\":2}");
+    assertThat(runForKeys("scan a")).containsExactly("a", "a0");
+  }
+
+  @Test
   void writesAndReadsRows() {
     assertThat(runForJson("put a/1 @Zürich").get("revision").asLong()).isEqualTo(2);
     runForJson("put a/2", "line\nbreak");

@@ -5,20 +5,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import io.revmirror.cli.CommandRun;
+import io.revmirror.cli.command.Json;
 import io.revmirror.client.Row;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
+import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
 import io.revmirror.server.embedded.EmbeddedCluster;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -109,6 +117,77 @@ class ImportExportTest {
                 "007", "{\"id\":\"007\",\"owner\":\"'a,b\",\"year\":2020}", "8", "{\"id\":\"8\"}"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {",", ";", "\t", "|", ", "})
+  void quotedNamesAndCellsAreReadExactly(String delimiter) throws IOException {
+    Random random = new Random(1);
+    List<String> fragments = List.of("\n", "\r\n", "\r", "\"", ",", ";", "\t", "|", " ", "id");
+    Supplier<String> randomText =
+        () ->
+            random
+                .ints(4, 0, fragments.size())
+                .mapToObj(fragments::get)
+                .collect(Collectors.joining("", "<", ">"));
+    for (int fileIndex = 0; fileIndex < 2000; fileIndex++) {
+      String name = randomText.get();
+      String cell = randomText.get();
+      String content =
+          Stream.of(List.of(randomText.get()), List.of(name, "id"), List.of(cell, "7"))
+              .map(
+                  row ->
+                      row.stream()
+                          .map(text -> '"' + text.replace("\"", "\"\"") + '"')
+                          .collect(Collectors.joining(delimiter)))
+              .collect(Collectors.joining(fragments.get(random.nextInt(3))));
+      RowParser parser =
+          new CsvRowParser(
+              new BufferedReader(Reader.of(content)), "id", Map.of(), QuoteMode.ENCLOSING, _ -> {});
+      assertThat(parser.nextRow()).as(content).isTrue();
+      assertThat(Json.MAPPER.readValue(parser.parseRow().value(), Object.class))
+          .as(content)
+          .isEqualTo(Map.of(name, cell, "id", "7"));
+      assertThat(parser.nextRow()).as(content).isFalse();
+    }
+  }
+
+  @Test
+  void quotesEncloseLineBreaksUnlessTheyAreLiteral() throws IOException {
+    importText("a.csv", "\"Unit\nprice\",id\n\"1\n2\",a\n", "--key-field=id --prefix=quotes/")
+        .waitForOutput();
+    importText("b.tsv", "key\tvalue\nb\t\"\nc\t\"\n", "--quotes=literal --prefix=quotes/")
+        .waitForOutput();
+    assertThat(readRows("quotes/"))
+        .isEqualTo(Map.of("a", "{\"Unit\\nprice\":\"1\\n2\",\"id\":\"a\"}", "b", "\"", "c", "\""));
+  }
+
+  @Test
+  void titleThatNamesTheKeyColumnIsRefused() throws IOException {
+    assertThat(
+            importText("rows.csv", "Sorted by,ID\nowner,id\nacme,1\n", "--key-field=id --dry-run")
+                .waitForError())
+        .contains("line 2", "both name the key column");
+  }
+
+  @Test
+  void nameThatResemblesAnIndexedMemberIsRefused() throws IOException {
+    client.createIndex(IndexSpec.of("outer", "names/", IndexField.ofJson("/owner")));
+    client.createIndex(IndexSpec.of("inner", "names/1", IndexField.ofJson("/emails/address")));
+    String options = "--key-field=id --prefix=names/";
+    assertThat(importText("a.csv", "id,Owner\n1,acme\n", options).waitForError())
+        .contains("line 2: 'Owner' would not be indexed", "'owner'");
+    assertThat(importText("a.csv", "id,owner\u00a0\n2,acme\n", options).waitForError())
+        .contains("would not be indexed");
+    assertThat(
+            importText("a.jsonl", "{\"id\":1,\"emails\":[{\"ADDRESS\":\"x\"}]}", options)
+                .waitForError())
+        .contains("'ADDRESS' would not be indexed");
+    assertThat(readRows("names/")).isEmpty();
+
+    importText("a.jsonl", "{\"id\":2,\"Emails\":1,\"a\":{\"Owner\":1}}", options).waitForOutput();
+    importText("a.csv", "id,Owner\n3,acme\n", options + " --allow-similar-names").waitForOutput();
+    assertThat(readRows("names/")).containsOnlyKeys("2", "3");
+  }
+
   @Test
   void jsonIsStoredVerbatim() throws IOException {
     String object = "{\"n\": 1.10, \"nested\": {\"id\": 1}, \"id\": 12345678901234567890}";
@@ -132,6 +211,17 @@ class ImportExportTest {
         arguments("csv", "key,value\n,1\n", "line 2: the key is empty"),
         arguments("csv", "key,value,owner\n", "line 1: unknown column 'owner'"),
         arguments("csv", "id,owner\n", "--key-field"),
+        arguments(
+            "tsv", "key\tvalue\na\t\"\nb\t\"\n", "line 2: the quotes of column 2 enclose lines"),
+        arguments(
+            "csv", "key,value\r\"a,1\rb\",2\r", "line 2: the quotes of column 1 enclose lines"),
+        arguments("csv", "key,value\na, \"1\nb,2\"\n", "line 2: column 2 has a space before"),
+        arguments("csv", "key,value\na,1\nb,2,\n", "line 3: the row has 3 cells"),
+        arguments("csv", "key,value\na,1\nvalue,key\n", "line 3: the row repeats the header"),
+        arguments("csv", "key;value,key\n", "depending on the delimiter"),
+        arguments("csv", "\n\"title\nkey,value\n", "line 2: malformed CSV"),
+        arguments("csv", "\"a\nb\" c,key\n", "none of the first 20 lines"),
+        arguments("csv", "\"title\nkey,x\"\nkey,value\na\n", "line 4: the row ends"),
         arguments("jsonl", "\n{\"key\":\"a\"}", "line 2: expected exactly one"),
         arguments(
             "jsonl", "{\"key\":\"a\",\"key\":\"b\",\"value\":1}", "line 1: malformed JSON Lines"),

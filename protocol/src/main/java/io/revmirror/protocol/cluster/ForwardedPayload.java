@@ -1,18 +1,19 @@
 package io.revmirror.protocol.cluster;
 
-import org.jspecify.annotations.Nullable;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Message;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The request of a protocol adapter that one node forwards to the leader, or its reply.
  *
- * @param lease in a request, the latest that the sender received; in a reply, a new one. Null from a
- *     node of the previous version.
+ * @param lease in a request, the latest that the sender received; in a reply, a new one. Null from
+ *     a node of the previous version.
  * @param isLeaseExpired in a reply, that the request was not executed and needs the new lease
  */
-public record ForwardedPayload(byte[] bytes, @Nullable Lease lease, boolean isLeaseExpired) implements Message {
+public record ForwardedPayload(byte[] bytes, @Nullable Lease lease, boolean isLeaseExpired)
+    implements Message {
   /** A reading of the monotonic clock of the leader of {@code term}. */
   public record Lease(long term, long issueNanos) {}
 
@@ -23,7 +24,8 @@ public record ForwardedPayload(byte[] bytes, @Nullable Lease lease, boolean isLe
   public static ForwardedPayload readFrom(ByteReader reader) {
     byte[] bytes = reader.readBytes();
     return reader.hasRemaining()
-        ? new ForwardedPayload(bytes, new Lease(reader.readVarLong(), reader.readLong()), reader.readBoolean())
+        ? new ForwardedPayload(
+            bytes, new Lease(reader.readVarLong(), reader.readLong()), reader.readBoolean())
         : new ForwardedPayload(bytes);
   }
 

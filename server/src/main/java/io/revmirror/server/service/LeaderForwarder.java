@@ -1,6 +1,5 @@
 package io.revmirror.server.service;
 
-import io.revmirror.protocol.cluster.ForwardedPayload.Lease;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -9,6 +8,7 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.ForwardedPayload;
+import io.revmirror.protocol.cluster.ForwardedPayload.Lease;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.Topology;
@@ -31,8 +31,8 @@ import java.util.function.Function;
  * recipient answered {@code NOT_LEADER} or that its lease had expired.
  *
  * <p>Safety: a request has no id that a retry could fence. So the leader accepts it only with a
- * recent lease, and the sender reports an unknown outcome only once that lease has expired or a later
- * term has a leader. A request that the network still holds at that point never executes.
+ * recent lease, and the sender reports an unknown outcome only once that lease has expired or a
+ * later term has a leader. A request that the network still holds at that point never executes.
  */
 final class LeaderForwarder {
   private static final long FAILOVER_TIMEOUT_NANOS = SECONDS.toNanos(2);
@@ -91,9 +91,11 @@ final class LeaderForwarder {
     Lease lease = request.lease();
     Lease newLease = new Lease(topology.term(), context.getNanoTime());
     if (topology.leaderId() != context.getNodeId()) {
-      receiver.accept(new Failure(ErrorCode.NOT_LEADER, "node " + context.getNodeId() + " is not the leader"));
+      receiver.accept(
+          new Failure(ErrorCode.NOT_LEADER, "node " + context.getNodeId() + " is not the leader"));
     } else if (lease != null
-        && (lease.term() != newLease.term() || newLease.issueNanos() - lease.issueNanos() > LEASE_NANOS)) {
+        && (lease.term() != newLease.term()
+            || newLease.issueNanos() - lease.issueNanos() > LEASE_NANOS)) {
       receiver.accept(new ForwardedPayload(new byte[0], newLease, true));
     } else {
       FailureReplies.sendWhenDone(
@@ -124,7 +126,10 @@ final class LeaderForwarder {
         Lease lease = latestLease;
         long expiryNanos = context.getNanoTime() + LEASE_NANOS + CLOCK_DRIFT_NANOS;
         DiskTasks.handleResult(
-            connections.call(leader.endpoint(), new ForwardedPayload(request.bytes(), lease, false), CALL_TIMEOUT_NANOS),
+            connections.call(
+                leader.endpoint(),
+                new ForwardedPayload(request.bytes(), lease, false),
+                CALL_TIMEOUT_NANOS),
             loop,
             this::onReply,
             exception -> onNoReply(RpcException.from(exception), lease.term(), expiryNanos));
@@ -159,7 +164,8 @@ final class LeaderForwarder {
       Topology topology = driver.getTopology();
       if (!failure.isPossiblySent()) {
         scheduleRetry(String.valueOf(failure.getMessage()));
-      } else if (context.getNanoTime() - expiryNanos >= 0 || (topology.term() > leaseTerm && topology.leaderId() != 0)) {
+      } else if (context.getNanoTime() - expiryNanos >= 0
+          || (topology.term() > leaseTerm && topology.leaderId() != 0)) {
         failCall(ErrorCode.OUTCOME_UNKNOWN, "the leader did not reply: " + failure.getMessage());
       } else {
         loop.schedule(RETRY_DELAY_NANOS, () -> onNoReply(failure, leaseTerm, expiryNanos));

@@ -1,7 +1,5 @@
 package io.revmirror.server.service;
 
-import io.revmirror.protocol.cluster.ForwardedPayload;
-import io.revmirror.protocol.cluster.ForwardedPayload.Lease;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -11,6 +9,8 @@ import io.revmirror.engine.EngineView;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.cluster.ForwardedPayload;
+import io.revmirror.protocol.cluster.ForwardedPayload.Lease;
 import io.revmirror.server.commit.ProcedureResult;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import io.revmirror.server.validation.CommitException;
@@ -87,12 +87,18 @@ class StoreServiceTest {
   @Test
   void delayedRequestIsNotExecuted() {
     Lease lease = deliverToLeader(new Lease(0, 0)).lease();
-    assertThat(deliverToLeader(new Lease(lease.term(), lease.issueNanos() - 2_000_000_001L)).isLeaseExpired()).isTrue();
-    assertThat(deliverToLeader(new Lease(lease.term() - 1, lease.issueNanos())).isLeaseExpired()).isTrue();
+    assertThat(
+            deliverToLeader(new Lease(lease.term(), lease.issueNanos() - 2_000_000_001L))
+                .isLeaseExpired())
+        .isTrue();
+    assertThat(deliverToLeader(new Lease(lease.term() - 1, lease.issueNanos())).isLeaseExpired())
+        .isTrue();
     try (EngineView view = follower.openLinearizableView().join()) {
       assertThat(view.getRow(KEY)).isNull();
     }
-    assertThat(deliverToLeader(null).bytes()).as("reply to the previous version").containsExactly(7);
+    assertThat(deliverToLeader(null).bytes())
+        .as("reply to the previous version")
+        .containsExactly(7);
   }
 
   @Test
@@ -146,7 +152,11 @@ class StoreServiceTest {
 
   private ForwardedPayload deliverToLeader(Lease lease) {
     CompletableFuture<Object> reply = new CompletableFuture<>();
-    cluster.getNode(leaderId).getService().join().getForwarder()
+    cluster
+        .getNode(leaderId)
+        .getService()
+        .join()
+        .getForwarder()
         .handleForwarded(new ForwardedPayload(new byte[] {7}, lease, false), reply::complete);
     return (ForwardedPayload) reply.join();
   }
