@@ -83,7 +83,10 @@ final class UpgradeStep {
     for (IndexViolation violation : index.upgrade().violations()) {
       if (!pending.getBackfillQueue().needsRecheck(index)) {
         violations.add(violation);
-      } else if (pending.getRows().getRow(violation.key()) instanceof StoredRow row) {
+        continue;
+      }
+      StoredRow row = pending.getRows().getRow(violation.key());
+      if (row != null) {
         checkRow(row);
       }
     }
