@@ -38,6 +38,7 @@ public final class RpcConnection {
   private final Connection connection;
   private final Map<Long, PendingCall<?>> pendingCalls = new LinkedHashMap<>();
   private long lastRequestId = Connection.PUSH_REQUEST_ID;
+private long maxAnsweredRequestId;
   private volatile @Nullable Welcome welcome;
   private volatile boolean closed;
 
@@ -143,6 +144,16 @@ public final class RpcConnection {
     return connection.usesPreviousVersion();
   }
 
+  /** Returns the id of the next call that starts. Call it on the loop. */
+  public long getNextRequestId() {
+    return lastRequestId + 1;
+  }
+
+  /** Returns whether a later call than {@code requestId} was answered. Call it on the loop. */
+  public boolean hasReplyAfter(long requestId) {
+    return maxAnsweredRequestId > requestId;
+  }
+
   public boolean isOpen() {
     return !closed;
   }
@@ -242,6 +253,7 @@ public final class RpcConnection {
     @Override
     public void onMessage(Connection source, long requestId, Message message) {
       if (requestId != Connection.PUSH_REQUEST_ID) {
+maxAnsweredRequestId = Math.max(maxAnsweredRequestId, requestId);
         PendingCall<?> call = pendingCalls.remove(requestId);
         if (call != null) {
           call.completeWith(message);

@@ -1,5 +1,7 @@
 package io.revmirror.client.internal.commit;
 
+import io.revmirror.client.RevmirrorException;
+import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.client.CommitOutcome;
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Failures;
@@ -22,11 +24,22 @@ public final class CommitSender {
   private static final int MAX_PENDING_CALLS = 16_384;
   private static final long MAX_PENDING_BYTES = 256L << 20;
 
+  // What a node counts for a request, and for each of its reads, guards and writes.
+  private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
+  private static final int ITEM_OVERHEAD_BYTES = 96;
+
+  private static final int MIN_LARGE_REQUEST_BYTES = 16 << 10;
+  private static final int SMALL_WINDOW_BYTES = 16 << 20;
+  private static final int LARGE_WINDOW_BYTES = 4 << 20;
+
   private final ClientContext context;
   private final ClusterConnections cluster;
   private final StreamedOutcomes streamedOutcomes;
   private final Set<LeaderCall<?>> pendingCalls = new LinkedHashSet<>();
   private final SessionOpener sessionOpener = new SessionOpener(this::advanceCalls);
+  private final SendWindow smallWindow = new SendWindow(SMALL_WINDOW_BYTES);
+  private final SendWindow largeWindow = new SendWindow(LARGE_WINDOW_BYTES);
+  private final LoadShedder shedder;
   private long pendingBytes;
 
   public CommitSender(
@@ -34,33 +47,83 @@ public final class CommitSender {
     this.streamedOutcomes = streamedOutcomes;
     this.context = context;
     this.cluster = cluster;
+this.shedder = new LoadShedder(context.getNanoTime());
     context.addComponent(this::onTick, this::abortCalls);
     cluster.addChangeHandler(this::retryCalls);
   }
 
   public CompletableFuture<AttemptResult> submitAttempt(CommitSubmission submission) {
-    return context.callOnLoop(
-        future ->
-            startCall(
-                new CommitAttempt(
-                    context, cluster, sessionOpener, streamedOutcomes, submission, future),
-                submission.payload().byteCount()));
+    if (!holdsLease(submission) && shedder.shouldRefuse(context.getNanoTime())) {
+      return CompletableFuture.failedFuture(
+          Failures.fromCode(
+              ErrorCode.OVERLOADED, "this client starts commits faster than it can process them"));
+    }
+    shedder.recordEnqueue();
+    return context.callOnLoop(future -> startAttempt(submission, future));
   }
 
   public CompletableFuture<CommitOutcome> resolveCommit(TransactionId transactionId) {
     return context.callOnLoop(
-        future -> startCall(new ResolveCall(context, cluster, transactionId, future), 0));
+        future -> {
+          ResolveCall call = new ResolveCall(context, cluster, transactionId, future);
+          if (tryAddCall(call, 0)) {
+            call.start();
+          }
+        });
   }
 
-  private void startCall(LeaderCall<?> call, int byteCount) {
-    if (pendingCalls.size() >= MAX_PENDING_CALLS || pendingBytes + byteCount > MAX_PENDING_BYTES) {
-      call.abort(
-          Failures.fromCode(
-              ErrorCode.OVERLOADED,
-              "this client has %d commits with %d bytes in flight"
-                  .formatted(pendingCalls.size(), pendingBytes)));
+  /** Counts a saved commit as load of this client until {@code visibility} completes. */
+  public void trackVisibility(CompletableFuture<?> visibility) {
+    if (!visibility.isDone()) {
+      shedder.recordEnqueue();
+      Futures.addCallback(visibility, (_, _) -> shedder.recordDequeue());
+    }
+  }
+
+  private static boolean holdsLease(CommitSubmission submission) {
+    return submission.grantToken() != Conflict.NO_GRANT;
+  }
+
+  private static long estimateRequestBytes(CommitPayload payload) {
+    int itemCount =
+        payload.readKeys().size() + payload.readRanges().size() + payload.guards().size() + payload.writes().size();
+    return (long) ITEM_OVERHEAD_BYTES * itemCount + REQUEST_OVERHEAD_BYTES + payload.byteCount();
+  }
+
+  private void startAttempt(CommitSubmission submission, CompletableFuture<AttemptResult> future) {
+    shedder.recordDequeue();
+    CommitAttempt attempt =
+        new CommitAttempt(context, cluster, sessionOpener, streamedOutcomes, submission, future);
+    if (!tryAddCall(attempt, submission.payload().byteCount())) {
       return;
     }
+    long requestBytes = estimateRequestBytes(submission.payload());
+    SendWindow window = requestBytes < MIN_LARGE_REQUEST_BYTES ? smallWindow : largeWindow;
+    Runnable start =
+        () -> {
+          Futures.addCallback(future, (_, _) -> window.releaseBytes(requestBytes));
+          attempt.start();
+        };
+    if (holdsLease(submission)) {
+      // The window may be full of requests that wait for this very lease.
+      window.reserveBytes(requestBytes);
+      start.run();
+      return;
+    }
+    // An attempt that is sent shortly before its deadline would end with an unknown outcome.
+    long nowNanos = context.getNanoTime();
+    window.addCall(
+        requestBytes,
+        nowNanos + (submission.deadlineNanos() - nowNanos) / 2,
+        start,
+        () -> attempt.abort(createOverloadFailure()));
+  }
+
+  private boolean tryAddCall(LeaderCall<?> call, int byteCount) {
+    if (pendingCalls.size() >= MAX_PENDING_CALLS || pendingBytes + byteCount > MAX_PENDING_BYTES) {
+call.abort(createOverloadFailure());
+return false;
+}
     pendingCalls.add(call);
     pendingBytes += byteCount;
     Futures.addCallback(
@@ -69,11 +132,19 @@ public final class CommitSender {
           pendingCalls.remove(call);
           pendingBytes -= byteCount;
         });
-    call.advance();
+    return true;
+  }
+
+  private RevmirrorException createOverloadFailure() {
+    return Failures.fromCode(
+        ErrorCode.OVERLOADED,
+        "this client has %d commits with %d bytes in flight".formatted(pendingCalls.size(), pendingBytes));
   }
 
   private void onTick() {
     sessionOpener.countTick();
+smallWindow.refuseOverdueCalls(context.getNanoTime());
+largeWindow.refuseOverdueCalls(context.getNanoTime());
     retryCalls();
   }
 
@@ -91,7 +162,8 @@ public final class CommitSender {
         .forEach(LeaderCall::advance);
   }
 
+/** Newest first, or each abort would start a call that waits for its window. */
   private void abortCalls() {
-    List.copyOf(pendingCalls).forEach(call -> call.abort(Failures.createClosedFailure()));
+    List.copyOf(pendingCalls).reversed().forEach(call -> call.abort(Failures.createClosedFailure()));
   }
 }

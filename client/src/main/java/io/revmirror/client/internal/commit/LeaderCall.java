@@ -29,6 +29,7 @@ abstract class LeaderCall<T> {
   private final long deadlineNanos;
   private @Nullable RpcConnection pendingLeader;
   private long requestCount;
+private boolean isStarted;
 
   LeaderCall(
       ClientContext context,
@@ -41,14 +42,15 @@ abstract class LeaderCall<T> {
     this.future = future;
   }
 
-  /** Sends {@code request}. A timeout closes the connection, which may be half-open. */
+  /** Sends {@code request}. A timeout closes the connection, which may be half-open, unless a later request was answered. */
   static <R extends Message> CompletableFuture<R> callLeader(
       RpcConnection leader, Message request, Class<R> replyType) {
+long requestId = leader.getNextRequestId();
     return leader
         .call(request, replyType, REPLY_TIMEOUT_NANOS)
         .whenComplete(
             (_, error) -> {
-              if (error != null && RpcException.from(error).getCode() == ErrorCode.TIMEOUT) {
+              if (error != null && RpcException.from(error).getCode() == ErrorCode.TIMEOUT && !leader.hasReplyAfter(requestId)) {
                 leader.close();
               }
             });
@@ -91,6 +93,11 @@ abstract class LeaderCall<T> {
     return leader != null && leader.equals(pendingLeader) && nowNanos - deadlineNanos < 0;
   }
 
+final void start() {
+isStarted = true;
+advance();
+}
+
   /** Makes what progress is possible now. Called at each tick and change of the cluster. */
   final void advance() {
     if (future.isDone()) {
@@ -109,7 +116,7 @@ abstract class LeaderCall<T> {
               "the leader at "
                   + leader.getEndpoint()
                   + " gave no result within the commit timeout"));
-    } else if (!leader.equals(pendingLeader)) {
+    } else if (isStarted && !leader.equals(pendingLeader)) {
       sendNextRequest(leader);
     }
   }

@@ -67,8 +67,9 @@ public final class TransactionRunner {
    * held up only if the wait has timed out.
    */
   CompletableFuture<?> makeVisible(long revision, long ownSessionId) {
-    return backend
-        .waitForOwnCommit(revision, ownSessionId)
+CompletableFuture<?> visibility = backend.waitForOwnCommit(revision, ownSessionId);
+sender.trackVisibility(visibility);
+return visibility
         .thenRun(() -> backend.raiseRevisionFloor(revision));
   }
 }
