@@ -1,5 +1,6 @@
 package io.revmirror.server;
 
+import io.revmirror.server.scheduler.FairExecutor;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.engine.disk.Disk;
@@ -44,6 +45,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class StoreNode implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreNode.class);
+private static final int READ_THREAD_COUNT = 3;
 
   private final NodeConfig config;
   private final Environment environment;
@@ -51,6 +53,7 @@ public final class StoreNode implements AutoCloseable {
   private final List<EventLoop> clientLoops;
   private final WorkerPool adminWorker;
   private final WorkerPool preparationWorker;
+private final WorkerPool readWorkers;
   private final ConnectionAcceptor acceptor;
   private final CompletableFuture<StoreService> serviceFuture = new CompletableFuture<>();
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
@@ -69,6 +72,7 @@ public final class StoreNode implements AutoCloseable {
             .toList();
     adminWorker = environment.createWorkerPool(threadPrefix + "-admin", 1);
     preparationWorker = environment.createWorkerPool(threadPrefix + "-prepare", 1);
+readWorkers = environment.createWorkerPool(threadPrefix + "-read", READ_THREAD_COUNT);
     acceptor = new ConnectionAcceptor(config.nodeId());
   }
 
@@ -237,7 +241,7 @@ public final class StoreNode implements AutoCloseable {
     driver = startedDriver;
     AdminService admin = new AdminService(startedDriver, adminWorker, clients::getMirrorStatuses);
     StoreService service =
-        new StoreService(startedDriver, admin, clients, clientLoops.getFirst(), preparationWorker);
+        new StoreService(startedDriver, admin, clients, clientLoops.getFirst(), preparationWorker, new FairExecutor(readWorkers, READ_THREAD_COUNT, environment::nanoTime));
     acceptor.startServing(service);
     LOGGER.info(
         "Node {} of cluster {} listens on {}", config.nodeId(), context.clusterId(), getEndpoint());
@@ -292,6 +296,7 @@ public final class StoreNode implements AutoCloseable {
   private void completeTermination(@Nullable Throwable failure) {
     adminWorker.close();
     preparationWorker.close();
+readWorkers.close();
     coreLoop.close();
     if (failure == null) {
       termination.complete(null);

@@ -1,5 +1,8 @@
 package io.revmirror.etcd.call;
 
+import io.revmirror.server.scheduler.MemoryBudget;
+import io.grpc.Grpc;
+import java.util.Objects;
 import io.grpc.Context;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
@@ -23,11 +26,10 @@ public final class RequestBudget extends ServerStreamTracer.Factory implements S
   private static final long SMALL_REQUEST_BYTES = 16 << 10;
   private static final Context.Key<StreamUsage> USAGE_KEY = Context.key("stream-usage");
 
-  private final long maxBytes;
-  private final AtomicLong totalBytes = new AtomicLong();
+private final MemoryBudget budget;
 
   public RequestBudget(long maxBytes) {
-    this.maxBytes = maxBytes;
+    budget = new MemoryBudget(maxBytes);
   }
 
   @Override
@@ -52,11 +54,15 @@ public final class RequestBudget extends ServerStreamTracer.Factory implements S
 
   private final class StreamUsage extends ServerStreamTracer {
     private @Nullable RefusableCall<?, ?> call;
+private long clientId;
     private long streamBytes;
     private boolean isClosed;
 
     synchronized void attachCall(RefusableCall<?, ?> startedCall) {
       call = startedCall;
+      budget.addBytes(clientId, -streamBytes);
+      clientId = Objects.hashCode(startedCall.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
+      budget.addBytes(clientId, streamBytes);
     }
 
     @Override
@@ -70,7 +76,8 @@ public final class RequestBudget extends ServerStreamTracer.Factory implements S
         return;
       }
       streamBytes += byteCount;
-      if (totalBytes.addAndGet(byteCount) > maxBytes
+      budget.addBytes(clientId, byteCount);
+if (!budget.isWithinShare(clientId)
           && streamBytes > SMALL_REQUEST_BYTES
           && call != null) {
         call.refuseCall();
@@ -92,7 +99,7 @@ public final class RequestBudget extends ServerStreamTracer.Factory implements S
     }
 
     private void releaseBytes() {
-      totalBytes.addAndGet(-streamBytes);
+      budget.addBytes(clientId, -streamBytes);
       streamBytes = 0;
     }
   }

@@ -31,7 +31,7 @@ final class LeaderWrites {
   }
 
   CompletableFuture<TxnResponse> submitRequest(LeaderRequest request) {
-    return store.callLeader(request.toByteArray()).thenCompose(this::completeReply);
+    return store.callLeader(request.getClientId(), request.toByteArray()).thenCompose(this::completeReply);
   }
 
   CompletableFuture<byte[]> executeOnLeader(byte[] requestBytes) {

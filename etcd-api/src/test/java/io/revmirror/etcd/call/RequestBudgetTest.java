@@ -29,7 +29,7 @@ class RequestBudgetTest {
 
   @Test
   void refusesLargeRequestsUntilOpenCallsEnd() throws IOException {
-    RequestBudget budget = new RequestBudget(100_000);
+    RequestBudget budget = new RequestBudget(200_000); // One connection may fill half.
     KVGrpc.KVImplBase silentService =
         new KVGrpc.KVImplBase() {
           @Override

@@ -184,7 +184,7 @@ final class CommitHandler {
     }
     // A full session accepts only a request that raises its watermark, which bounds its size.
     if (!session.isFull() || request.acknowledgedSequence() > session.getWatermark()) {
-      sessions.acknowledge(session, request);
+      session = sessions.acknowledge(session, request);
     }
     Session.Outcome outcome = session.findOutcome(id.sequence());
     if (outcome != null) {

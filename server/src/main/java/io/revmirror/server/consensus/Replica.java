@@ -1,5 +1,6 @@
 package io.revmirror.server.consensus;
 
+import java.util.function.Supplier;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
@@ -130,7 +131,7 @@ public final class Replica {
   /** Starts a checkpoint of the applied state. Storage asks for another if it fails. */
   void writeCheckpoint(boolean compactHistory) {
     SnapshotMetadata metadata = raft.getSnapshotMetadata(appliedIndex);
-    byte[] attachment = state.encodeAttachment();
+    Supplier<byte[]> attachment = state.captureAttachment();
     engineWriter.addBarrier(() -> submitCheckpoint(metadata, attachment, compactHistory));
   }
 
@@ -170,7 +171,7 @@ public final class Replica {
   }
 
   private void submitCheckpoint(
-      SnapshotMetadata metadata, byte[] attachment, boolean compactHistory) {
+      SnapshotMetadata metadata, Supplier<byte[]> attachment, boolean compactHistory) {
     if (compactHistory) {
       rowHistory.discardHistory(state.getEngine());
     }

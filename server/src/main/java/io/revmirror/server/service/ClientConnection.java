@@ -57,7 +57,7 @@ final class ClientConnection {
     probes = new ProbeTracker(driver, clientName, connection.getRemoteEndpoint());
     dispatcher = store.getCommitDispatcher();
     accessPolicy = new AccessPolicy(connection.getIdentity(), store::getCatalog);
-    views = new ConnectionViews(store, connection);
+    views = new ConnectionViews(store, connection, clientId);
   }
 
   void handleRequest(long requestId, Message received) {

@@ -1,5 +1,6 @@
 package io.revmirror.server.service;
 
+import io.revmirror.server.scheduler.MemoryBudget;
 import io.revmirror.protocol.admin.MirrorStatus;
 import io.revmirror.protocol.runtime.Connection;
 import java.util.Comparator;
@@ -12,10 +13,11 @@ import java.util.stream.Stream;
 /** The open client connections of a node. Thread-safe. */
 public final class ClientRegistry {
   private static final int MAX_CONNECTION_COUNT = 16_384;
+ private static final long REQUEST_BUDGET_BYTES = 256 << 20;
 
   private final Map<Long, ClientConnection> clientsById = new ConcurrentSkipListMap<>();
   private final AtomicLong lastClientId = new AtomicLong();
-  private final AtomicLong totalInFlightBytes = new AtomicLong();
+  private final MemoryBudget requestBudget = new MemoryBudget(REQUEST_BUDGET_BYTES);
 
   /** Sends the current topology to every client. */
   public void pushTopology() {
@@ -46,7 +48,7 @@ public final class ClientRegistry {
             connection,
             clientId,
             clientName,
-            new InFlightRequests(connection, totalInFlightBytes));
+            new InFlightRequests(connection, clientId, requestBudget));
     clientsById.put(clientId, client);
     return client;
   }

@@ -1,5 +1,7 @@
 package io.revmirror.server.service;
 
+import io.revmirror.protocol.read.ScanRequest;
+import java.util.concurrent.Executor;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.protocol.ErrorCode;
@@ -22,6 +24,8 @@ import java.util.function.Consumer;
  * <p>A view id keeps its revision, or its failure, until the client closes it, so an expired view
  * is never reopened at another revision. Reads wait while the connection is unwritable, which
  * bounds the replies in memory. The engine bounds the old row versions that views retain.
+ *
+ * <p>Long scans run on a worker, one at a time, because the loop also carries commits and streams.
  */
 final class ConnectionViews {
   private static final int MAX_VIEW_COUNT = 8192;
@@ -34,9 +38,13 @@ final class ConnectionViews {
   private final ViewReader reader;
   private final Map<Long, CompletableFuture<EngineView>> viewsById = new LinkedHashMap<>();
   private final Deque<PendingRead> readyReads = new ArrayDeque<>();
+private final Deque<PendingRead> longScans = new ArrayDeque<>();
+private final Executor scanExecutor;
+private boolean isScanning;
   private boolean isClosed;
 
-  ConnectionViews(StoreService store, Connection connection) {
+  ConnectionViews(StoreService store, Connection connection, long clientId) {
+this.scanExecutor = store.getReadExecutor(clientId);
     this.store = store;
     this.connection = connection;
     reader = new ViewReader(connection.getIdentity());
@@ -66,6 +74,11 @@ final class ConnectionViews {
       PendingRead read = readyReads.removeFirst();
       read.receiver().accept(executeRead(read));
     }
+    if (!isScanning && !longScans.isEmpty() && (isClosed || connection.isWritable())) {
+      isScanning = true;
+      PendingRead scan = longScans.removeFirst();
+      scanExecutor.execute(() -> answerLongScan(scan));
+    }
   }
 
   void closeView(long viewId) {
@@ -82,15 +95,39 @@ final class ConnectionViews {
   }
 
   private void enqueueRead(PendingRead read) {
-    readyReads.addLast(read);
+    (isLongScan(read) ? longScans : readyReads).addLast(read);
     answerReadyRequests();
+  }
+
+  private static boolean isLongScan(PendingRead read) {
+    try {
+      return read.request() instanceof ScanRequest scan
+          && ViewReader.isLongScan(read.view().join(), scan);
+    } catch (RuntimeException _) {
+      return false; // The read itself reports the failure.
+    }
+  }
+
+  /** Runs on a worker. */
+  private void answerLongScan(PendingRead scan) {
+    scan.receiver().accept(readView(scan));
+    connection
+        .getEventLoop()
+        .execute(
+            () -> {
+              isScanning = false;
+              answerReadyRequests();
+            });
   }
 
   private Message executeRead(PendingRead read) {
     long viewId = read.request().viewId();
-    if (!viewsById.containsKey(viewId)) {
-      return new Failure(ErrorCode.CLOSED, "view " + viewId + " is closed");
-    }
+    return viewsById.containsKey(viewId)
+        ? readView(read)
+        : new Failure(ErrorCode.CLOSED, "view " + viewId + " is closed");
+  }
+
+  private Message readView(PendingRead read) {
     try {
       return reader.executeRead(read.view().join(), read.request());
     } catch (RuntimeException e) {

@@ -1,5 +1,6 @@
 package io.revmirror.server.service;
 
+import io.revmirror.server.scheduler.MemoryBudget;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.runtime.Connection;
@@ -8,26 +9,27 @@ import java.util.function.Consumer;
 
 /**
  * Bounds the memory of unanswered requests. Above its own limit a connection is not read, which
- * slows only that client. Above the limit of the whole node, large commits are refused.
+ * slows only that client. The client library stays below that limit. Above its share of the node's
+ * budget, its large commits are refused.
  */
 final class InFlightRequests {
   private static final long REQUEST_OVERHEAD_BYTES = 1 << 10;
   private static final long SMALL_CONNECTION_BYTES = 64 << 10;
-  private static final long MAX_CONNECTION_BYTES = 8 << 20;
-  private static final long MAX_NODE_BYTES = 256 << 20;
+  private static final long MAX_CONNECTION_BYTES = 64 << 20;
 
   private final Connection connection;
-  private final AtomicLong nodeBytes;
-  private final AtomicLong connectionBytes = new AtomicLong();
+  private final long clientId;
+  private final MemoryBudget nodeBudget;
 
-  InFlightRequests(Connection connection, AtomicLong nodeBytes) {
+  InFlightRequests(Connection connection, long clientId, MemoryBudget nodeBudget) {
     this.connection = connection;
-    this.nodeBytes = nodeBytes;
+    this.clientId = clientId;
+    this.nodeBudget = nodeBudget;
   }
 
   boolean canAdmit(long requestBytes) {
-    return connectionBytes.get() + requestBytes <= SMALL_CONNECTION_BYTES
-        || nodeBytes.get() <= MAX_NODE_BYTES;
+    return nodeBudget.isWithinShare(clientId)
+        || nodeBudget.getClientBytes(clientId) + requestBytes <= SMALL_CONNECTION_BYTES;
   }
 
   /**
@@ -42,13 +44,11 @@ final class InFlightRequests {
   /** With {@code allowsDelayedReply}, a {@link Committed} reply may wait for a later flush. */
   Consumer<Message> beginRequest(long requestId, long requestBytes, boolean allowsDelayedReply) {
     long chargedBytes = requestBytes + REQUEST_OVERHEAD_BYTES;
-    nodeBytes.addAndGet(chargedBytes);
-    if (connectionBytes.addAndGet(chargedBytes) > MAX_CONNECTION_BYTES) {
+    if (nodeBudget.addBytes(clientId, chargedBytes) > MAX_CONNECTION_BYTES) {
       updateReadEnabled();
     }
     return reply -> {
-      nodeBytes.addAndGet(-chargedBytes);
-      long remainingBytes = connectionBytes.addAndGet(-chargedBytes);
+      long remainingBytes = nodeBudget.addBytes(clientId, -chargedBytes);
       if (remainingBytes <= MAX_CONNECTION_BYTES
           && remainingBytes + chargedBytes > MAX_CONNECTION_BYTES) {
         connection.getEventLoop().execute(this::updateReadEnabled);
@@ -62,6 +62,6 @@ final class InFlightRequests {
   }
 
   private void updateReadEnabled() {
-    connection.setReadEnabled(connectionBytes.get() <= MAX_CONNECTION_BYTES);
+    connection.setReadEnabled(nodeBudget.getClientBytes(clientId) <= MAX_CONNECTION_BYTES);
   }
 }

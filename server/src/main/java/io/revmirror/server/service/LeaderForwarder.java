@@ -1,5 +1,6 @@
 package io.revmirror.server.service;
 
+import io.revmirror.server.scheduler.MemoryBudget;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -42,14 +43,18 @@ final class LeaderForwarder {
   private static final long CLOCK_DRIFT_NANOS = LEASE_NANOS / 10;
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
   private static final long CALL_OVERHEAD_BYTES = 1 << 10;
-  private static final long MAX_IN_FLIGHT_BYTES = 64 << 20;
+
+/** Below the size at which the leader stops reading the connection, which all clients share. */
+private static final long MAX_IN_FLIGHT_BYTES = 48 << 20;
+
+private static final long SMALL_CLIENT_BYTES = 64 << 10;
 
   private final RaftDriver driver;
   private final NodeContext context;
   private final EventLoop loop;
   private final RpcConnectionCache connections;
-  private final AtomicLong inFlightBytes = new AtomicLong();
   private volatile Lease latestLease = new Lease(0, 0);
+  private final MemoryBudget budget = new MemoryBudget(MAX_IN_FLIGHT_BYTES);
   private volatile Function<byte[], CompletableFuture<byte[]>> handler =
       _ ->
           CompletableFuture.failedFuture(
@@ -72,11 +77,11 @@ final class LeaderForwarder {
     this.handler = handler;
   }
 
-  CompletableFuture<byte[]> callLeader(byte[] request) {
+  CompletableFuture<byte[]> callLeader(long clientId, byte[] request) {
     long chargedBytes = request.length + CALL_OVERHEAD_BYTES;
     ForwardedCall call = new ForwardedCall(new ForwardedPayload(request));
-    var _ = call.result.whenComplete((_, _) -> inFlightBytes.addAndGet(-chargedBytes));
-    if (inFlightBytes.addAndGet(chargedBytes) > MAX_IN_FLIGHT_BYTES) {
+    var _ = call.result.whenComplete((_, _) -> budget.addBytes(clientId, -chargedBytes));
+    if (budget.addBytes(clientId, chargedBytes) > SMALL_CLIENT_BYTES && !budget.isWithinShare(clientId)) {
       call.failCall(
           ErrorCode.OVERLOADED,
           "node " + context.getNodeId() + " has too many forwarded bytes in flight");

@@ -1,5 +1,6 @@
 package io.revmirror.server.service;
 
+import io.revmirror.server.scheduler.FairExecutor;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.protocol.ErrorCode;
@@ -38,6 +39,7 @@ public final class StoreService {
   private final AdminService admin;
   private final ClientRegistry clients;
   private final LeaderForwarder forwarder;
+private final FairExecutor readers;
   private volatile CommitObserver commitObserver = (_, _) -> {};
 
   public StoreService(
@@ -45,7 +47,8 @@ public final class StoreService {
       AdminService admin,
       ClientRegistry clients,
       EventLoop forwardingLoop,
-      Executor preparationWorker) {
+      Executor preparationWorker, FairExecutor readers) {
+this.readers = readers;
     this.driver = driver;
     this.admin = admin;
     this.clients = clients;
@@ -127,6 +130,11 @@ public final class StoreService {
     return driver.getEngine().openView();
   }
 
+  /** Returns the executor for the long reads of one client, which runs them one at a time. */
+  public Executor getReadExecutor(long clientId) {
+    return readers.getExecutor(clientId);
+  }
+
   /** Lets {@link EngineView#getRowsAt} reach back by {@code retention}, within the memory bound. */
   public void retainRowHistory(Duration retention) {
     driver
@@ -200,8 +208,8 @@ public final class StoreService {
    * {@code NO_QUORUM} if no leader took the request, and with {@code OUTCOME_UNKNOWN} if the reply
    * was lost.
    */
-  public CompletableFuture<byte[]> callLeader(byte[] request) {
-    return forwarder.callLeader(request);
+  public CompletableFuture<byte[]> callLeader(long clientId, byte[] request) {
+    return forwarder.callLeader(clientId, request);
   }
 
   /** Sets who measures commits, and where the status gets the resulting latency. */

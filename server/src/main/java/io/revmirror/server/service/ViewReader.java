@@ -28,6 +28,7 @@ import java.util.function.Supplier;
 final class ViewReader {
   private static final int MAX_PAGE_BYTES = 1 << 20;
   private static final int MAX_PAGE_ROW_COUNT = 4096;
+private static final int MAX_SHORT_SCAN_ROW_COUNT = 128;
   private static final byte[] NO_INDEX_KEY = {};
 
   private final Identity identity;
@@ -45,6 +46,11 @@ final class ViewReader {
     };
   }
 
+  static boolean isLongScan(EngineView view, ScanRequest scan) {
+    return scan.limit() > MAX_SHORT_SCAN_ROW_COUNT
+        && countRange(view, scan.space(), scan.range()) > MAX_SHORT_SCAN_ROW_COUNT;
+  }
+
   Message executeRead(EngineView view, ViewRequest request) {
     return switch (request) {
       case GetRequest get ->
@@ -54,7 +60,7 @@ final class ViewReader {
       case ScanRequest scan ->
           readRange(view, scan.space(), scan.range(), () -> scanPage(view, scan));
       case CountRequest count ->
-          readRange(view, count.space(), count.range(), () -> countRange(view, count));
+          readRange(view, count.space(), count.range(), () -> new CountReply(view.getRevision(), countRange(view, count.space(), count.range())));
       case CatalogRequest _ ->
           new CatalogReply(view.getRevision(), getReadableCatalog(view.getCatalog()));
     };
@@ -97,12 +103,8 @@ final class ViewReader {
     return range.from().length + (end == null ? 0L : end.length);
   }
 
-  private static CountReply countRange(EngineView view, CountRequest request) {
-    return new CountReply(
-        view.getRevision(),
-        request.space() == Keys.ROW_SPACE
-            ? view.countRows(request.range())
-            : view.countIndex(request.space(), request.range()));
+  private static long countRange(EngineView view, int space, KeyRange range) {
+    return space == Keys.ROW_SPACE ? view.countRows(range) : view.countIndex(space, range);
   }
 
   /** Visits one row more than the page holds, to learn whether the range continues. */

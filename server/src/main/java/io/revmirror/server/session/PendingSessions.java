@@ -1,5 +1,6 @@
 package io.revmirror.server.session;
 
+import static java.util.Objects.requireNonNull;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.runtime.Environment;
@@ -70,19 +71,22 @@ public final class PendingSessions {
     }
   }
 
-  /** Retains the request's unresolved outcomes, then raises the session's watermark. */
-  public void acknowledge(Session session, CommitRequest request) {
+  /** Retains the request's unresolved outcomes, raises the watermark and returns the session. */
+  public Session acknowledge(Session session, CommitRequest request) {
     for (long sequence : request.unresolvedSequences()) {
       // At or below the watermark the outcome is already discarded, and a fence could be false.
       if (sequence > session.getWatermark() && !session.isRetained(sequence)) {
         recordChange(SessionChange.Type.RETAIN, new TransactionId(session.getId(), sequence));
+session = requireNonNull(table.findSession(session.getId()));
       }
     }
     long advance = request.acknowledgedSequence() - session.getWatermark();
     if (advance >= WATERMARK_STEP || (advance > 0 && session.isFull())) {
       TransactionId watermark = new TransactionId(session.getId(), request.acknowledgedSequence());
       recordChange(SessionChange.Type.ACKNOWLEDGE, watermark);
-    }
+return requireNonNull(table.findSession(session.getId()));
+}
+return session;
   }
 
   /** Adds the commit to the open batch and records its outcome. */

@@ -1,5 +1,6 @@
 package io.revmirror.server.snapshot;
 
+import java.util.function.Supplier;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -44,7 +45,7 @@ public final class CheckpointWriter {
 
   private record Request(
       EngineView view,
-      CheckpointAttachment attachment,
+      Supplier<CheckpointAttachment> attachment,
       long chunkIntervalNanos,
       CompletableFuture<Void> result) {}
 
@@ -78,7 +79,7 @@ public final class CheckpointWriter {
 
   /** Writes and closes {@code view}. The future completes once it, or a later one, is durable. */
   public CompletableFuture<Void> writeCheckpoint(
-      EngineView view, SnapshotMetadata metadata, byte[] stateAttachment) {
+      EngineView view, SnapshotMetadata metadata, Supplier<byte[]> stateAttachment) {
     Request replaced = waitingRequest;
     if (replaced != null) {
       replaced.view().close();
@@ -88,7 +89,7 @@ public final class CheckpointWriter {
     waitingRequest =
         new Request(
             view,
-            new CheckpointAttachment(metadata, stateAttachment),
+            () -> new CheckpointAttachment(metadata, stateAttachment.get()),
             computeChunkIntervalNanos(view),
             result);
     lastRequestNanos = nanoClock.getAsLong();
@@ -143,7 +144,7 @@ public final class CheckpointWriter {
       throws IOException {
     int chunkBytes = file.writer().appendNextChunk(source);
     if (chunkBytes == 0) {
-      file.commit(source.finish(store.getClusterId(), request.attachment().encode()));
+      file.commit(source.finish(store.getClusterId(), request.attachment().get().encode()));
       file.close();
       return 0;
     }

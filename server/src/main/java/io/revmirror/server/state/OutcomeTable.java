@@ -19,6 +19,11 @@ final class OutcomeTable {
   private long[] fields = {};
   private int size;
 
+  void copyFrom(OutcomeTable source) {
+    fields = source.fields.clone();
+    size = source.size;
+  }
+
   int getSize() {
     return size;
   }

@@ -1,5 +1,6 @@
 package io.revmirror.server.state;
 
+import java.util.function.Supplier;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
@@ -33,7 +34,7 @@ public final class ReplicatedState {
   /**
    * Continues from a checkpoint.
    *
-   * @param attachment the checkpoint's {@link #encodeAttachment()}, or an empty array for a new or
+   * @param attachment the checkpoint's {@link #captureAttachment()}, or an empty array for a new or
    *     restored cluster
    */
   public ReplicatedState(Engine engine, byte[] attachment, long conflictWindowBytes) {
@@ -69,9 +70,11 @@ public final class ReplicatedState {
     return metadata.mark();
   }
 
-  /** Returns the state that a checkpoint must hold besides the engine's. */
-  public byte[] encodeAttachment() {
-    return new ByteWriter().writeVarLong(compactRevision).writeRaw(sessions.encode()).toByteArray();
+  /** Captures the state that a checkpoint holds besides the engine's. Any thread may encode it. */
+  public Supplier<byte[]> captureAttachment() {
+    long capturedRevision = compactRevision;
+    SessionTable copy = sessions.createCopy();
+    return () -> new ByteWriter().writeVarLong(capturedRevision).writeRaw(copy.encode()).toByteArray();
   }
 
   /** Returns the revision below which the etcd API refuses to read history, or 0. Thread-safe. */
@@ -91,7 +94,7 @@ public final class ReplicatedState {
   }
 
   public SessionTable copySessions() {
-    return new SessionTable(sessions.encode());
+    return sessions.createCopy();
   }
 
   public long getBytesSinceCheckpoint() {

@@ -52,6 +52,9 @@ public final class Session {
   private long lastNoOpSequence;
   private long lastActiveMillis;
 
+/** The token of the only table that may modify this session. */
+private @Nullable Object owner;
+
   Session(long id, long scopeId, long openRevision) {
     this.id = id;
     this.scopeId = scopeId;
@@ -83,6 +86,22 @@ public final class Session {
     writer.writeVarLong(watermark).writeVarLong(lastNoOpSequence).writeVarLong(lastActiveMillis);
     writer.writeList(outcomes.listOutcomes(), Outcome::writeTo);
     writer.writeList(retainedOutcomes.values(), Outcome::writeTo);
+  }
+
+  /** Returns this session if {@code tableToken} owns it, and otherwise a copy that it owns. */
+  Session toWritable(Object tableToken) {
+    if (tableToken.equals(owner)) {
+      return this;
+    }
+    Session copy = new Session(id, scopeId, openRevision);
+    copy.owner = tableToken;
+    copy.outcomes.copyFrom(outcomes);
+    copy.retainedOutcomes.putAll(retainedOutcomes);
+    copy.lastCommitRevision = lastCommitRevision;
+    copy.watermark = watermark;
+    copy.lastNoOpSequence = lastNoOpSequence;
+    copy.lastActiveMillis = lastActiveMillis;
+    return copy;
   }
 
   public long getId() {

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The open client sessions, from least to most recently active, and the cluster clock. It changes
  * only as the log dictates, so its encoding is the same on every node.
+ *
+ * <p>Copies share their sessions until one is modified (copy-on-write). A change therefore
+ * invalidates an earlier result of {@link #findSession}.
  */
 public final class SessionTable {
   /** How long an idle session or a retained outcome is kept, on the cluster clock. */
@@ -20,6 +23,7 @@ public final class SessionTable {
   private static final int FORMAT_VERSION_WITHOUT_SCOPES = 1;
 
   private final LinkedHashMap<Long, Session> sessions = new LinkedHashMap<>();
+private Object ownerToken = new Object();
   private long clockMillis;
 
   /** Decodes the result of {@link #encode()}. An empty array gives an empty table. */
@@ -39,6 +43,15 @@ public final class SessionTable {
       sessions.put(session.getId(), session);
     }
     reader.requireEnd();
+  }
+
+  /** Returns an independent table, which another thread may read. */
+  SessionTable createCopy() {
+    ownerToken = new Object();
+    SessionTable copy = new SessionTable(new byte[0]);
+    copy.sessions.putAll(sessions);
+    copy.clockMillis = clockMillis;
+    return copy;
   }
 
   byte[] encode() {
@@ -96,6 +109,7 @@ public final class SessionTable {
     if (session == null) {
       throw new IllegalStateException("session " + Long.toHexString(sessionId) + " is not open");
     }
+session = session.toWritable(ownerToken);
     sessions.putLast(sessionId, session);
     session.setLastActiveMillis(clockMillis);
     return session;

@@ -1,5 +1,6 @@
 package io.revmirror.server.storage;
 
+import java.util.function.Supplier;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.engine.EngineView;
@@ -215,7 +216,7 @@ public final class NodeStorage {
    * @param compactHistory whether to drop the history that the checkpoint covers
    */
   public CompletableFuture<Void> writeCheckpoint(
-      EngineView view, SnapshotMetadata metadata, byte[] stateAttachment, boolean compactHistory) {
+      EngineView view, SnapshotMetadata metadata, Supplier<byte[]> stateAttachment, boolean compactHistory) {
     CompactionPoint point = new CompactionPoint(metadata.position().index(), view.getRevision());
     return checkpointWriter
         .writeCheckpoint(view, metadata, stateAttachment)

@@ -126,7 +126,7 @@ final class TestLeader implements History, AutoCloseable {
 
   /** Continues as a node that has restarted from a checkpoint of the committed state. */
   void restartFromCheckpoint() {
-    state = new ReplicatedState(engine, state.encodeAttachment(), config.conflictWindowBytes());
+    state = new ReplicatedState(engine, state.captureAttachment().get(), config.conflictWindowBytes());
     state.rebuildConflictWindow(this, runtime);
     changeLeader(0);
   }

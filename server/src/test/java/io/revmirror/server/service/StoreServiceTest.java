@@ -64,7 +64,7 @@ class StoreServiceTest {
   @Test
   void followerReadsEachForwardedWriteAndItsHistory() {
     for (byte value = 1; value <= 100; value++) {
-      assertThat(follower.callLeader(new byte[] {value}).join()).containsExactly(value);
+      assertThat(follower.callLeader(-1, new byte[] {value}).join()).containsExactly(value);
       try (EngineView view = follower.openLinearizableView().join()) {
         assertThat(view.getRow(KEY).value()).containsExactly(value);
         assertThat(view.getRowsAt(2).getRow(KEY).value()).containsExactly(1);
@@ -74,7 +74,7 @@ class StoreServiceTest {
 
   @Test
   void compactRevisionSurvivesACheckpointAndARestart() throws IOException {
-    follower.callLeader(new byte[1]).join();
+    follower.callLeader(-1, new byte[1]).join();
     cluster.getNode(leaderId).getService().join().raiseCompactRevision(2).join();
     try (AdminClient admin = AdminClient.create(cluster.getEndpoints(), null)) {
       admin.compact(TIMEOUT).join();
@@ -104,7 +104,7 @@ class StoreServiceTest {
   @Test
   void forwardedRejectionKeepsItsCode() {
     assertFails(
-        follower.callLeader(new byte[Limits.MAX_VALUE_BYTES + 1]), ErrorCode.VALUE_TOO_LARGE);
+        follower.callLeader(-1, new byte[Limits.MAX_VALUE_BYTES + 1]), ErrorCode.VALUE_TOO_LARGE);
   }
 
   @Test
@@ -119,7 +119,7 @@ class StoreServiceTest {
               receivedRequest.complete(request);
               return new CompletableFuture<>();
             });
-    CompletableFuture<byte[]> call = follower.callLeader(new byte[1]);
+    CompletableFuture<byte[]> call = follower.callLeader(-1, new byte[1]);
     assertThat(receivedRequest).succeedsWithin(TIMEOUT);
     cluster.stopNode(leaderId);
 
@@ -136,7 +136,7 @@ class StoreServiceTest {
         .filter(nodeId -> nodeId != follower.getNodeId())
         .forEach(cluster::stopNode);
     await().atMost(TIMEOUT).until(() -> follower.getTopology().leaderId() == 0);
-    List.of(follower.callLeader(new byte[1]), follower.openLinearizableView())
+    List.of(follower.callLeader(-1, new byte[1]), follower.openLinearizableView())
         .forEach(operation -> assertFails(operation, ErrorCode.NO_QUORUM));
     await()
         .atMost(TIMEOUT)

@@ -44,7 +44,7 @@ final class ProtocolAdapter {
                     write -> write instanceof ItemWrite.Put || write instanceof ItemWrite.Delete)
                 .toList()));
     Futures.addCallback(
-        service.callLeader(encodeNumber(attemptIndex)),
+        service.callLeader(CLIENT_ID, encodeNumber(attemptIndex)),
         (reply, failure) -> {
           if (failure == null) {
             history.acknowledgements.add(new Outcome(markerKey, decodeNumber(reply), "procedure"));

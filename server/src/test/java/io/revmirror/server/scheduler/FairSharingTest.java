@@ -1,0 +1,56 @@
+package io.revmirror.server.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayDeque;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import java.util.Arrays;
+class FairSharingTest {
+  private final Queue<Runnable> workerTasks = new ArrayDeque<>();
+  private long nowNanos;
+
+  @Test
+  void clientsGetEqualTimeWhateverTheirTasksCost() {
+    FairExecutor executor = new FairExecutor(workerTasks::add, 1, () -> nowNanos);
+    long[] taskMillis = {1, 7, 50};
+    long[] usedMillis = new long[taskMillis.length];
+    for (int index = 0; index < 6000; index++) {
+      int clientId = index % taskMillis.length;
+      executor
+          .getExecutor(clientId)
+          .execute(
+              () -> {
+                usedMillis[clientId] += taskMillis[clientId];
+                nowNanos += MILLISECONDS.toNanos(taskMillis[clientId]);
+              });
+    }
+    while (nowNanos < SECONDS.toNanos(3)) {
+      workerTasks.remove().run();
+    }
+    assertThat(Arrays.stream(usedMillis)).allMatch(millis -> millis >= 950 && millis <= 1060);
+  }
+
+  @Test
+  void oneClientOccupiesOneThread() {
+    FairExecutor executor = new FairExecutor(workerTasks::add, 3, () -> nowNanos);
+    for (int clientId : new int[] {1, 1, 1, 2}) {
+      executor.getExecutor(clientId).execute(() -> {});
+    }
+    assertThat(workerTasks).hasSize(2);
+  }
+
+  @Test
+  void eachClientMayHoldAsMuchMemoryAsRemainsFree() {
+    MemoryBudget budget = new MemoryBudget(1023);
+    for (int clientId = 1; clientId <= 5; clientId++) {
+      while (budget.isWithinShare(clientId)) {
+        budget.addBytes(clientId, 1);
+      }
+      assertThat(budget.getClientBytes(clientId)).isEqualTo(1024 >> clientId);
+    }
+    assertThat(budget.addBytes(1, -512)).isZero();
+    assertThat(budget.isWithinShare(2)).isTrue();
+  }
+}
