@@ -19,14 +19,14 @@ import java.util.stream.Stream;
  * Generates requests on few keys, invalid ones included. It avoids the differences that
  * docs/etcd-api.md lists, each marked below.
  */
-final class RandomRequests {
+public final class RandomRequests {
   /** At most 12, up to which etcd's sort keeps equal rows in key order. */
   private static final List<String> KEYS =
       List.of("\0", "a", "a\0", "a/1", "a/2", "ab", "b", "b/1", "c", "é");
 
   private final Random random;
 
-  RandomRequests(Random random) {
+  public RandomRequests(Random random) {
     this.random = random;
   }
 
@@ -78,7 +78,7 @@ final class RandomRequests {
         .build();
   }
 
-  TxnRequest createTransaction(long currentRevision, int maxDepth) {
+  public TxnRequest createTransaction(long currentRevision, int maxDepth) {
     TxnRequest.Builder transaction = TxnRequest.newBuilder();
     Stream.generate(() -> createComparison(currentRevision))
         .limit(random.nextInt(3))

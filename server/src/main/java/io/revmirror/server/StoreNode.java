@@ -1,6 +1,5 @@
 package io.revmirror.server;
 
-import io.revmirror.server.scheduler.FairExecutor;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.engine.disk.Disk;
@@ -20,6 +19,7 @@ import io.revmirror.server.consensus.NodeContext;
 import io.revmirror.server.consensus.RaftDriver;
 import io.revmirror.server.consensus.StorageEvents;
 import io.revmirror.server.disk.NodeIdentity;
+import io.revmirror.server.scheduler.FairExecutor;
 import io.revmirror.server.service.ClientRegistry;
 import io.revmirror.server.service.ConnectionAcceptor;
 import io.revmirror.server.service.StoreService;
@@ -45,15 +45,14 @@ import org.slf4j.LoggerFactory;
  */
 public final class StoreNode implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreNode.class);
-private static final int READ_THREAD_COUNT = 3;
+  private static final int READ_THREAD_COUNT = 3;
 
   private final NodeConfig config;
   private final Environment environment;
   private final CoreLoop coreLoop;
   private final List<EventLoop> clientLoops;
   private final WorkerPool adminWorker;
-  private final WorkerPool preparationWorker;
-private final WorkerPool readWorkers;
+  private final WorkerPool readWorkers;
   private final ConnectionAcceptor acceptor;
   private final CompletableFuture<StoreService> serviceFuture = new CompletableFuture<>();
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
@@ -71,8 +70,7 @@ private final WorkerPool readWorkers;
             .mapToObj(index -> environment.createEventLoop(threadPrefix + "-client-" + index))
             .toList();
     adminWorker = environment.createWorkerPool(threadPrefix + "-admin", 1);
-    preparationWorker = environment.createWorkerPool(threadPrefix + "-prepare", 1);
-readWorkers = environment.createWorkerPool(threadPrefix + "-read", READ_THREAD_COUNT);
+    readWorkers = environment.createWorkerPool(threadPrefix + "-read", READ_THREAD_COUNT);
     acceptor = new ConnectionAcceptor(config.nodeId());
   }
 
@@ -241,7 +239,12 @@ readWorkers = environment.createWorkerPool(threadPrefix + "-read", READ_THREAD_C
     driver = startedDriver;
     AdminService admin = new AdminService(startedDriver, adminWorker, clients::getMirrorStatuses);
     StoreService service =
-        new StoreService(startedDriver, admin, clients, clientLoops.getFirst(), preparationWorker, new FairExecutor(readWorkers, READ_THREAD_COUNT, environment::nanoTime));
+        new StoreService(
+            startedDriver,
+            admin,
+            clients,
+            clientLoops.getFirst(),
+            new FairExecutor(readWorkers, READ_THREAD_COUNT, environment::nanoTime));
     acceptor.startServing(service);
     LOGGER.info(
         "Node {} of cluster {} listens on {}", config.nodeId(), context.clusterId(), getEndpoint());
@@ -295,8 +298,7 @@ readWorkers = environment.createWorkerPool(threadPrefix + "-read", READ_THREAD_C
 
   private void completeTermination(@Nullable Throwable failure) {
     adminWorker.close();
-    preparationWorker.close();
-readWorkers.close();
+    readWorkers.close();
     coreLoop.close();
     if (failure == null) {
       termination.complete(null);

@@ -1,18 +1,17 @@
 package io.revmirror.etcd.call;
 
-import io.revmirror.server.scheduler.MemoryBudget;
-import io.grpc.Grpc;
-import java.util.Objects;
 import io.grpc.Context;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
+import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
-import java.util.concurrent.atomic.AtomicLong;
+import io.revmirror.server.scheduler.MemoryBudget;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +25,7 @@ public final class RequestBudget extends ServerStreamTracer.Factory implements S
   private static final long SMALL_REQUEST_BYTES = 16 << 10;
   private static final Context.Key<StreamUsage> USAGE_KEY = Context.key("stream-usage");
 
-private final MemoryBudget budget;
+  private final MemoryBudget budget;
 
   public RequestBudget(long maxBytes) {
     budget = new MemoryBudget(maxBytes);
@@ -54,7 +53,7 @@ private final MemoryBudget budget;
 
   private final class StreamUsage extends ServerStreamTracer {
     private @Nullable RefusableCall<?, ?> call;
-private long clientId;
+    private long clientId;
     private long streamBytes;
     private boolean isClosed;
 
@@ -77,9 +76,7 @@ private long clientId;
       }
       streamBytes += byteCount;
       budget.addBytes(clientId, byteCount);
-if (!budget.isWithinShare(clientId)
-          && streamBytes > SMALL_REQUEST_BYTES
-          && call != null) {
+      if (!budget.isWithinShare(clientId) && streamBytes > SMALL_REQUEST_BYTES && call != null) {
         call.refuseCall();
       }
     }

@@ -6,6 +6,7 @@ import com.google.protobuf.MessageLite;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.netty.handler.codec.http2.Http2Error;
+import io.revmirror.server.scheduler.MemoryBudget;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -23,19 +24,22 @@ public final class UnaryResponder {
 
   private static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
-  private record UnsentResponse(int byteCount, long sendNanos) {}
+  private record UnsentResponse(long clientId, int byteCount, long sendNanos) {}
 
   private final LongSupplier nanoClock;
   private final SequencedMap<Http2Call, UnsentResponse> unsentResponses = new LinkedHashMap<>();
-  private long unsentBytes;
+  private final MemoryBudget budget = new MemoryBudget(MAX_UNSENT_BYTES);
 
   public UnaryResponder(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
   }
 
-  /** Throws if too many responses are unsent. Call it before producing one that may be large. */
-  public synchronized void requireCapacity() {
-    while (unsentBytes >= MAX_UNSENT_BYTES) {
+  /**
+   * Throws if the client has too many unsent responses. Call it before producing one that may be
+   * large.
+   */
+  public synchronized void requireCapacity(long clientId) {
+    while (!budget.isWithinShare(clientId)) {
       Map.Entry<Http2Call, UnsentResponse> oldest = unsentResponses.firstEntry();
       EtcdErrors.requireCondition(
           nanoClock.getAsLong() - oldest.getValue().sendNanos() >= STALL_TIMEOUT_NANOS,
@@ -49,6 +53,7 @@ public final class UnaryResponder {
   public <T extends MessageLite> void sendResponse(
       StreamObserver<T> observer, Supplier<CompletableFuture<T>> operation) {
     ServerCallStreamObserver<T> call = (ServerCallStreamObserver<T>) observer;
+    long clientId = Caller.getCurrent().clientId();
     Http2Call transport = Http2Call.getCurrent();
     CompletableFuture<@Nullable Void> callEnd = new CompletableFuture<>();
     call.setOnCloseHandler(() -> callEnd.complete(null));
@@ -62,22 +67,22 @@ public final class UnaryResponder {
                     call.onError(EtcdErrors.fromException(exception).asRuntimeException());
                     return;
                   }
-                  addResponse(transport, response.getSerializedSize());
+                  addResponse(transport, clientId, response.getSerializedSize());
                   var _ = callEnd.thenRun(() -> removeResponse(transport));
                   call.onNext(response);
                   call.onCompleted();
                 });
   }
 
-  private synchronized void addResponse(Http2Call call, int byteCount) {
-    unsentResponses.put(call, new UnsentResponse(byteCount, nanoClock.getAsLong()));
-    unsentBytes += byteCount;
+  private synchronized void addResponse(Http2Call call, long clientId, int byteCount) {
+    unsentResponses.put(call, new UnsentResponse(clientId, byteCount, nanoClock.getAsLong()));
+    budget.addBytes(clientId, byteCount);
   }
 
   private synchronized void removeResponse(Http2Call call) {
     UnsentResponse response = unsentResponses.remove(call);
     if (response != null) {
-      unsentBytes -= response.byteCount();
+      budget.addBytes(response.clientId(), -response.byteCount());
     }
   }
 }

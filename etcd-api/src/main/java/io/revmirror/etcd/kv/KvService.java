@@ -1,5 +1,7 @@
 package io.revmirror.etcd.kv;
 
+import io.grpc.Context;
+import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.revmirror.engine.EngineView;
 import io.revmirror.etcd.api.CompactionRequest;
@@ -23,16 +25,19 @@ import io.revmirror.etcd.call.UnaryResponder;
 import io.revmirror.protocol.security.Role;
 import io.revmirror.server.service.StoreService;
 import io.revmirror.server.validation.CommitDraft;
+import io.revmirror.server.validation.CostLimitException;
+import io.revmirror.server.validation.CostMeter;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /**
  * Validates and authorizes each request, then runs it on this node or, if it writes, on the leader.
  */
 public final class KvService extends KVGrpc.KVImplBase {
   private static final Duration ROW_HISTORY_RETENTION = Duration.ofMinutes(1);
-  private static final int SMALL_RESPONSE_BYTES = 16 << 10;
+  static final int SMALL_RESPONSE_BYTES = 16 << 10;
 
   private final StoreService store;
   private final MonotonicRevision revisions;
@@ -125,15 +130,33 @@ public final class KvService extends KVGrpc.KVImplBase {
     Caller caller = Caller.getCurrent();
     return switch (TxnValidator.validateRequest(request, caller.identity())) {
       case WRITE -> {
-        responder.requireCapacity();
+        responder.requireCapacity(caller.clientId());
         yield submitWrite(
             LeaderRequest.newBuilder().setClientId(caller.clientId()).setTxn(request).build());
       }
-      case LINEARIZABLE_READ ->
-          store.openLinearizableView().thenApplyAsync(view -> executeRead(request, view), readers);
-      case LOCAL_READ ->
-          revisions.openLocalView().thenApplyAsync(view -> executeRead(request, view), readers);
+      case LINEARIZABLE_READ -> runRead(caller, request, store.openLinearizableView());
+      case LOCAL_READ -> runRead(caller, request, revisions.openLocalView());
     };
+  }
+
+  /** A read that proves expensive starts again in its client's turn, on a view at least as new. */
+  private CompletableFuture<TxnResponse> runRead(
+      Caller caller, TxnRequest request, CompletableFuture<EngineView> firstView) {
+    Context context = Context.current();
+    Supplier<TxnResponse> expensiveRead =
+        () -> {
+          EtcdErrors.requireCondition(!context.isCancelled(), Status.CANCELLED);
+          return executeRead(caller, request, store.openLocalView(), Long.MAX_VALUE);
+        };
+    return firstView
+        .thenApplyAsync(
+            view -> executeRead(caller, request, view, CostMeter.MAX_INLINE_NANOS), readers)
+        .exceptionallyCompose(
+            error ->
+                error.getCause() instanceof CostLimitException
+                    ? CompletableFuture.supplyAsync(
+                        expensiveRead, store.getReadExecutor(caller.clientId()))
+                    : CompletableFuture.failedFuture(error));
   }
 
   private CompletableFuture<TxnResponse> submitWrite(LeaderRequest request) {
@@ -148,20 +171,22 @@ public final class KvService extends KVGrpc.KVImplBase {
 
   private TxnResponse.Builder executeWrite(TxnRequest request, CommitDraft draft) {
     try (EngineView view = store.openLocalView()) {
-      return new TxnExecutor(view, draft, store.getCompactRevision(), pageCounts)
+      return new TxnExecutor(view, draft, store.getCompactRevision(), pageCounts, draft.getMeter())
           .executeTransaction(request);
     }
   }
 
-  private TxnResponse executeRead(TxnRequest request, EngineView view) {
+  private TxnResponse executeRead(
+      Caller caller, TxnRequest request, EngineView view, long maxCostNanos) {
     try (view) {
       TxnResponse response =
-          new TxnExecutor(view, null, store.getCompactRevision(), pageCounts)
+          new TxnExecutor(
+                  view, null, store.getCompactRevision(), pageCounts, new CostMeter(maxCostNanos))
               .executeTransaction(request)
               .setHeader(EtcdMessages.createHeader(store, view.getRevision()))
               .build();
       if (response.getSerializedSize() > SMALL_RESPONSE_BYTES) {
-        responder.requireCapacity();
+        responder.requireCapacity(caller.clientId());
       }
       return response;
     }

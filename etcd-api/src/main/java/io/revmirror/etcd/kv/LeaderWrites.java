@@ -2,14 +2,14 @@ package io.revmirror.etcd.kv;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.revmirror.etcd.api.LeaderRequest;
-import io.revmirror.etcd.api.RequestOp;
 import io.revmirror.etcd.api.ResponseHeader;
 import io.revmirror.etcd.api.TxnRequest;
 import io.revmirror.etcd.api.TxnResponse;
 import io.revmirror.etcd.call.EtcdMessages;
+import io.revmirror.server.commit.Procedure;
+import io.revmirror.server.commit.ProcedureResult;
 import io.revmirror.server.service.StoreService;
 import io.revmirror.server.validation.CommitDraft;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
@@ -31,7 +31,9 @@ final class LeaderWrites {
   }
 
   CompletableFuture<TxnResponse> submitRequest(LeaderRequest request) {
-    return store.callLeader(request.getClientId(), request.toByteArray()).thenCompose(this::completeReply);
+    return store
+        .callLeader(request.getClientId(), request.toByteArray())
+        .thenCompose(this::completeReply);
   }
 
   CompletableFuture<byte[]> executeOnLeader(byte[] requestBytes) {
@@ -48,29 +50,37 @@ final class LeaderWrites {
     }
 
     return store
-        .waitForRevision(findMaxRangeRevision(request.getTxn()))
+        .waitForRevision(TxnRevisions.findMaxReadRevision(request.getTxn()))
         .thenCompose(
             _ ->
                 store.submitProcedure(
-                    request.getClientId(),
-                    requestBytes.length,
-                    draft -> transactionExecutor.apply(request.getTxn(), draft)))
-        .thenApply(result -> encodeReply(result.value(), result.revision()));
+                    request.getClientId(), requestBytes.length, createProcedure(request.getTxn())))
+        .thenCompose(result -> encodeResult(request, result));
   }
 
-  /** Returns the highest revision that a range of {@code request} reads at, or 0. */
-  private static long findMaxRangeRevision(TxnRequest request) {
-    long maxRevision = 0;
-    for (List<RequestOp> branch : List.of(request.getSuccessList(), request.getFailureList())) {
-      for (RequestOp operation : branch) {
-        long revision =
-            operation.hasRequestTxn()
-                ? findMaxRangeRevision(operation.getRequestTxn())
-                : operation.getRequestRange().getRevision();
-        maxRevision = Math.max(maxRevision, revision);
+  private Procedure<TxnResponse> createProcedure(TxnRequest request) {
+    return new Procedure<>() {
+      @Override
+      public TxnResponse execute(CommitDraft draft) {
+        TxnResponse response = transactionExecutor.apply(request, draft).build();
+        var _ = response.getSerializedSize(); // Memoized, so the core loop need not compute it.
+        return response;
       }
-    }
-    return maxRevision;
+
+      @Override
+      public boolean dependsOnRevision(long minRevision, long maxRevision) {
+        return TxnRevisions.hasFilterBetween(request, minRevision, maxRevision);
+      }
+    };
+  }
+
+  /** Runs on the core loop, which encodes only a small response. */
+  private CompletableFuture<byte[]> encodeResult(
+      LeaderRequest request, ProcedureResult<TxnResponse> result) {
+    boolean isSmall = result.value().getSerializedSize() <= KvService.SMALL_RESPONSE_BYTES;
+    return CompletableFuture.supplyAsync(
+        () -> encodeReply(TxnRevisions.rebaseResponse(request.getTxn(), result), result.revision()),
+        isSmall ? Runnable::run : store.getReadExecutor(request.getClientId()));
   }
 
   private static byte[] encodeReply(TxnResponse.Builder response, long revision) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.RowReader;
+import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.etcd.api.DeleteRangeRequest;
 import io.revmirror.etcd.api.DeleteRangeResponse;
@@ -21,6 +22,8 @@ import io.revmirror.etcd.call.EtcdMessages;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.server.validation.CommitDraft;
 import io.revmirror.server.validation.CommitException;
+import io.revmirror.server.validation.CostMeter;
+import io.revmirror.server.validation.MeteredRows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -34,16 +37,17 @@ import org.jspecify.annotations.Nullable;
 final class TxnExecutor {
   private static final long MAX_READ_RESPONSE_BYTES = 64 << 20;
 
-  /** The leader builds this response on its core loop, and it must fit in one frame. */
+  /** The leader returns this response in one frame. */
   private static final long MAX_WRITE_RESPONSE_BYTES = 16 << 20;
 
-  /** Counting rows at an old revision is a scan, which the core loop must not spend long on. */
+  /** Counting rows at an old revision is a scan, which other expensive writes wait for. */
   private static final long MAX_HISTORICAL_ROWS_IN_WRITE = 1000;
 
   private final EngineView view;
   private final PageCounts pageCounts;
   private final @Nullable CommitDraft draft;
   private final RowReader rows;
+  private final CostMeter meter;
   private final long compactRevision;
   private final ResponseBudget budget;
   private final Deque<Boolean> branchChoices = new ArrayDeque<>();
@@ -55,12 +59,17 @@ final class TxnExecutor {
    * @param draft the pending state, or null if the transaction writes nothing
    */
   TxnExecutor(
-      EngineView view, @Nullable CommitDraft draft, long compactRevision, PageCounts pageCounts) {
+      EngineView view,
+      @Nullable CommitDraft draft,
+      long compactRevision,
+      PageCounts pageCounts,
+      CostMeter meter) {
+    this.meter = meter;
     this.pageCounts = pageCounts;
     this.view = view;
     this.draft = draft;
     this.compactRevision = compactRevision;
-    rows = draft != null ? draft : view;
+    rows = draft != null ? draft : new MeteredRows(view, meter);
     budget =
         new ResponseBudget(
             draft != null ? MAX_WRITE_RESPONSE_BYTES : MAX_READ_RESPONSE_BYTES, draft == null);
@@ -140,9 +149,13 @@ final class TxnExecutor {
               + MAX_HISTORICAL_ROWS_IN_WRITE
               + " rows");
     }
+    if (revision > 0 && !request.getRangeEnd().isEmpty()) {
+      meter.markExpensive(); // The engine skips later rows without the meter seeing them.
+    }
     return new RangeReader(request, budget)
         .readRange(
-            revision > 0 ? view.getRowsAt(revision) : rows, draft == null ? pageCounts : null);
+            revision > 0 ? new MeteredRows(view.getRowsAt(revision), meter) : rows,
+            draft == null ? pageCounts : null);
   }
 
   private PutResponse.Builder putRow(PutRequest request) {
@@ -161,13 +174,16 @@ final class TxnExecutor {
   }
 
   private DeleteRangeResponse.Builder deleteRange(DeleteRangeRequest request) {
+    KeyRange range = EtcdMessages.toKeyRange(request.getKey(), request.getRangeEnd());
+    if (!request.getRangeEnd().isEmpty()) {
+      requireNonNull(draft).requireRoom(rows.countRows(range));
+    }
     List<StoredRow> deletedRows = new ArrayList<>();
-    rows.scanRows(
-        EtcdMessages.toKeyRange(request.getKey(), request.getRangeEnd()), false, deletedRows::add);
+    rows.scanRows(range, false, deletedRows::add);
     DeleteRangeResponse.Builder response =
         DeleteRangeResponse.newBuilder().setDeleted(deletedRows.size());
     for (StoredRow row : deletedRows) {
-      requireNonNull(draft).deleteRow(row.key());
+      requireNonNull(draft).deleteScannedRow(row);
       if (request.getPrevKv()) {
         response.addPrevKvs(toChargedKeyValue(row));
       }
@@ -184,7 +200,7 @@ final class TxnExecutor {
     return ResponseHeader.newBuilder().setRevision(rows.getRevision());
   }
 
-  private static List<RequestOp> getBranch(TxnRequest request, boolean succeeded) {
+  static List<RequestOp> getBranch(TxnRequest request, boolean succeeded) {
     return succeeded ? request.getSuccessList() : request.getFailureList();
   }
 }

@@ -20,7 +20,7 @@ import java.util.List;
  * Checks what needs no data: the form of a transaction, and the caller's access to both branches.
  */
 final class TxnValidator {
-  /** Comparisons and operations of all branches. The leader runs a transaction without yielding. */
+  /** Comparisons and operations of all branches. */
   private static final int MAX_OPERATION_COUNT = 4096;
 
   private static final int MAX_NESTING_DEPTH = 32;

@@ -38,7 +38,7 @@ public final class RpcConnection {
   private final Connection connection;
   private final Map<Long, PendingCall<?>> pendingCalls = new LinkedHashMap<>();
   private long lastRequestId = Connection.PUSH_REQUEST_ID;
-private long maxAnsweredRequestId;
+  private long maxAnsweredRequestId;
   private volatile @Nullable Welcome welcome;
   private volatile boolean closed;
 
@@ -253,7 +253,7 @@ private long maxAnsweredRequestId;
     @Override
     public void onMessage(Connection source, long requestId, Message message) {
       if (requestId != Connection.PUSH_REQUEST_ID) {
-maxAnsweredRequestId = Math.max(maxAnsweredRequestId, requestId);
+        maxAnsweredRequestId = Math.max(maxAnsweredRequestId, requestId);
         PendingCall<?> call = pendingCalls.remove(requestId);
         if (call != null) {
           call.completeWith(message);

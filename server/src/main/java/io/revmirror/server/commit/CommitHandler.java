@@ -17,19 +17,19 @@ import io.revmirror.server.lease.LeaseManager;
 import io.revmirror.server.lease.LockQueue;
 import io.revmirror.server.lease.LockRanges;
 import io.revmirror.server.lease.ReplyReceiver;
-import io.revmirror.server.scheduler.Operation;
-import io.revmirror.server.scheduler.RequestSizes;
+import io.revmirror.server.scheduler.WriteOperation;
 import io.revmirror.server.session.PendingSessions;
 import io.revmirror.server.state.RecentChange;
 import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.state.Session;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.CommitException;
+import io.revmirror.server.validation.CostMeter;
 import io.revmirror.server.validation.PendingState;
 import io.revmirror.server.validation.PreparedWrites;
 import io.revmirror.server.validation.ReadValidator;
 import io.revmirror.server.validation.WriteValidator;
-import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,17 +42,13 @@ import org.jspecify.annotations.Nullable;
 final class CommitHandler {
   private static final int MAX_UNRESOLVED_SEQUENCES = 1 << 16;
 
-  /** Beyond this total a write is not deferred, and the lease that it affects is wasted. */
-  private static final long MAX_DEFERRED_BYTES = 32 << 20;
-
   private final PendingState pending;
   private final PendingSessions sessions;
   private final Batcher batcher;
   private final ReadValidator readValidator;
   private final LeaseManager leases;
   private final HotEntries hotEntries;
-  private final WriteValidator writeValidator;
-  private long deferredBytes;
+  private final int maxCommitBytes;
 
   CommitHandler(
       ReplicatedState state,
@@ -68,42 +64,15 @@ final class CommitHandler {
     this.leases = leases;
     this.hotEntries = hotEntries;
     this.readValidator = new ReadValidator(state, pending);
-    this.writeValidator = new WriteValidator(pending, readValidator, config.maxCommitBytes());
+    this.maxCommitBytes = config.maxCommitBytes();
   }
 
-  void handleCommit(
-      CommitRequest request, @Nullable PreparedWrites prepared, ReplyReceiver receiver) {
-    boolean holdsLease = leases.redeemLease(request);
-    decideCommit(request, prepared, receiver, /* mayDefer= */ !holdsLease);
-  }
-
-  private void decideCommit(
+  WriteOperation createOperation(
+      long clientId,
       CommitRequest request,
       @Nullable PreparedWrites prepared,
-      ReplyReceiver receiver,
-      boolean mayDefer) {
-    Message sessionReply = checkSession(request);
-    if (sessionReply != null) {
-      replyAfterCommit(sessionReply, receiver);
-      return;
-    }
-    ChangeSet changes;
-    try {
-      RecentChange conflict = readValidator.findConflict(request);
-      if (conflict != null) {
-        handleConflict(request, prepared, conflict, receiver);
-        return;
-      }
-      changes = writeValidator.validateWrites(request.guards(), request.writes(), prepared);
-    } catch (CommitException e) {
-      sessions.fence(request.transactionId());
-      replyAfterCommit(e.toFailure(), receiver);
-      return;
-    }
-    if (!mayDefer || !tryDeferCommit(request, changes, receiver)) {
-      sessions.commit(request.transactionId(), changes);
-      replyAfterCommit(new Committed(pending.getRevision()), receiver);
-    }
+      ReplyReceiver receiver) {
+    return new CommitOperation(clientId, request, prepared, receiver);
   }
 
   private void replyAfterCommit(Message reply, ReplyReceiver receiver) {
@@ -112,28 +81,19 @@ final class CommitHandler {
 
   private void handleConflict(
       CommitRequest request,
-      @Nullable PreparedWrites prepared,
+      Supplier<ChangeSet> expectedChanges,
       RecentChange change,
       ReplyReceiver receiver) {
     ReadRange read = findChangedRead(request, change);
     if (read != null) {
       hotEntries.recordConflict(change);
       leases.scheduleRetry(
-          request,
-          LockRanges.selectRanges(request, read, () -> estimateChanges(request, prepared)),
-          change,
-          receiver);
+          request, LockRanges.selectRanges(request, read, expectedChanges), change, receiver);
     } else {
       Conflict reply =
           new Conflict(change.space(), change.position(), change.revision(), Conflict.NO_GRANT);
       batcher.awaitRevision(change.revision(), new DeferredReply(receiver, reply, false));
     }
-  }
-
-  private ChangeSet estimateChanges(CommitRequest request, @Nullable PreparedWrites prepared) {
-    return prepared != null
-        ? prepared.changes()
-        : writeValidator.validateWrites(List.of(), request.writes(), null);
   }
 
   /** Returns the range or key that {@code change} falls in, or null if an index was dropped. */
@@ -146,23 +106,6 @@ final class CommitHandler {
     return change.space() == Keys.ROW_SPACE
         ? new ReadRange(Keys.ROW_SPACE, KeyRange.ofKey(change.position()))
         : null;
-  }
-
-  /** Postpones a commit that would waste another transaction's lease. It is validated again. */
-  private boolean tryDeferCommit(CommitRequest request, ChangeSet changes, ReplyReceiver receiver) {
-    LockQueue queue = leases.findBlockingLock(changes);
-    if (queue == null || deferredBytes >= MAX_DEFERRED_BYTES) {
-      return false;
-    }
-    long requestBytes = RequestSizes.estimateBytes(request);
-    deferredBytes += requestBytes;
-    Runnable resume =
-        () -> {
-          deferredBytes -= requestBytes;
-          decideCommit(request, null, receiver, /* mayDefer= */ false);
-        };
-    queue.deferWrite(Operation.of(resume, receiver));
-    return true;
   }
 
   /** Returns the reply if the session state decides it, or null if the id may still commit. */
@@ -200,5 +143,108 @@ final class CommitHandler {
         ? new Failure(
             ErrorCode.OVERLOADED, "the session of " + id + " has too many unacknowledged outcomes")
         : null;
+  }
+
+  private final class CommitOperation implements WriteOperation {
+    private final long clientId;
+    private final CommitRequest request;
+    private final @Nullable PreparedWrites prepared;
+    private final ReplyReceiver receiver;
+    private long estimatedNanos;
+    private boolean hasRedeemedLease;
+
+    /** False for a lease holder, and for a commit that has already waited for a lock. */
+    private boolean mayDefer;
+
+    CommitOperation(
+        long clientId,
+        CommitRequest request,
+        @Nullable PreparedWrites prepared,
+        ReplyReceiver receiver) {
+      this.clientId = clientId;
+      this.request = request;
+      this.receiver = receiver;
+      this.estimatedNanos =
+          prepared != null ? prepared.costNanos() : CostMeter.estimateCostNanos(request);
+      this.prepared = estimatedNanos > CostMeter.MAX_INLINE_NANOS ? null : prepared;
+    }
+
+    @Override
+    public long getClientId() {
+      return clientId;
+    }
+
+    @Override
+    public long getEstimatedNanos() {
+      return estimatedNanos;
+    }
+
+    @Override
+    public void execute() {
+      decide(this::evaluateInline);
+    }
+
+    @Override
+    public ChangeSet evaluate(PendingState state) {
+      return validateWrites(state, null);
+    }
+
+    @Override
+    public void decide(Supplier<ChangeSet> evaluated) {
+      if (!hasRedeemedLease) {
+        hasRedeemedLease = true;
+        mayDefer = !leases.redeemLease(request);
+      }
+      Message sessionReply = checkSession(request);
+      if (sessionReply != null) {
+        replyAfterCommit(sessionReply, receiver);
+        return;
+      }
+      ChangeSet changes;
+      try {
+        RecentChange conflict = readValidator.findConflict(request);
+        if (conflict != null) {
+          handleConflict(
+              request, prepared != null ? prepared::changes : evaluated, conflict, receiver);
+          estimatedNanos = CostMeter.estimateValidationNanos(request);
+          return;
+        }
+        changes = evaluated.get();
+      } catch (CommitException e) {
+        sessions.fence(request.transactionId());
+        replyAfterCommit(e.toFailure(), receiver);
+        return;
+      }
+      commitOrDefer(changes);
+    }
+
+    @Override
+    public void refuse(Failure refusal) {
+      receiver.accept(refusal);
+    }
+
+    /** Postpones a commit that would waste another transaction's lease. It is validated again. */
+    private void commitOrDefer(ChangeSet changes) {
+      LockQueue lock = mayDefer ? leases.findBlockingLock(changes) : null;
+      mayDefer = false;
+      if (lock != null) {
+        lock.deferWrite(this);
+        return;
+      }
+      pending.requireUnlocked(changes);
+      sessions.commit(request.transactionId(), changes);
+      replyAfterCommit(new Committed(pending.getRevision()), receiver);
+    }
+
+    private ChangeSet evaluateInline() {
+      return validateWrites(
+          pending,
+          prepared != null && prepared.isCurrent(pending, readValidator) ? prepared : null);
+    }
+
+    private ChangeSet validateWrites(PendingState state, @Nullable PreparedWrites current) {
+      return new WriteValidator(state, maxCommitBytes)
+          .validateWrites(request.guards(), request.writes(), current);
+    }
   }
 }

@@ -7,6 +7,7 @@ import io.revmirror.protocol.Message;
 import io.revmirror.protocol.Success;
 import io.revmirror.protocol.admin.HotEntryStatus;
 import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.MirrorProgress;
 import io.revmirror.protocol.commit.OpenSession;
 import io.revmirror.protocol.commit.ResolveRequest;
@@ -18,11 +19,11 @@ import io.revmirror.server.batch.DeferredReply;
 import io.revmirror.server.lease.HotEntries;
 import io.revmirror.server.lease.LeaseManager;
 import io.revmirror.server.lease.ReplyReceiver;
-import io.revmirror.server.scheduler.BulkPacer;
 import io.revmirror.server.scheduler.MirrorLagMonitor;
 import io.revmirror.server.scheduler.Operation;
 import io.revmirror.server.scheduler.OperationScheduler;
-import io.revmirror.server.scheduler.RequestSizes;
+import io.revmirror.server.scheduler.Pacer;
+import io.revmirror.server.scheduler.WriteOperation;
 import io.revmirror.server.session.OutcomeResolver;
 import io.revmirror.server.session.PendingSessions;
 import io.revmirror.server.state.BatchMark;
@@ -33,6 +34,7 @@ import io.revmirror.server.validation.PendingState;
 import io.revmirror.server.validation.PreparedWrites;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -63,12 +65,14 @@ public final class CommitPipeline {
   private final OutcomeResolver resolver;
 
   private final MirrorLagMonitor mirrorLag = new MirrorLagMonitor();
-  private final BulkPacer pacer;
+  private final Pacer pacer;
+  private final IndexBackfill backfill;
   private final OperationScheduler scheduler;
 
   /**
    * Starts a term's pipeline.
    *
+   * @param worker evaluates expensive operations
    * @param proposer appends a batch to the log. Each batch must come back through {@link
    *     #onApplied}, in order, unless the pipeline is closed first.
    */
@@ -77,6 +81,7 @@ public final class CommitPipeline {
       CommitConfig config,
       Environment environment,
       EventLoop coreLoop,
+      Executor worker,
       History history,
       Consumer<ChangeBatch> proposer) {
     this.config = config;
@@ -85,10 +90,10 @@ public final class CommitPipeline {
     this.batcher =
         new Batcher(state, pending, config.minCheckpointIntervalBytes(), environment, proposer);
     this.sessions = new PendingSessions(state.copySessions(), pending, batcher, environment);
-    this.pacer = new BulkPacer(mirrorLag, environment.nanoTime());
-    IndexBackfill backfill = new IndexBackfill(pending, batcher, config.maxCommitBytes());
+    this.pacer = new Pacer(mirrorLag, environment.nanoTime());
     this.scheduler =
-        new OperationScheduler(batcher, sessions, pending, backfill, pacer, environment, coreLoop);
+        new OperationScheduler(batcher, sessions, pending, pacer, environment, coreLoop, worker);
+    this.backfill = new IndexBackfill(pending, batcher, scheduler, config.maxCommitBytes());
     this.leases =
         new LeaseManager(pending, batcher, environment, coreLoop, scheduler::enqueueWithPriority);
     this.hotEntries = new HotEntries(pending);
@@ -116,16 +121,26 @@ public final class CommitPipeline {
               "the transaction id belongs to a session with another role or other key prefixes"));
       return;
     }
-    long requestBytes =
-        request instanceof CommitRequest commit ? RequestSizes.estimateBytes(commit) : 0;
-    Operation operation =
-        Operation.of(() -> handleRequest(requester, request, prepared, receiver), receiver);
-    if (request instanceof CommitRequest commit
-        && requestBytes < BulkPacer.MIN_PACED_BYTES
-        && leases.tryExpediteRetry(commit)) {
-      scheduler.enqueueWithPriority(operation);
+    if (request instanceof CommitRequest commit) {
+      WriteOperation operation =
+          commitHandler.createOperation(requester.clientId(), commit, prepared, receiver);
+      // An expensive retry may wait for its turn, so its lease must still be able to expire.
+      boolean hasPriority =
+          operation.isExpensive()
+              ? commit.grantToken() != Conflict.NO_GRANT
+              : leases.tryExpediteRetry(commit);
+      if (hasPriority && !scheduler.isClosed()) {
+        scheduler.enqueueWithPriority(operation);
+      } else {
+        scheduler.enqueue(requester.clientId(), operation);
+      }
+    } else if (request instanceof MirrorProgress progress) {
+      mirrorLag.recordProgress(requester.clientId(), progress, environment.nanoTime());
+      receiver.accept(new Success());
     } else {
-      scheduler.enqueue(requester.clientId(), requestBytes, operation);
+      scheduler.enqueue(
+          requester.clientId(),
+          Operation.of(() -> handleRequest(requester, request, receiver), receiver));
     }
   }
 
@@ -133,8 +148,9 @@ public final class CommitPipeline {
   public <T> CompletableFuture<ProcedureResult<T>> submitProcedure(
       long clientId, int requestBytes, Procedure<T> procedure) {
     ProcedureCall<T> call =
-        new ProcedureCall<>(procedure, pending, batcher, config.maxCommitBytes());
-    scheduler.enqueue(clientId, requestBytes, call);
+        new ProcedureCall<>(
+            clientId, requestBytes, procedure, pending, batcher, config.maxCommitBytes());
+    scheduler.enqueue(clientId, call);
     return call.getFuture();
   }
 
@@ -154,17 +170,19 @@ public final class CommitPipeline {
 
       mirrorLag.recordBatch(batch, environment.nanoTime());
       batcher.completeBatch(batch);
+      backfill.scheduleStep();
       scheduler.scheduleTask();
     }
   }
 
-  /** Expires sessions and adjusts the bulk rate. Call it periodically. */
+  /** Expires sessions and queued requests, and adjusts the pacing. Call it periodically. */
   public void tick() {
     if (!scheduler.isClosed()) {
       pacer.adjustRate(environment.nanoTime());
       hotEntries.decayCounts(sessions.advanceClock());
       sessions.expireSessions();
-      scheduler.scheduleTask();
+      backfill.scheduleStep();
+      scheduler.tick();
     }
   }
 
@@ -194,21 +212,13 @@ public final class CommitPipeline {
     leases.close(failure);
   }
 
-  private void handleRequest(
-      Requester requester,
-      Message request,
-      @Nullable PreparedWrites prepared,
-      ReplyReceiver receiver) {
+  private void handleRequest(Requester requester, Message request, ReplyReceiver receiver) {
+
     switch (request) {
-      case CommitRequest commit -> commitHandler.handleCommit(commit, prepared, receiver);
       case ResolveRequest resolve -> resolver.resolveOutcome(resolve.transactionId(), receiver);
       case OpenSession _ -> {
         SessionOpened reply = new SessionOpened(sessions.openSession(requester.scopeId()));
         batcher.awaitOpenBatch(new DeferredReply(receiver, reply, false));
-      }
-      case MirrorProgress progress -> {
-        mirrorLag.recordProgress(requester.clientId(), progress, environment.nanoTime());
-        receiver.accept(new Success());
       }
       default ->
           throw new IllegalArgumentException(request.getClass() + " is not a commit message");

@@ -1,61 +1,85 @@
 package io.revmirror.server.commit;
 
-import static java.util.Objects.requireNonNull;
-
 import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.IndexUpgrade;
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.Failure;
 import io.revmirror.server.batch.Batcher;
+import io.revmirror.server.scheduler.OperationScheduler;
+import io.revmirror.server.scheduler.WriteOperation;
 import io.revmirror.server.validation.BackfillStep;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.PendingState;
+import java.util.function.Supplier;
 
-/**
- * Drives the builds and upgrades of indexes.
- *
- * <p>Liveness: a build gets as many paced bytes as all clients' large commits together, and is
- * charged less for a row than any write is. Its cursor therefore advances faster than bulk jobs add
- * rows.
- */
-public final class IndexBackfill {
-  /**
-   * A step sends mirrors only index members, so its cost does not depend on the size of the rows.
-   */
-  private static final int STEP_COST_BYTES = 64 * BackfillStep.MAX_ROW_COUNT;
-
+/** Drives the builds and upgrades of indexes, as a sequence of expensive operations. */
+final class IndexBackfill implements WriteOperation {
   private final PendingState pending;
   private final Batcher batcher;
+  private final OperationScheduler scheduler;
   private final int maxCommitBytes;
-  private long creditBytes;
+  private boolean isQueued;
 
-  public IndexBackfill(PendingState pending, Batcher batcher, int maxCommitBytes) {
+  IndexBackfill(
+      PendingState pending, Batcher batcher, OperationScheduler scheduler, int maxCommitBytes) {
     this.pending = pending;
     this.batcher = batcher;
+    this.scheduler = scheduler;
     this.maxCommitBytes = maxCommitBytes;
   }
 
-  public boolean hasWork() {
-    return pending.findIndexToBackfill() != null;
+  /** Queues the next step, if an index needs one. */
+  void scheduleStep() {
+    if (!isQueued && pending.findIndexToBackfill() != null) {
+      isQueued = true;
+      scheduler.enqueue(getClientId(), this);
+    }
   }
 
-  /** Returns whether a step must precede the next large commit of a client. */
-  public boolean isStepDue() {
-    return creditBytes > 0 && hasWork();
+  @Override
+  public long getClientId() {
+    return OperationScheduler.BACKFILL_CLIENT_ID;
   }
 
-  /** Entitles a running build to {@code costBytes}, which a client's large commit has just used. */
-  public void addCredit(long costBytes) {
-    creditBytes = hasWork() ? creditBytes + costBytes : 0;
+  @Override
+  public long getEstimatedNanos() {
+    return startsUpgrade() ? 0 : Long.MAX_VALUE;
   }
 
-  /**
-   * Adds the next step to the open batch and returns its cost in bytes. Requires {@link #hasWork}.
-   */
-  public long executeStep() {
-    IndexDefinition index = requireNonNull(pending.findIndexToBackfill());
-    ChangeSet changes =
-        pending.readState(() -> new BackfillStep(pending, index, maxCommitBytes).buildChangeSet());
-    batcher.addCommit(TransactionId.NONE, changes);
-    creditBytes = Math.max(0, creditBytes - STEP_COST_BYTES);
-    return STEP_COST_BYTES;
+  @Override
+  public void execute() {
+    decide(() -> evaluate(pending));
+  }
+
+  @Override
+  public ChangeSet evaluate(PendingState state) {
+    IndexDefinition index = state.findIndexToBackfill();
+    return index == null
+        ? ChangeSet.EMPTY
+        : state.readState(() -> new BackfillStep(state, index, maxCommitBytes).buildChangeSet());
+  }
+
+  @Override
+  public void decide(Supplier<ChangeSet> evaluated) {
+    ChangeSet changes = startsUpgrade() ? evaluate(pending) : evaluated.get();
+    pending.requireUnlocked(changes);
+    if (!changes.isEmpty()) {
+      batcher.addCommit(TransactionId.NONE, changes);
+    }
+    isQueued = false;
+    scheduleStep();
+  }
+
+  @Override
+  public void refuse(Failure refusal) {
+    isQueued = false;
+  }
+
+  /** The first step of an upgrade reads no row, and records its revision, so it runs inline. */
+  private boolean startsUpgrade() {
+    IndexDefinition index = pending.findIndexToBackfill();
+    return index != null
+        && index.isReady()
+        && index.upgrade().phase() == IndexUpgrade.Phase.PENDING;
   }
 }

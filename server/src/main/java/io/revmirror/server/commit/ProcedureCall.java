@@ -1,32 +1,47 @@
 package io.revmirror.server.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.Failure;
 import io.revmirror.server.batch.BatchWaiter;
 import io.revmirror.server.batch.Batcher;
 import io.revmirror.server.batch.DeferredReply;
-import io.revmirror.server.scheduler.Operation;
+import io.revmirror.server.scheduler.WriteOperation;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.CommitDraft;
 import io.revmirror.server.validation.CommitException;
+import io.revmirror.server.validation.CostLimitException;
 import io.revmirror.server.validation.PendingState;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a {@link Procedure}. Its result or exception is held until its batch has committed.
  */
-final class ProcedureCall<T> implements Operation, BatchWaiter {
-  private record Evaluation<V>(V value, ChangeSet changes) {}
-
+final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
   private final CompletableFuture<ProcedureResult<T>> future = new CompletableFuture<>();
   private final Procedure<T> procedure;
   private final PendingState pending;
   private final Batcher batcher;
   private final int maxCommitBytes;
+  private final long clientId;
+  private final int requestBytes;
+  private @Nullable T value;
+  private long evaluatedRevision;
   private Runnable completion = () -> {};
   private boolean hasChanges;
 
-  ProcedureCall(Procedure<T> procedure, PendingState pending, Batcher batcher, int maxCommitBytes) {
+  ProcedureCall(
+      long clientId,
+      int requestBytes,
+      Procedure<T> procedure,
+      PendingState pending,
+      Batcher batcher,
+      int maxCommitBytes) {
+    this.clientId = clientId;
+    this.requestBytes = requestBytes;
     this.procedure = procedure;
     this.pending = pending;
     this.batcher = batcher;
@@ -38,21 +53,54 @@ final class ProcedureCall<T> implements Operation, BatchWaiter {
   }
 
   @Override
+  public long getClientId() {
+    return clientId;
+  }
+
+  @Override
+  public long getEstimatedNanos() {
+    return requestBytes;
+  }
+
+  @Override
   public void execute() {
-    batcher.awaitOpenBatch(this);
-    Evaluation<T> evaluation;
+    decide(() -> evaluate(pending));
+  }
+
+  @Override
+  public ChangeSet evaluate(PendingState state) {
+    return state.readState(() -> evaluateProcedure(state));
+  }
+
+  @Override
+  public boolean canFollowRevision(long revision) {
+    return revision == evaluatedRevision
+        || !procedure.dependsOnRevision(evaluatedRevision + 1, revision + 1);
+  }
+
+  @Override
+  public void decide(Supplier<ChangeSet> evaluated) {
+    ChangeSet changes;
     try {
-      evaluation = pending.readState(this::evaluateProcedure);
+      changes = evaluated.get();
+    } catch (CostLimitException e) {
+      throw e;
     } catch (RuntimeException e) {
       completion = () -> future.completeExceptionally(e);
+      batcher.awaitOpenBatch(this);
       return;
     }
-    hasChanges = !evaluation.changes().isEmpty();
+    pending.requireUnlocked(changes);
+    long revisionShift = pending.getRevision() - evaluatedRevision;
+    hasChanges = !changes.isEmpty();
     if (hasChanges) {
-      batcher.addCommit(TransactionId.NONE, evaluation.changes());
+      batcher.addCommit(TransactionId.NONE, changes);
     }
-    ProcedureResult<T> result = new ProcedureResult<>(evaluation.value(), pending.getRevision());
+    ProcedureResult<T> result =
+        new ProcedureResult<>(
+            requireNonNull(value), pending.getRevision(), evaluatedRevision, revisionShift);
     completion = () -> future.complete(result);
+    batcher.awaitOpenBatch(this);
   }
 
   @Override
@@ -71,11 +119,12 @@ final class ProcedureCall<T> implements Operation, BatchWaiter {
     future.completeExceptionally(new CommitException(failure.code(), failure.message()));
   }
 
-  private Evaluation<T> evaluateProcedure() {
-    CommitDraft draft = pending.createDraft(maxCommitBytes);
-    T value = procedure.execute(draft);
+  private ChangeSet evaluateProcedure(PendingState state) {
+    evaluatedRevision = state.getRevision();
+    CommitDraft draft = state.createDraft(maxCommitBytes);
+    value = requireNonNull(procedure.execute(draft), "the procedure returned null");
     ChangeSet changes = draft.buildChangeSet();
-    pending.checkUniqueIndexes(changes);
-    return new Evaluation<>(value, changes);
+    state.checkUniqueIndexes(changes);
+    return changes;
   }
 }

@@ -4,6 +4,7 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.runtime.WorkerPool;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.server.commit.CommitPipeline;
 import io.revmirror.server.commit.Requester;
@@ -27,6 +28,7 @@ public final class Leadership {
   private final History history;
   private final Runnable drainScheduler;
   private final Failure notLeader;
+  private final WorkerPool evaluationWorker;
   private @Nullable CommitPipeline pipeline;
   private long pipelineTerm;
 
@@ -41,6 +43,8 @@ public final class Leadership {
     this.replica = replica;
     this.history = history;
     this.drainScheduler = drainScheduler;
+    evaluationWorker =
+        context.environment().createWorkerPool("node-" + context.getNodeId() + "-evaluate", 1);
     notLeader =
         new Failure(ErrorCode.NOT_LEADER, "node " + context.getNodeId() + " is not the leader");
   }
@@ -98,6 +102,11 @@ public final class Leadership {
     }
   }
 
+  void close() {
+    closePipeline();
+    evaluationWorker.close();
+  }
+
   void closePipeline() {
     CommitPipeline closedPipeline = pipeline;
     pipeline = null;
@@ -118,6 +127,7 @@ public final class Leadership {
             context.config().commit(),
             context.environment(),
             context.coreLoop(),
+            evaluationWorker,
             history,
             this::proposeBatch);
   }

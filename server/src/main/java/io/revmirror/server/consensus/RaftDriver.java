@@ -97,7 +97,7 @@ public final class RaftDriver {
 
   /** Answers the commits that are in progress. */
   public void close() {
-    leadership.closePipeline();
+    leadership.close();
     replica.close();
     peers.close();
   }

@@ -1,6 +1,5 @@
 package io.revmirror.server.consensus;
 
-import java.util.function.Supplier;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
@@ -16,6 +15,7 @@ import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.storage.NodeStorage;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

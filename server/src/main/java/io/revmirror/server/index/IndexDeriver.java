@@ -55,6 +55,12 @@ public final class IndexDeriver {
     }
   }
 
+  /** Returns the number of indexes that cover {@code key}. */
+  public int countIndexes(byte[] key) {
+    IndexGroup group = findGroup(key);
+    return group == null ? 0 : group.extractors().size();
+  }
+
   /**
    * Emits the member changes for replacing {@code oldRow} with {@code newRow}, where null is an
    * absent row. An entry that both rows belong to does not change.

@@ -1,8 +1,10 @@
 package io.revmirror.server.scheduler;
 
-import java.util.function.LongSupplier;
-import java.util.concurrent.Executor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+
 /**
  * Shares a worker pool between clients by the time that their tasks take. A client occupies one
  * thread at most. Thread-safe.

@@ -1,11 +1,13 @@
 package io.revmirror.server.scheduler;
 
-import java.util.Collection;
-import java.util.Map;
 import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Shares a resource between clients by cost, with deficit round robin. An item is charged after it
  * has run, so its cost need not be known in advance. Not thread-safe.

@@ -1,6 +1,7 @@
 package io.revmirror.server.scheduler;
 
 import java.util.ArrayDeque;
+
 /** The waiting items of one client in a {@link FairQueue}, in order. */
 final class Flow<T> {
   private record Waiter<T>(T item, long arrivalNanos) {}
@@ -12,8 +13,11 @@ final class Flow<T> {
   boolean isSuspended;
 
   private final ArrayDeque<Waiter<T>> waiters = new ArrayDeque<>();
+  private boolean hasBacklog;
   private long backlogStartNanos;
   private long lastUseNanos;
+  private long debtNanos;
+  private long lastChargeNanos;
 
   boolean isEmpty() {
     return waiters.isEmpty();
@@ -24,7 +28,7 @@ final class Flow<T> {
     return nowNanos - waiters.getFirst().arrivalNanos();
   }
 
-  /** Returns the time since this non-empty flow was last empty. */
+  /** Returns the time since this flow was last served until it was empty. */
   long getBacklogNanos(long nowNanos) {
     return nowNanos - backlogStartNanos;
   }
@@ -37,8 +41,19 @@ final class Flow<T> {
     lastUseNanos = nowNanos;
   }
 
+  /**
+   * Adds {@code costNanos} to a leaky bucket that drains at {@code rate}, and returns its level.
+   */
+  long addDebt(long costNanos, double rate, long nowNanos) {
+    long drainedNanos = (long) (rate * Math.max(0, nowNanos - lastChargeNanos));
+    debtNanos = Math.max(0, debtNanos - drainedNanos) + costNanos;
+    lastChargeNanos = nowNanos;
+    return debtNanos;
+  }
+
   void addItem(T item, boolean isFirst, long nowNanos) {
-    if (isEmpty()) {
+    if (!hasBacklog) {
+      hasBacklog = true;
       backlogStartNanos = nowNanos;
     }
     if (isFirst) {
@@ -49,6 +64,12 @@ final class Flow<T> {
   }
 
   T removeFirst() {
+    hasBacklog = waiters.size() > 1;
+    return dropFirst();
+  }
+
+  /** Removes an item that is refused, which does not end the backlog. */
+  T dropFirst() {
     return waiters.removeFirst().item();
   }
 }

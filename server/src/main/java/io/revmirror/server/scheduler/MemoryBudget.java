@@ -3,6 +3,7 @@ package io.revmirror.server.scheduler;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+
 /**
  * Shares buffer memory between clients with a dynamic threshold: a client may hold as much as is
  * still free. One client can thus fill half of the budget, two a third each, and a newcomer finds

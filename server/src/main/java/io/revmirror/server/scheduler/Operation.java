@@ -4,7 +4,7 @@ import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import java.util.function.Consumer;
 
-/** A unit of work that waits in the admission queue. Exactly one of its methods is called, once. */
+/** A unit of work that waits in the scheduler. It is either executed or refused. */
 public interface Operation {
   void execute();
 

@@ -1,47 +1,37 @@
 package io.revmirror.server.scheduler;
 
-import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.runtime.Cancellable;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.server.batch.Batcher;
-import io.revmirror.server.commit.IndexBackfill;
-import io.revmirror.server.lease.LeaseManager;
 import io.revmirror.server.session.PendingSessions;
 import io.revmirror.server.validation.PendingState;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when each operation runs and when the open batch is proposed. One loop task runs one
- * large operation, if the {@link BulkPacer} and the {@link BulkWindow} allow it, and then the
- * waiting small operations up to a time budget. Neither kind can therefore starve the other.
- * Priority operations precede both, which the {@link LeaseManager} relies on.
+ * Decides when each operation runs and when the open batch is proposed. One loop task takes one
+ * step in the {@link ExpensiveLane}, and then runs the {@link CheapLane} up to a time budget, so
+ * neither can starve the other. Priority operations precede both, which the leases rely on.
  */
 public final class OperationScheduler {
+  /** The client of index backfills. */
+  public static final long BACKFILL_CLIENT_ID = Long.MIN_VALUE;
+
   /** The validation time of one loop task, after which Raft messages get their turn. */
   private static final long MAX_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private static final long TIMER_SLACK_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
 
-  private static final Failure QUEUE_FULL =
-      new Failure(ErrorCode.OVERLOADED, "the leader's commit queue is full");
-
-  private final AdmissionQueue smallOperations = new AdmissionQueue();
-  private final AdmissionQueue largeOperations = new AdmissionQueue();
   private final Queue<Operation> priorityOperations = new ArrayDeque<>();
-  private final OverloadDetector overload = new OverloadDetector();
+  private final CheapLane cheapLane;
+  private final ExpensiveLane expensiveLane;
   private final Batcher batcher;
   private final PendingSessions sessions;
-  private final PendingState pending;
-  private final IndexBackfill backfill;
-  private final BulkPacer pacer;
-  private final BulkWindow window = new BulkWindow();
   private final Environment environment;
   private final EventLoop coreLoop;
 
@@ -57,33 +47,35 @@ public final class OperationScheduler {
       Batcher batcher,
       PendingSessions sessions,
       PendingState pending,
-      IndexBackfill backfill,
-      BulkPacer pacer,
+      Pacer pacer,
       Environment environment,
-      EventLoop coreLoop) {
+      EventLoop coreLoop,
+      Executor worker) {
     this.batcher = batcher;
     this.sessions = sessions;
-    this.pending = pending;
-    this.backfill = backfill;
-    this.pacer = pacer;
     this.environment = environment;
     this.coreLoop = coreLoop;
+    expensiveLane = new ExpensiveLane(this, pending, pacer, environment, coreLoop, worker);
+    cheapLane =
+        new CheapLane(expensiveLane, pending.getMeter(), pacer, coreLoop, this::scheduleTask);
   }
 
-  public void enqueue(long clientId, long requestBytes, Operation operation) {
-    AdmissionQueue queue =
-        requestBytes < BulkPacer.MIN_PACED_BYTES ? smallOperations : largeOperations;
-    long nowNanos = environment.nanoTime();
-    if (smallOperations.isEmpty()) {
-      overload.beginBacklog(nowNanos);
-    }
+  public void enqueue(long clientId, Operation operation) {
     if (closeRefusal != null) {
       operation.refuse(closeRefusal);
-    } else if (queue.offer(clientId, requestBytes, operation, nowNanos)) {
-      scheduleTask();
+    } else if (operation instanceof WriteOperation write && write.isExpensive()) {
+      expensiveLane.addOperation(write, /* hasPriority= */ false, environment.nanoTime());
     } else {
-      operation.refuse(QUEUE_FULL);
+      cheapLane.queue.addItem(clientId, operation, /* isFirst= */ false, environment.nanoTime());
     }
+    scheduleTask();
+  }
+
+  /** Refuses the operations that have waited too long. Call it periodically. */
+  public void tick() {
+    cheapLane.refuseOverdueOperations(environment.nanoTime());
+    expensiveLane.refuseOverdueOperations(environment.nanoTime());
+    scheduleTask();
   }
 
   /** Queues work that was admitted earlier, behind only other such work. */
@@ -106,11 +98,8 @@ public final class OperationScheduler {
     while (!priorityOperations.isEmpty()) {
       priorityOperations.remove().refuse(refusal);
     }
-    for (AdmissionQueue queue : List.of(smallOperations, largeOperations)) {
-      while (!queue.isEmpty()) {
-        queue.removeNext().operation().refuse(refusal);
-      }
-    }
+    cheapLane.close(refusal);
+    expensiveLane.close(refusal);
   }
 
   /** Arranges for whatever can make progress to run. */
@@ -118,8 +107,8 @@ public final class OperationScheduler {
     if (isTaskScheduled || !isActive()) {
       return;
     }
-    long delayNanos = Math.min(findLargeDelayNanos(), batcher.findProposalDelayNanos());
-    if (canExecuteSmall() || delayNanos == 0) {
+    long delayNanos = Math.min(findExpensiveDelayNanos(), batcher.findProposalDelayNanos());
+    if (canRunCheapOperation() || delayNanos == 0) {
       isTaskScheduled = true;
       coreLoop.execute(this::runTask);
     } else if (delayNanos != Long.MAX_VALUE) {
@@ -146,11 +135,11 @@ public final class OperationScheduler {
 
   private void runTask() {
     long clockMillis = sessions.advanceClock();
-    executeSmallOperationsWhile(() -> !priorityOperations.isEmpty());
-    if (isActive() && priorityOperations.isEmpty() && findLargeDelayNanos() == 0) {
-      executeLargeOperation();
+    runOperations(/* priorityOnly= */ true);
+    if (isActive() && priorityOperations.isEmpty() && findExpensiveDelayNanos() == 0) {
+      expensiveLane.runStep();
     }
-    executeSmallOperationsWhile(() -> true);
+    runOperations(/* priorityOnly= */ false);
     if (isActive() && batcher.findProposalDelayNanos() == 0) {
       batcher.proposeOpenBatch(clockMillis);
     }
@@ -158,41 +147,16 @@ public final class OperationScheduler {
     scheduleTask();
   }
 
-  private void executeSmallOperationsWhile(BooleanSupplier condition) {
+  private void runOperations(boolean priorityOnly) {
     long startNanos = environment.nanoTime();
-    while (isActive()
-        && condition.getAsBoolean()
-        && canExecuteSmall()
-        && environment.nanoTime() - startNanos < MAX_TASK_NANOS) {
-      executeSmallOperation(startNanos);
-    }
-  }
-
-  private void executeLargeOperation() {
-    long startNanos = environment.nanoTime();
-    long costBytes;
-    if (largeOperations.isEmpty() || backfill.isStepDue()) {
-      costBytes = backfill.executeStep();
-    } else {
-      AdmissionQueue.Entry entry = largeOperations.removeNext();
-      entry.operation().execute();
-      costBytes = entry.costBytes();
-      backfill.addCredit(costBytes);
-    }
-    pacer.recordCommit(costBytes, startNanos);
-    window.addOperation(pending.getRevision(), costBytes);
-  }
-
-  private void executeSmallOperation(long nowNanos) {
-    if (!priorityOperations.isEmpty()) {
-      priorityOperations.remove().execute();
-      return;
-    }
-    AdmissionQueue.Entry entry = smallOperations.removeNext();
-    if (overload.shouldRefuse(entry.arrivalNanos(), nowNanos)) {
-      entry.operation().refuse(QUEUE_FULL);
-    } else {
-      entry.operation().execute();
+    for (long nowNanos = startNanos;
+        isActive() && batcher.hasCapacity() && nowNanos - startNanos < MAX_TASK_NANOS;
+        nowNanos = environment.nanoTime()) {
+      if (!priorityOperations.isEmpty()) {
+        cheapLane.executeOperation(priorityOperations.remove(), /* hasPriority= */ true, nowNanos);
+      } else if (priorityOnly || !cheapLane.runNextOperation(nowNanos)) {
+        return;
+      }
     }
   }
 
@@ -200,19 +164,12 @@ public final class OperationScheduler {
     return closeRefusal == null && !isPaused;
   }
 
-  private boolean canExecuteSmall() {
-    return !(priorityOperations.isEmpty() && smallOperations.isEmpty()) && batcher.hasCapacity();
+  private boolean canRunCheapOperation() {
+    return batcher.hasCapacity()
+        && (!priorityOperations.isEmpty() || cheapLane.queue.selectFlow() != null);
   }
 
-  /**
-   * Returns the time until a large operation can run, or the maximum if time is not the obstacle.
-   */
-  private long findLargeDelayNanos() {
-    if ((largeOperations.isEmpty() && !backfill.hasWork())
-        || !batcher.hasCapacity()
-        || !window.hasCapacity(pending.getPublishedRevision())) {
-      return Long.MAX_VALUE;
-    }
-    return pacer.requestDelayNanos(environment.nanoTime());
+  private long findExpensiveDelayNanos() {
+    return batcher.hasCapacity() ? expensiveLane.findDelayNanos() : Long.MAX_VALUE;
   }
 }

@@ -23,9 +23,9 @@ import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.server.admin.AdminService;
 import io.revmirror.server.commit.Requester;
 import io.revmirror.server.consensus.RaftDriver;
-import io.revmirror.server.scheduler.RequestSizes;
 import io.revmirror.server.stream.Subscription;
 import io.revmirror.server.validation.PreparedWrites;
+import io.revmirror.server.validation.RequestSizes;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -131,8 +131,7 @@ final class ClientConnection {
             .beginRequest(requestId, requestBytes, commit.allowsDelayedReply())
             .andThen(reply -> store.recordCommit(reply, startNanos));
     if (isAdmitted) {
-      dispatcher.prepareCommit(
-          commit, requestBytes, prepared -> submitToPipeline(commit, prepared, receiver));
+      submitToPipeline(commit, dispatcher.prepareCommit(commit), receiver);
     } else {
       receiver.accept(
           new Failure(

@@ -1,8 +1,8 @@
 package io.revmirror.server.service;
 
-import io.revmirror.server.scheduler.MemoryBudget;
 import io.revmirror.protocol.admin.MirrorStatus;
 import io.revmirror.protocol.runtime.Connection;
+import io.revmirror.server.scheduler.MemoryBudget;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /** The open client connections of a node. Thread-safe. */
 public final class ClientRegistry {
   private static final int MAX_CONNECTION_COUNT = 16_384;
- private static final long REQUEST_BUDGET_BYTES = 256 << 20;
+  private static final long REQUEST_BUDGET_BYTES = 256 << 20;
 
   private final Map<Long, ClientConnection> clientsById = new ConcurrentSkipListMap<>();
   private final AtomicLong lastClientId = new AtomicLong();

@@ -8,7 +8,6 @@ import io.revmirror.server.consensus.RaftDriver;
 import io.revmirror.server.lease.ReplyReceiver;
 import io.revmirror.server.validation.PreparedWrites;
 import io.revmirror.server.validation.WritePreparer;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,30 +16,18 @@ import org.jspecify.annotations.Nullable;
  * a commit are prepared on the way, off the core loop. Thread-safe.
  */
 final class CommitDispatcher {
-  /** A larger request would delay the other connections of its client loop. */
-  private static final int MAX_INLINE_PREPARATION_BYTES = 16 << 10;
-
   private final RaftDriver driver;
-  private final Executor preparationWorker;
   private final WritePreparer preparer;
   private final ReplyBatcher replyBatcher;
 
-  CommitDispatcher(RaftDriver driver, Executor preparationWorker) {
+  CommitDispatcher(RaftDriver driver) {
     this.driver = driver;
-    this.preparationWorker = preparationWorker;
     preparer = new WritePreparer(driver.getContext().config().commit().maxCommitBytes());
     replyBatcher = new ReplyBatcher(driver.getContext().coreLoop().getUnguardedLoop());
   }
 
-  /** Passes the prepared writes of {@code commit} to {@code receiver}, inline or on a worker. */
-  void prepareCommit(
-      CommitRequest commit, long requestBytes, Consumer<@Nullable PreparedWrites> receiver) {
-    Executor executor =
-        requestBytes < MAX_INLINE_PREPARATION_BYTES ? Runnable::run : preparationWorker;
-    executor.execute(
-        () ->
-            receiver.accept(
-                preparer.prepareWrites(driver.getEngine(), commit.writes(), requestBytes)));
+  @Nullable PreparedWrites prepareCommit(CommitRequest commit) {
+    return preparer.prepareWrites(driver.getEngine(), commit);
   }
 
   /** Submits {@code request} on the core loop. {@code receiver} runs on the connection's loop. */

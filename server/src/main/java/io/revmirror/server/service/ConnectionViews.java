@@ -1,12 +1,11 @@
 package io.revmirror.server.service;
 
-import io.revmirror.protocol.read.ScanRequest;
-import java.util.concurrent.Executor;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.read.ScanRequest;
 import io.revmirror.protocol.read.ViewRequest;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.server.consensus.FailureReplies;
@@ -16,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
@@ -38,13 +38,13 @@ final class ConnectionViews {
   private final ViewReader reader;
   private final Map<Long, CompletableFuture<EngineView>> viewsById = new LinkedHashMap<>();
   private final Deque<PendingRead> readyReads = new ArrayDeque<>();
-private final Deque<PendingRead> longScans = new ArrayDeque<>();
-private final Executor scanExecutor;
-private boolean isScanning;
+  private final Deque<PendingRead> longScans = new ArrayDeque<>();
+  private final Executor scanExecutor;
+  private boolean isScanning;
   private boolean isClosed;
 
   ConnectionViews(StoreService store, Connection connection, long clientId) {
-this.scanExecutor = store.getReadExecutor(clientId);
+    this.scanExecutor = store.getReadExecutor(clientId);
     this.store = store;
     this.connection = connection;
     reader = new ViewReader(connection.getIdentity());

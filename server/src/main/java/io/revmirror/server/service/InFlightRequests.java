@@ -1,10 +1,9 @@
 package io.revmirror.server.service;
 
-import io.revmirror.server.scheduler.MemoryBudget;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.runtime.Connection;
-import java.util.concurrent.atomic.AtomicLong;
+import io.revmirror.server.scheduler.MemoryBudget;
 import java.util.function.Consumer;
 
 /**

@@ -1,6 +1,5 @@
 package io.revmirror.server.service;
 
-import io.revmirror.server.scheduler.MemoryBudget;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -19,9 +18,9 @@ import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.server.consensus.FailureReplies;
 import io.revmirror.server.consensus.NodeContext;
 import io.revmirror.server.consensus.RaftDriver;
+import io.revmirror.server.scheduler.MemoryBudget;
 import io.revmirror.server.validation.CommitException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -44,10 +43,10 @@ final class LeaderForwarder {
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
   private static final long CALL_OVERHEAD_BYTES = 1 << 10;
 
-/** Below the size at which the leader stops reading the connection, which all clients share. */
-private static final long MAX_IN_FLIGHT_BYTES = 48 << 20;
+  /** Below the size at which the leader stops reading the connection, which all clients share. */
+  private static final long MAX_IN_FLIGHT_BYTES = 48 << 20;
 
-private static final long SMALL_CLIENT_BYTES = 64 << 10;
+  private static final long SMALL_CLIENT_BYTES = 64 << 10;
 
   private final RaftDriver driver;
   private final NodeContext context;
@@ -81,7 +80,8 @@ private static final long SMALL_CLIENT_BYTES = 64 << 10;
     long chargedBytes = request.length + CALL_OVERHEAD_BYTES;
     ForwardedCall call = new ForwardedCall(new ForwardedPayload(request));
     var _ = call.result.whenComplete((_, _) -> budget.addBytes(clientId, -chargedBytes));
-    if (budget.addBytes(clientId, chargedBytes) > SMALL_CLIENT_BYTES && !budget.isWithinShare(clientId)) {
+    if (budget.addBytes(clientId, chargedBytes) > SMALL_CLIENT_BYTES
+        && !budget.isWithinShare(clientId)) {
       call.failCall(
           ErrorCode.OVERLOADED,
           "node " + context.getNodeId() + " has too many forwarded bytes in flight");

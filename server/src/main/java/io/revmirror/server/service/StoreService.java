@@ -1,6 +1,5 @@
 package io.revmirror.server.service;
 
-import io.revmirror.server.scheduler.FairExecutor;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.protocol.ErrorCode;
@@ -15,6 +14,7 @@ import io.revmirror.server.commit.CommitPipeline;
 import io.revmirror.server.commit.Procedure;
 import io.revmirror.server.commit.ProcedureResult;
 import io.revmirror.server.consensus.RaftDriver;
+import io.revmirror.server.scheduler.FairExecutor;
 import io.revmirror.server.stream.ChangeFeed;
 import io.revmirror.server.validation.CommitException;
 import java.time.Duration;
@@ -39,7 +39,7 @@ public final class StoreService {
   private final AdminService admin;
   private final ClientRegistry clients;
   private final LeaderForwarder forwarder;
-private final FairExecutor readers;
+  private final FairExecutor readers;
   private volatile CommitObserver commitObserver = (_, _) -> {};
 
   public StoreService(
@@ -47,12 +47,12 @@ private final FairExecutor readers;
       AdminService admin,
       ClientRegistry clients,
       EventLoop forwardingLoop,
-      Executor preparationWorker, FairExecutor readers) {
-this.readers = readers;
+      FairExecutor readers) {
+    this.readers = readers;
     this.driver = driver;
     this.admin = admin;
     this.clients = clients;
-    commitDispatcher = new CommitDispatcher(driver, preparationWorker);
+    commitDispatcher = new CommitDispatcher(driver);
     forwarder = new LeaderForwarder(driver, forwardingLoop);
   }
 

@@ -28,7 +28,7 @@ import java.util.function.Supplier;
 final class ViewReader {
   private static final int MAX_PAGE_BYTES = 1 << 20;
   private static final int MAX_PAGE_ROW_COUNT = 4096;
-private static final int MAX_SHORT_SCAN_ROW_COUNT = 128;
+  private static final int MAX_SHORT_SCAN_ROW_COUNT = 128;
   private static final byte[] NO_INDEX_KEY = {};
 
   private final Identity identity;
@@ -60,7 +60,13 @@ private static final int MAX_SHORT_SCAN_ROW_COUNT = 128;
       case ScanRequest scan ->
           readRange(view, scan.space(), scan.range(), () -> scanPage(view, scan));
       case CountRequest count ->
-          readRange(view, count.space(), count.range(), () -> new CountReply(view.getRevision(), countRange(view, count.space(), count.range())));
+          readRange(
+              view,
+              count.space(),
+              count.range(),
+              () ->
+                  new CountReply(
+                      view.getRevision(), countRange(view, count.space(), count.range())));
       case CatalogRequest _ ->
           new CatalogReply(view.getRevision(), getReadableCatalog(view.getCatalog()));
     };

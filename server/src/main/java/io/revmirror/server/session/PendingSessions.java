@@ -1,6 +1,7 @@
 package io.revmirror.server.session;
 
 import static java.util.Objects.requireNonNull;
+
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.runtime.Environment;
@@ -77,16 +78,16 @@ public final class PendingSessions {
       // At or below the watermark the outcome is already discarded, and a fence could be false.
       if (sequence > session.getWatermark() && !session.isRetained(sequence)) {
         recordChange(SessionChange.Type.RETAIN, new TransactionId(session.getId(), sequence));
-session = requireNonNull(table.findSession(session.getId()));
+        session = requireNonNull(table.findSession(session.getId()));
       }
     }
     long advance = request.acknowledgedSequence() - session.getWatermark();
     if (advance >= WATERMARK_STEP || (advance > 0 && session.isFull())) {
       TransactionId watermark = new TransactionId(session.getId(), request.acknowledgedSequence());
       recordChange(SessionChange.Type.ACKNOWLEDGE, watermark);
-return requireNonNull(table.findSession(session.getId()));
-}
-return session;
+      return requireNonNull(table.findSession(session.getId()));
+    }
+    return session;
   }
 
   /** Adds the commit to the open batch and records its outcome. */

@@ -36,7 +36,7 @@ public final class RangeSet {
   }
 
   /** Returns whether the set holds the key at [start, end) of {@code buffer}. */
-  boolean contains(byte[] buffer, int start, int end) {
+  public boolean contains(byte[] buffer, int start, int end) {
     int low = 0;
     int high = ranges.size() - 1;
     while (low <= high) {

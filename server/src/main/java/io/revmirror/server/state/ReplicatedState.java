@@ -1,6 +1,5 @@
 package io.revmirror.server.state;
 
-import java.util.function.Supplier;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
@@ -11,6 +10,7 @@ import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.server.stream.History;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,7 +74,8 @@ public final class ReplicatedState {
   public Supplier<byte[]> captureAttachment() {
     long capturedRevision = compactRevision;
     SessionTable copy = sessions.createCopy();
-    return () -> new ByteWriter().writeVarLong(capturedRevision).writeRaw(copy.encode()).toByteArray();
+    return () ->
+        new ByteWriter().writeVarLong(capturedRevision).writeRaw(copy.encode()).toByteArray();
   }
 
   /** Returns the revision below which the etcd API refuses to read history, or 0. Thread-safe. */

@@ -52,8 +52,8 @@ public final class Session {
   private long lastNoOpSequence;
   private long lastActiveMillis;
 
-/** The token of the only table that may modify this session. */
-private @Nullable Object owner;
+  /** The token of the only table that may modify this session. */
+  private @Nullable Object owner;
 
   Session(long id, long scopeId, long openRevision) {
     this.id = id;

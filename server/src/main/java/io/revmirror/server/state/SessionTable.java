@@ -23,7 +23,7 @@ public final class SessionTable {
   private static final int FORMAT_VERSION_WITHOUT_SCOPES = 1;
 
   private final LinkedHashMap<Long, Session> sessions = new LinkedHashMap<>();
-private Object ownerToken = new Object();
+  private Object ownerToken = new Object();
   private long clockMillis;
 
   /** Decodes the result of {@link #encode()}. An empty array gives an empty table. */
@@ -109,7 +109,7 @@ private Object ownerToken = new Object();
     if (session == null) {
       throw new IllegalStateException("session " + Long.toHexString(sessionId) + " is not open");
     }
-session = session.toWritable(ownerToken);
+    session = session.toWritable(ownerToken);
     sessions.putLast(sessionId, session);
     session.setLastActiveMillis(clockMillis);
     return session;

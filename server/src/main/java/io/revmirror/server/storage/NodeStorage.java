@@ -1,6 +1,5 @@
 package io.revmirror.server.storage;
 
-import java.util.function.Supplier;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.engine.EngineView;
@@ -36,6 +35,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -216,7 +216,10 @@ public final class NodeStorage {
    * @param compactHistory whether to drop the history that the checkpoint covers
    */
   public CompletableFuture<Void> writeCheckpoint(
-      EngineView view, SnapshotMetadata metadata, Supplier<byte[]> stateAttachment, boolean compactHistory) {
+      EngineView view,
+      SnapshotMetadata metadata,
+      Supplier<byte[]> stateAttachment,
+      boolean compactHistory) {
     CompactionPoint point = new CompactionPoint(metadata.position().index(), view.getRevision());
     return checkpointWriter
         .writeCheckpoint(view, metadata, stateAttachment)

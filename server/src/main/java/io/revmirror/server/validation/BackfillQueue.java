@@ -16,6 +16,9 @@ final class BackfillQueue {
   /** The indexes with a listed violation that a commit may have resolved. */
   private final Set<Integer> recheckIds = new HashSet<>();
 
+  /** The ids marked after the running step took its snapshot, which it has therefore not seen. */
+  private final Set<Integer> lateRecheckIds = new HashSet<>();
+
   private List<IndexDefinition> unfinishedIndexes = List.of();
 
   BackfillQueue(IndexCatalog catalog) {
@@ -28,7 +31,7 @@ final class BackfillQueue {
     if (!commit.catalogChange().isEmpty()) {
       setCatalog(catalog);
       IndexDefinition stored = commit.catalogChange().stored();
-      if (stored != null) {
+      if (stored != null && !lateRecheckIds.contains(stored.id())) {
         recheckIds.remove(stored.id());
       }
       return;
@@ -37,9 +40,19 @@ final class BackfillQueue {
       for (IndexViolation violation : index.upgrade().violations()) {
         if (mayResolve(commit, violation)) {
           recheckIds.add(index.id());
+          lateRecheckIds.add(index.id());
         }
       }
     }
+  }
+
+  /** Returns a copy for a step on another thread. */
+  BackfillQueue createSnapshot() {
+    lateRecheckIds.clear();
+    BackfillQueue snapshot = new BackfillQueue(IndexCatalog.EMPTY);
+    snapshot.recheckIds.addAll(recheckIds);
+    snapshot.unfinishedIndexes = unfinishedIndexes;
+    return snapshot;
   }
 
   boolean needsRecheck(IndexDefinition index) {

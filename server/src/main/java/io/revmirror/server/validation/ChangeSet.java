@@ -5,13 +5,28 @@ import io.revmirror.engine.model.StoredRow;
 import io.revmirror.server.index.MemberChange;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Everything that one validated commit changes. An empty one takes no revision. */
+/**
+ * Everything that one validated commit changes. An empty one takes no revision.
+ *
+ * @param layer the changes in searchable form, if a worker has built it
+ */
 public record ChangeSet(
     long revision,
     List<RowChange> rowChanges,
     List<MemberChange> memberChanges,
-    CatalogChange catalogChange) {
+    CatalogChange catalogChange,
+    @Nullable ChangeLayer layer) {
+  public static final ChangeSet EMPTY = new ChangeSet(0, List.of(), List.of(), CatalogChange.NONE);
+
+  public ChangeSet(
+      long revision,
+      List<RowChange> rowChanges,
+      List<MemberChange> memberChanges,
+      CatalogChange catalogChange) {
+    this(revision, rowChanges, memberChanges, catalogChange, null);
+  }
 
   public boolean isEmpty() {
     return rowChanges.isEmpty() && catalogChange.isEmpty();
@@ -21,14 +36,14 @@ public record ChangeSet(
   ChangeSet withRevision(long newRevision) {
     List<RowChange> renumbered = new ArrayList<>(rowChanges.size());
     for (RowChange change : rowChanges) {
-      StoredRow row = change.row();
-      if (row != null) {
-        long createRevision = row.createRevision() == revision ? newRevision : row.createRevision();
-        row = new StoredRow(row.key(), row.value(), createRevision, newRevision, row.version());
-      }
-      renumbered.add(new RowChange(change.key(), row));
+      renumbered.add(change.withRevision(revision, newRevision));
     }
-    return new ChangeSet(newRevision, renumbered, memberChanges, catalogChange);
+    return new ChangeSet(
+        newRevision,
+        renumbered,
+        memberChanges,
+        catalogChange,
+        layer == null ? null : layer.withRevision(newRevision, renumbered));
   }
 
   /** Encodes the changes in the order that keeps every index member's row and tree present. */

@@ -4,7 +4,7 @@ import io.revmirror.engine.model.Limits;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.protocol.ErrorCode;
 
-/** Bounds the size of one commit, and the core-loop time that preparing it can take. */
+/** Bounds the size of one commit, and the time that evaluating it can take. */
 final class CommitBudget {
   /** Charged for each change on top of its key and value: its type, lengths and row counters. */
   static final int CHANGE_OVERHEAD_BYTES = 8;
@@ -22,7 +22,12 @@ final class CommitBudget {
 
   void chargeChange(int payloadBytes) {
     writtenBytes += CHANGE_OVERHEAD_BYTES + payloadBytes;
-    if (writtenBytes > maxCommitBytes) {
+    requireRoom(0);
+  }
+
+  /** Throws if {@code changeCount} more changes cannot fit, however small they are. */
+  void requireRoom(long changeCount) {
+    if (writtenBytes + changeCount * (CHANGE_OVERHEAD_BYTES + 1) > maxCommitBytes) {
       throw new CommitException(
           ErrorCode.COMMIT_TOO_LARGE,
           "the commit with its index changes exceeds the limit of " + maxCommitBytes + " bytes");

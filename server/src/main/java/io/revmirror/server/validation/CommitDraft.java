@@ -20,18 +20,21 @@ import org.jspecify.annotations.Nullable;
  * The row writes of one commit while it is prepared. Reads see the base rows plus the draft's own
  * writes. A draft changes nothing outside itself, so a rejection needs no rollback.
  *
- * <p>Any method may throw {@link CommitException} for a limit. A scan's visitor must not write.
+ * <p>Any method may throw {@link CommitException} for a limit, or {@link CostLimitException}. A
+ * scan's visitor must not write.
  */
 public final class CommitDraft implements RowReader {
   private final IndexDeriver deriver;
   private final CommitBudget budget;
+  private final CostMeter meter;
   private final RowOverlay rows;
   private final long commitRevision;
 
   /** Each written key with its row before this commit, in the order of first write. */
   private final List<RowChange> replacedRows = new ArrayList<>();
 
-  CommitDraft(RowReader base, IndexDeriver deriver, int maxCommitBytes) {
+  CommitDraft(RowReader base, IndexDeriver deriver, int maxCommitBytes, CostMeter meter) {
+    this.meter = meter;
     this.deriver = deriver;
     this.budget = new CommitBudget(maxCommitBytes);
     this.rows = new RowOverlay(() -> base, base.getRevision());
@@ -60,6 +63,7 @@ public final class CommitDraft implements RowReader {
         reverse,
         limit,
         row -> {
+          meter.chargeRowRead(row);
           budget.chargeRead(row);
           return visitor.visitRow(row);
         });
@@ -70,6 +74,15 @@ public final class CommitDraft implements RowReader {
     return rows.countRows(range);
   }
 
+  public CostMeter getMeter() {
+    return meter;
+  }
+
+  /** Rejects the commit at once if it has no room for {@code changeCount} more changes. */
+  public void requireRoom(long changeCount) {
+    budget.requireRoom(changeCount);
+  }
+
   public void putRow(byte[] key, byte[] value) {
     checkKey(key);
     if (value.length > Limits.MAX_VALUE_BYTES) {
@@ -78,7 +91,7 @@ public final class CommitDraft implements RowReader {
           "the value of key %s has %d bytes, limit %d"
               .formatted(Keys.toDisplayString(key), value.length, Limits.MAX_VALUE_BYTES));
     }
-    budget.chargeChange(key.length + value.length);
+    chargeChange(key.length + value.length);
     StoredRow current = getRow(key);
     long createRevision = current == null ? commitRevision : current.createRevision();
     long version =
@@ -89,15 +102,22 @@ public final class CommitDraft implements RowReader {
   /** Deletes the row with {@code key}. Deleting an absent key is not a change. */
   public void deleteRow(byte[] key) {
     checkKey(key);
-    budget.chargeChange(key.length);
+    chargeChange(key.length);
     StoredRow current = getRow(key);
     if (current != null) {
       replaceRow(key, current, null);
     }
   }
 
+  /** Deletes {@code row}, which this draft has returned and not changed since. */
+  public void deleteScannedRow(StoredRow row) {
+    chargeChange(row.key().length);
+    replaceRow(row.key(), row, null);
+  }
+
   void incrementField(byte[] key, String pointer, long delta) {
     StoredRow current = getRow(key);
+    meter.chargeParsing(getValueBytes(current), 1);
     try {
       byte[] value = current == null ? null : current.value();
       putRow(key, JsonIncrement.addToField(key, value, pointer, delta));
@@ -112,7 +132,7 @@ public final class CommitDraft implements RowReader {
     List<MemberChange> memberChanges = new ArrayList<>();
     Consumer<MemberChange> sink =
         change -> {
-          budget.chargeChange(change.indexKey().length + change.key().length);
+          chargeChange(change.indexKey().length + change.key().length);
           memberChanges.add(change);
         };
     for (RowChange replaced : replacedRows) {
@@ -128,11 +148,23 @@ public final class CommitDraft implements RowReader {
   private void deriveMemberChanges(
       RowChange replaced, @Nullable StoredRow newRow, Consumer<MemberChange> sink) {
 
+    meter.chargeParsing(
+        getValueBytes(replaced.row()) + getValueBytes(newRow),
+        deriver.countIndexes(replaced.key()));
     try {
       deriver.deriveChanges(replaced.key(), replaced.row(), newRow, sink);
     } catch (InvalidValueException e) {
       throw new CommitException(e);
     }
+  }
+
+  private void chargeChange(int payloadBytes) {
+    meter.chargeChange(payloadBytes);
+    budget.chargeChange(payloadBytes);
+  }
+
+  private static long getValueBytes(@Nullable StoredRow row) {
+    return row == null ? 0 : row.value().length;
   }
 
   private void replaceRow(byte[] key, @Nullable StoredRow current, @Nullable StoredRow newRow) {

@@ -31,7 +31,8 @@ final class IndexCounts {
         overlay.addChange(change, pending.getRevision() + 1);
       }
     }
-    return pending.countMembers(indexId, positions) + overlay.sumDeltas(indexId, positions);
+    return pending.countMembers(indexId, positions)
+        + overlay.sumDeltas(indexId, positions, pending.getMeter());
   }
 
   /** Checks only the final state, so rows may swap their values within one commit. */

@@ -79,9 +79,10 @@ final class MemberOverlay {
     changesByIndexId.values().removeIf(changes -> changes.discardThrough(appliedRevision));
   }
 
-  long sumDeltas(int indexId, KeyRange positions) {
+  long sumDeltas(int indexId, KeyRange positions, CostMeter meter) {
     long sum = 0;
     for (NetChange change : selectChanges(indexId, positions).values()) {
+      meter.chargeChangeVisits(1);
       if (!change.hasNullField() || !IndexTrees.isNonNullId(indexId)) {
         sum += change.delta();
       }

@@ -4,13 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
+import io.revmirror.engine.RowReader;
 import io.revmirror.engine.ViewExpiredException;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.IndexTrees;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.server.index.IndexDeriver;
-import io.revmirror.server.index.MemberChange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,23 +25,47 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PendingState {
   private final Engine engine;
-  private final RowOverlay rows;
-  private final MemberOverlay members = new MemberOverlay();
+  private final CostMeter meter = new CostMeter(Long.MAX_VALUE);
+  private final PendingChanges changes;
+  private final RowReader rows;
+  private final List<Dependencies> locks = new ArrayList<>();
+
+  /** What has been read, if this is the snapshot of an {@link Evaluation}. */
+  private final @Nullable Dependencies dependencies;
 
   private final BackfillQueue backfillQueue;
   private IndexCatalog catalog;
   private IndexDeriver deriver;
   private @Nullable EngineView view;
-  private long discardedRevision;
+  private Consumer<ChangeSet> commitObserver = _ -> {};
   private boolean isClusterUpgraded = true;
 
   /** Starts from {@code engine}, which must have published every committed batch. */
   public PendingState(Engine engine) {
     this.engine = engine;
-    this.rows = new RowOverlay(this::getView, engine.getRevision());
+    this.changes = new PendingChanges(this::getView, engine.getRevision(), meter);
+    this.rows = changes.getRows();
+    this.dependencies = null;
     this.catalog = engine.getWriterView().getCatalog();
     this.deriver = new IndexDeriver(catalog);
     this.backfillQueue = new BackfillQueue(catalog);
+  }
+
+  private PendingState(PendingState source, EngineView view, Dependencies dependencies) {
+    this.engine = source.engine;
+    this.view = view;
+    this.changes = new PendingChanges(() -> view, view.getRevision(), meter);
+    this.rows = dependencies.recordReads(changes.getRows());
+    this.dependencies = dependencies;
+    this.catalog = source.catalog;
+    this.deriver = source.deriver;
+    this.backfillQueue = source.backfillQueue.createSnapshot();
+    this.isClusterUpgraded = source.isClusterUpgraded;
+  }
+
+  /** Returns the meter to which reads and drafts of this state are charged. */
+  public CostMeter getMeter() {
+    return meter;
   }
 
   public long getRevision() {
@@ -64,13 +92,8 @@ public final class PendingState {
   /** Makes {@code commit}, which must have the next revision, visible to later validation. */
   public void addCommit(ChangeSet commit) {
 
-    rows.setRevision(commit.revision());
-    for (RowChange change : commit.rowChanges()) {
-      rows.writeRow(change.key(), change.row(), commit.revision());
-    }
-    for (MemberChange change : commit.memberChanges()) {
-      members.addChange(change, commit.revision());
-    }
+    changes.addCommit(commit);
+    commitObserver.accept(commit);
     if (!commit.catalogChange().isEmpty()) {
       catalog = commit.catalogChange().applyTo(catalog);
       deriver = new IndexDeriver(catalog);
@@ -89,7 +112,7 @@ public final class PendingState {
 
   /** Drops the commits that the engine has published. */
   public void discardPublished() {
-    discardThrough(engine.getRevision());
+    changes.discardThrough(engine.getRevision());
   }
 
   /**
@@ -97,11 +120,14 @@ public final class PendingState {
    * readable. It runs again if the engine expires its view, so it must have no side effect.
    */
   public <T> T readState(Supplier<T> reader) {
+    if (dependencies != null) {
+      return reader.get();
+    }
     while (true) {
       EngineView openedView = engine.openView();
       try (openedView) {
         view = openedView;
-        discardThrough(openedView.getRevision());
+        changes.discardThrough(openedView.getRevision());
         return reader.get();
       } catch (ViewExpiredException e) {
         if (engine.getRevision() == openedView.getRevision()) {
@@ -114,28 +140,62 @@ public final class PendingState {
   }
 
   public CommitDraft createDraft(int maxCommitBytes) {
-    return new CommitDraft(rows, deriver, maxCommitBytes);
+    return new CommitDraft(rows, deriver, maxCommitBytes, meter);
   }
 
-  /** Throws a {@link CommitException} if {@code changes} would violate a unique index. */
-  public void checkUniqueIndexes(ChangeSet changes) {
-    new IndexCounts(this, changes.memberChanges()).checkUniqueIndexes();
+  /** Throws a {@link CommitException} if {@code commit} would violate a unique index. */
+  public void checkUniqueIndexes(ChangeSet commit) {
+    new IndexCounts(this, commit.memberChanges()).checkUniqueIndexes();
+  }
+
+  /** Throws a {@link WriteLockedException} if {@code commit} must wait for an evaluation. */
+  public void requireUnlocked(ChangeSet commit) {
+    for (Dependencies locked : locks) {
+      if (locked.isChangedBy(commit)) {
+        throw new WriteLockedException();
+      }
+    }
+  }
+
+  /** Releases the locks of all evaluations, and stops passing commits to the last one. */
+  public void endEvaluation() {
+    locks.clear();
+    commitObserver = _ -> {};
   }
 
   EngineView getView() {
     return requireNonNull(view, "the pending state was read outside readState");
   }
 
-  RowOverlay getRows() {
+  RowReader getRows() {
     return rows;
   }
 
-  MemberOverlay getMembers() {
-    return members;
+  PendingChanges getChanges() {
+    return changes;
   }
 
   long countMembers(int indexId, KeyRange positions) {
-    return getView().countIndex(indexId, positions) + members.sumDeltas(indexId, positions);
+    meter.chargeTreeSearch();
+    if (dependencies != null) {
+      dependencies.addRange(IndexTrees.getIndexId(indexId), positions);
+    }
+    return getView().countIndex(indexId, positions) + changes.sumDeltas(indexId, positions);
+  }
+
+  /**
+   * Returns a state over an open view, to which the caller adds the commits that remain in {@link
+   * #getChanges}. Every later commit goes to {@code observer}.
+   */
+  PendingState openSnapshot(Dependencies recorder, Consumer<ChangeSet> observer) {
+    EngineView openedView = engine.openView();
+    changes.discardThrough(openedView.getRevision());
+    commitObserver = observer;
+    return new PendingState(this, openedView, recorder);
+  }
+
+  void addLock(Dependencies locked) {
+    locks.add(locked);
   }
 
   /** Returns the index with {@code indexId}, or throws if it does not exist or is not ready. */
@@ -151,13 +211,5 @@ public final class PendingState {
               ErrorCode.INDEX_NOT_READY, "index " + index.spec().name() + " is still building");
       case FAILED -> throw new CommitException(ErrorCode.INDEX_FAILED, index.failure());
     };
-  }
-
-  private void discardThrough(long revision) {
-    if (revision > discardedRevision) {
-      discardedRevision = revision;
-      rows.discardThrough(revision);
-      members.discardThrough(revision);
-    }
   }
 }

@@ -13,9 +13,18 @@ import java.util.List;
  * baseRevision} and the catalog {@linkplain #isValidFor is equivalent}.
  *
  * @param keys the key of every write, including those that changed nothing
+ * @param costNanos the {@linkplain CostMeter cost} of the request
  */
 public record PreparedWrites(
-    long baseRevision, IndexCatalog catalog, List<byte[]> keys, ChangeSet changes) {
+    long baseRevision, IndexCatalog catalog, List<byte[]> keys, ChangeSet changes, long costNanos) {
+  /** Stands for the writes of a request that must be evaluated on a worker. */
+  static final PreparedWrites EXPENSIVE =
+      new PreparedWrites(0, IndexCatalog.EMPTY, List.of(), ChangeSet.EMPTY, Long.MAX_VALUE);
+
+  public boolean isCurrent(PendingState pending, ReadValidator validator) {
+    return isValidFor(pending.getCatalog()) && validator.areRowsUnchanged(keys, baseRevision);
+  }
+
   /** An index id fixes the specification, so only a state, a phase or a cursor can differ. */
   boolean isValidFor(IndexCatalog laterCatalog) {
     List<IndexDefinition> definitions = laterCatalog.definitions();

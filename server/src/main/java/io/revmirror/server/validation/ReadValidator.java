@@ -75,7 +75,8 @@ public final class ReadValidator {
       List<byte[]> keys, long readRevision, List<ConflictWindow> windows) {
     RecentChange newest = null;
     for (byte[] key : keys) {
-      newest = RecentChange.selectLater(newest, pending.getRows().findChange(key, readRevision));
+      newest =
+          RecentChange.selectLater(newest, pending.getChanges().findKeyChange(key, readRevision));
       for (ConflictWindow window : windows) {
         newest = RecentChange.selectLater(newest, window.findKeyChange(key, readRevision));
       }
@@ -105,7 +106,9 @@ public final class ReadValidator {
       RangeSet keys, long readRevision, List<ConflictWindow> windows) {
     RecentChange newest = null;
     for (KeyRange range : keys.getRanges()) {
-      newest = RecentChange.selectLater(newest, pending.getRows().findChange(range, readRevision));
+      newest =
+          RecentChange.selectLater(
+              newest, pending.getChanges().findChange(Keys.ROW_SPACE, range, readRevision));
     }
     for (ConflictWindow window : windows) {
       newest = RecentChange.selectLater(newest, window.findRowChange(keys, readRevision));
@@ -123,7 +126,7 @@ public final class ReadValidator {
     IndexDefinition index = pending.requireReadyIndex(indexId);
     RecentChange newest = null;
     for (KeyRange range : positions.getRanges()) {
-      RecentChange change = pending.getMembers().findChange(indexId, range, readRevision);
+      RecentChange change = pending.getChanges().findChange(indexId, range, readRevision);
       newest = RecentChange.selectLater(newest, change);
     }
     for (ConflictWindow window : windows) {

@@ -7,8 +7,6 @@ import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.server.state.RecentChange;
 import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
@@ -23,8 +21,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowOverlay implements RowReader {
   /** A write of one key. A null row is a delete. */
-  private record RowWrite(HashedKey hashedKey, @Nullable StoredRow row, long revision) {
-    byte[] key() {
+  private record RowWrite(HashedKey hashedKey, @Nullable StoredRow row, long revision)
+      implements KeyedWrite {
+    @Override
+    public byte[] key() {
       return hashedKey.bytes();
     }
   }
@@ -61,6 +61,10 @@ final class RowOverlay implements RowReader {
     return writes.put(write.hashedKey(), write) == null;
   }
 
+  boolean hasWrite(HashedKey key) {
+    return writes.containsKey(key);
+  }
+
   /** Drops the writes that the base includes once it is at {@code baseRevision}. */
   void discardThrough(long baseRevision) {
     while (!sortedQueue.isEmpty() && sortedQueue.getFirst().revision() <= baseRevision) {
@@ -94,22 +98,15 @@ final class RowOverlay implements RowReader {
 
   @Override
   public long countRows(KeyRange range) {
-    long rowCount = base.get().countRows(range);
-    for (RowWrite write : selectWrites(range).values()) {
-      rowCount += (write.row() != null ? 1 : 0) - (base.get().getRow(write.key()) != null ? 1 : 0);
-    }
-    return rowCount;
+    return MergingScan.countRows(base.get(), range, selectWrites(range).values().iterator());
   }
 
   @Override
   public void scanRows(KeyRange range, boolean reverse, long limit, RowVisitor visitor) {
     NavigableMap<byte[], RowWrite> selected = selectWrites(range);
-    MergingScan scan =
-        new MergingScan(reverse ? selected.descendingMap() : selected, limit, visitor);
-    // Each write hides at most one base row.
-    long baseLimit = Math.min(limit, Long.MAX_VALUE - writes.size()) + writes.size();
-    base.get().scanRows(range, reverse, baseLimit, scan::visitBaseRow);
-    scan.visitRemainingWrites();
+    Iterator<RowWrite> ordered =
+        (reverse ? selected.descendingMap() : selected).values().iterator();
+    new MergingScan(ordered, reverse, limit, visitor).scanRows(base.get(), range, writes.size());
   }
 
   private NavigableMap<byte[], RowWrite> selectWrites(KeyRange range) {
@@ -124,51 +121,5 @@ final class RowOverlay implements RowReader {
     return write != null && write.revision() > readRevision
         ? new RecentChange(Keys.ROW_SPACE, write.key(), write.revision())
         : null;
-  }
-
-  /** Interleaves writes with the base rows, which arrive in the same order. */
-  private static final class MergingScan {
-    private final Iterator<RowWrite> writes;
-    private final Comparator<? super byte[]> order;
-    private final RowVisitor visitor;
-    private @Nullable RowWrite nextWrite;
-    private long remainingRowCount;
-
-    MergingScan(NavigableMap<byte[], RowWrite> writes, long limit, RowVisitor visitor) {
-      this.writes = writes.values().iterator();
-      this.order = writes.comparator();
-      this.visitor = visitor;
-      this.remainingRowCount = limit;
-      this.nextWrite = this.writes.hasNext() ? this.writes.next() : null;
-    }
-
-    boolean visitBaseRow(StoredRow row) {
-      boolean isReplaced = false;
-      while (remainingRowCount > 0
-          && nextWrite != null
-          && order.compare(nextWrite.key(), row.key()) <= 0) {
-        isReplaced = Arrays.equals(nextWrite.key(), row.key());
-        visitWrite(nextWrite);
-      }
-      emitRow(isReplaced ? null : row);
-      return remainingRowCount > 0;
-    }
-
-    void visitRemainingWrites() {
-      while (remainingRowCount > 0 && nextWrite != null) {
-        visitWrite(nextWrite);
-      }
-    }
-
-    private void visitWrite(RowWrite write) {
-      emitRow(write.row());
-      nextWrite = writes.hasNext() ? writes.next() : null;
-    }
-
-    private void emitRow(@Nullable StoredRow row) {
-      if (row != null && remainingRowCount > 0) {
-        remainingRowCount = visitor.visitRow(row) ? remainingRowCount - 1 : 0;
-      }
-    }
   }
 }

@@ -26,12 +26,14 @@ final class UpgradeStep {
   private final IndexKeyExtractor extractor;
   private final BackfillScan scan = new BackfillScan();
   private final List<IndexViolation> violations = new ArrayList<>();
+  private final boolean isFirstStep;
   private boolean needsCheck;
 
   UpgradeStep(PendingState pending, IndexDefinition stored) {
     this.pending = pending;
+    isFirstStep = stored.upgrade().phase() == Phase.PENDING;
     index =
-        stored.upgrade().phase() == Phase.PENDING
+        isFirstStep
             ? stored.withProgress(
                 stored.spec().keyPrefix(),
                 new IndexUpgrade(Phase.REPAIRING, pending.getRevision(), false, List.of()))
@@ -43,7 +45,9 @@ final class UpgradeStep {
 
   ChangeSet buildChangeSet() {
     IndexDefinition advanced =
-        index.upgrade().phase() == Phase.REPAIRING ? repairRows() : listViolations();
+        isFirstStep
+            ? index
+            : index.upgrade().phase() == Phase.REPAIRING ? repairRows() : listViolations();
     return new ChangeSet(
         pending.getRevision() + 1,
         List.of(),

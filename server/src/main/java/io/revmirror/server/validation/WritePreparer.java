@@ -4,6 +4,7 @@ import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.ViewExpiredException;
 import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Write;
 import io.revmirror.server.index.IndexDeriver;
 import java.util.List;
@@ -27,19 +28,31 @@ public final class WritePreparer {
     this.maxCommitBytes = maxCommitBytes;
   }
 
-  /** Returns null if {@code writes} are invalid, expand too much or change the catalog. */
-  public @Nullable PreparedWrites prepareWrites(
-      Engine engine, List<Write> writes, long requestBytes) {
+  /**
+   * Returns null if the writes are invalid, expand too much or change the catalog. It stops as soon
+   * as the request proves expensive, so it may run on an event loop.
+   */
+  public @Nullable PreparedWrites prepareWrites(Engine engine, CommitRequest request) {
+    long estimatedNanos = CostMeter.estimateCostNanos(request);
+    if (estimatedNanos > CostMeter.MAX_INLINE_NANOS) {
+      return PreparedWrites.EXPENSIVE;
+    }
+    List<Write> writes = request.writes();
     List<byte[]> keys = RowWrites.listKeys(writes);
     if (keys.size() != writes.size()) {
       return null;
     }
+    long requestBytes = RequestSizes.estimateBytes(request);
+    CostMeter meter = new CostMeter(CostMeter.MAX_INLINE_NANOS);
     int maxBytes = (int) Math.min(maxCommitBytes, MAX_CHANGE_BYTES_PER_REQUEST_BYTE * requestBytes);
     try (EngineView view = engine.openView()) {
-      CommitDraft draft = new CommitDraft(view, getDeriver(view.getCatalog()), maxBytes);
+      CommitDraft draft = new CommitDraft(view, getDeriver(view.getCatalog()), maxBytes, meter);
       RowWrites.executeWrites(writes, view, draft);
-      return new PreparedWrites(
-          view.getRevision(), view.getCatalog(), keys, draft.buildChangeSet());
+      ChangeSet changes = draft.buildChangeSet();
+      long costNanos = Math.max(estimatedNanos, meter.getCostNanos());
+      return new PreparedWrites(view.getRevision(), view.getCatalog(), keys, changes, costNanos);
+    } catch (CostLimitException e) {
+      return PreparedWrites.EXPENSIVE;
     } catch (CommitException | ViewExpiredException e) {
       return null;
     }

@@ -21,18 +21,17 @@ public final class WriteValidator {
   private static final int MAX_COUNT_GUARDS = 256;
 
   private final PendingState pending;
-  private final ReadValidator readValidator;
   private final int maxCommitBytes;
 
-  public WriteValidator(PendingState pending, ReadValidator readValidator, int maxCommitBytes) {
+  public WriteValidator(PendingState pending, int maxCommitBytes) {
     this.pending = pending;
-    this.readValidator = readValidator;
     this.maxCommitBytes = maxCommitBytes;
   }
 
   /**
    * Returns what the request would change at the next revision.
    *
+   * @param prepared the effect of {@code writes}, if it is known and still current
    * @throws CommitException if it is rejected
    */
   public ChangeSet validateWrites(
@@ -45,18 +44,13 @@ public final class WriteValidator {
     List<Guard> countGuards =
         guards.isEmpty() ? guards : checkRowGuards(guards, pending.createDraft(maxCommitBytes));
     ChangeSet changes =
-        prepared != null && isCurrent(prepared)
+        prepared != null
             ? prepared.changes().withRevision(pending.getRevision() + 1)
             : executeWrites(writes);
     IndexCounts counts = new IndexCounts(pending, changes.memberChanges());
     counts.checkUniqueIndexes();
     checkCountGuards(countGuards, counts);
     return changes;
-  }
-
-  private boolean isCurrent(PreparedWrites prepared) {
-    return prepared.isValidFor(pending.getCatalog())
-        && readValidator.areRowsUnchanged(prepared.keys(), prepared.baseRevision());
   }
 
   private ChangeSet executeWrites(List<Write> writes) {

@@ -1,5 +1,7 @@
 package io.revmirror.server.warmup;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.codec.ByteReader;
@@ -54,6 +56,7 @@ public final class WritePathWarmUp {
             CONFIG,
             environment,
             loop,
+            loop,
             (_, _, _) -> CompletableFuture.allOf(),
             batch -> loop.execute(() -> applyBatch(batch)));
   }
@@ -68,7 +71,15 @@ public final class WritePathWarmUp {
 
   private void createIndex(Message sessionReply) {
     SyntheticRequests requests = new SyntheticRequests(((SessionOpened) sessionReply).sessionId());
-    submitRequest(requests.createIndexRequest(), _ -> startRound(requests));
+    submitRequest(requests.createIndexRequest(), _ -> waitForIndex(requests));
+  }
+
+  private void waitForIndex(SyntheticRequests requests) {
+    if (engine.getWriterView().getCatalog().definitions().getFirst().isReady()) {
+      startRound(requests);
+    } else {
+      loop.schedule(MILLISECONDS.toNanos(1), () -> waitForIndex(requests));
+    }
   }
 
   private void startRound(SyntheticRequests requests) {
@@ -107,7 +118,7 @@ public final class WritePathWarmUp {
     ByteWriter writer = new ByteWriter();
     request.writeTo(writer);
     CommitRequest decoded = CommitRequest.readFrom(new ByteReader(writer.toByteArray()));
-    return preparer.prepareWrites(engine, decoded.writes(), CONFIG.maxCommitBytes());
+    return preparer.prepareWrites(engine, decoded);
   }
 
   private void applyBatch(ChangeBatch batch) {

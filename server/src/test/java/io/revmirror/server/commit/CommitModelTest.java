@@ -32,9 +32,21 @@ class CommitModelTest {
   private final List<Attempt> attempts = new ArrayList<>();
   private final List<CompletableFuture<Void>> scanChecks = new ArrayList<>();
 
+  private boolean hasExpensiveRequests;
+
   @Test
   void repliesAndStateMatchTheModel() {
-    for (long seed = 0; seed < 30; seed++) {
+    checkHistories(30);
+  }
+
+  @Test
+  void repliesAndStateMatchTheModelWhenAWorkerEvaluatesHalfOfTheRequests() {
+    hasExpensiveRequests = true;
+    checkHistories(10);
+  }
+
+  private void checkHistories(int seedCount) {
+    for (long seed = 0; seed < seedCount; seed++) {
       try (TestLeader leader = new TestLeader(TestLeader.CONFIG)) {
         runHistory(leader, new SplittableRandom(seed));
       } catch (AssertionError | RuntimeException e) {
@@ -62,7 +74,11 @@ class CommitModelTest {
             Math.max(firstRevision, leader.getView().getRevision() - random.nextInt(4));
         RandomTransaction transaction = new RandomTransaction(random, model, session, readRevision);
         TestTransaction request = transaction.getRequest();
+        if (hasExpensiveRequests && random.nextBoolean()) {
+          request.makeExpensive();
+        }
         attempts.add(new Attempt(request.getId(), transaction.applyToModel(), request.submit()));
+        leader.advanceTime(Duration.ofNanos(hasExpensiveRequests ? 200_000 : 0)); // For the pacer.
         submitScan(leader, model, random);
         expireGrant(leader, attempts.getLast());
         while (random.nextInt(3) == 0) {

@@ -10,12 +10,27 @@ import org.junit.jupiter.api.Test;
 
 class OverloadTest {
   @Test
+  void absorbsAStallBelowTwoSeconds() {
+    try (TestLeader leader = new TestLeader(TestLeader.CONFIG)) {
+      TestSession session = new TestSession(leader);
+      leader.getPipeline().setPaused(true);
+      var reply = session.beginTransaction().putRow("burst", "1").submit();
+      leader.advanceTime(Duration.ofMillis(1900));
+      leader.getPipeline().setPaused(false);
+      leader.commitAll();
+
+      assertThat(reply.resultNow()).isInstanceOf(Committed.class);
+    }
+  }
+
+  @Test
   void refusesOnlyRequestsThatWaitedInAStandingQueue() {
     try (TestLeader leader = new TestLeader(TestLeader.CONFIG)) {
       TestSession session = new TestSession(leader);
       leader.getPipeline().setPaused(true);
-      var burst = session.beginTransaction().putRow("burst", "1").submit();
+      var oldest = session.beginTransaction().putRow("oldest", "1").submit();
       leader.advanceTime(Duration.ofSeconds(3));
+      assertThat(oldest).as("answered before the reply timeout of its client").isDone();
       var delayed = session.beginTransaction().putRow("delayed", "1").submit();
       leader.advanceTime(Duration.ofSeconds(1));
       var recent = session.beginTransaction().putRow("recent", "1").submit();
@@ -23,7 +38,7 @@ class OverloadTest {
       leader.getPipeline().setPaused(false);
       leader.commitAll();
 
-      assertThat(burst.resultNow()).isInstanceOf(Committed.class);
+      TestTransaction.assertFailure(oldest.resultNow(), ErrorCode.OVERLOADED);
       assertThat(recent.resultNow()).isInstanceOf(Committed.class);
       assertThat(((Failure) delayed.resultNow()).code()).isEqualTo(ErrorCode.OVERLOADED);
       assertThat(leader.getValue("delayed")).isNull();

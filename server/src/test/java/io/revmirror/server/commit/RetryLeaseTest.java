@@ -11,7 +11,6 @@ import io.revmirror.protocol.Message;
 import io.revmirror.protocol.admin.HotEntryStatus;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Conflict;
-import io.revmirror.server.scheduler.BulkPacer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -91,9 +90,7 @@ class RetryLeaseTest {
     var deferredWrite = addDevice(session.beginTransaction()).submit();
     leader.getPipeline().setPaused(true);
     var largeWrite =
-        addDevice(session.beginTransaction())
-            .putRow("padding", "x".repeat(BulkPacer.MIN_PACED_BYTES))
-            .submit();
+        addDevice(session.beginTransaction()).putRow("padding", "x".repeat(100_000)).submit();
 
     leader.advanceTime(Duration.ofSeconds(1));
     leader.getPipeline().setPaused(false);

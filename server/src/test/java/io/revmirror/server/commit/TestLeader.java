@@ -14,7 +14,6 @@ import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.ResolveRequest;
 import io.revmirror.protocol.security.Identity;
-import io.revmirror.server.scheduler.RequestSizes;
 import io.revmirror.server.state.BatchMark;
 import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.stream.History;
@@ -39,6 +38,8 @@ final class TestLeader implements History, AutoCloseable {
   private final CommitConfig config;
   private ReplicatedState state;
   private CommitPipeline pipeline;
+  private Duration evaluationTime = Duration.ZERO;
+  private int evaluationCount;
 
   TestLeader(CommitConfig config) {
     this.config = config;
@@ -48,6 +49,15 @@ final class TestLeader implements History, AutoCloseable {
 
   CommitPipeline getPipeline() {
     return pipeline;
+  }
+
+  /** Sets how long the worker takes for each expensive operation. */
+  void setEvaluationTime(Duration duration) {
+    evaluationTime = duration;
+  }
+
+  int getEvaluationCount() {
+    return evaluationCount;
   }
 
   EngineView getView() {
@@ -126,7 +136,8 @@ final class TestLeader implements History, AutoCloseable {
 
   /** Continues as a node that has restarted from a checkpoint of the committed state. */
   void restartFromCheckpoint() {
-    state = new ReplicatedState(engine, state.captureAttachment().get(), config.conflictWindowBytes());
+    state =
+        new ReplicatedState(engine, state.captureAttachment().get(), config.conflictWindowBytes());
     state.rebuildConflictWindow(this, runtime);
     changeLeader(0);
   }
@@ -163,12 +174,18 @@ final class TestLeader implements History, AutoCloseable {
   }
 
   private PreparedWrites prepareWrites(CommitRequest commit) {
-    return new WritePreparer(config.maxCommitBytes())
-        .prepareWrites(engine, commit.writes(), RequestSizes.estimateBytes(commit));
+    return new WritePreparer(config.maxCommitBytes()).prepareWrites(engine, commit);
+  }
+
+  private void submitEvaluation(Runnable task) {
+    evaluationCount++;
+    runtime.schedule(evaluationTime.toNanos(), task);
   }
 
   private void startTerm() {
-    pipeline = new CommitPipeline(state, config, runtime, runtime, this, proposed::add);
+    pipeline =
+        new CommitPipeline(
+            state, config, runtime, runtime, this::submitEvaluation, this, proposed::add);
     advanceTime(Duration.ZERO);
   }
 }

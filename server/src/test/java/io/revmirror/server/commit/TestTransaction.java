@@ -19,6 +19,7 @@ import io.revmirror.protocol.commit.Write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Builds and sends one commit request. In values, {@code '} stands for a double quote. */
@@ -96,6 +97,12 @@ final class TestTransaction {
 
   TestTransaction deleteRow(String key) {
     return addWrite(new Write.Delete(Keys.fromString(key)));
+  }
+
+  /** Adds deletes of absent keys, enough that a worker evaluates the request. */
+  TestTransaction makeExpensive() {
+    IntStream.range(0, 300).forEach(index -> deleteRow("absent/" + index));
+    return this;
   }
 
   /** Sends the request and commits nothing. */

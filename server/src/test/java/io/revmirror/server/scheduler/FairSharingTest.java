@@ -1,12 +1,14 @@
 package io.revmirror.server.scheduler;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayDeque;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import java.util.Arrays;
+
 class FairSharingTest {
   private final Queue<Runnable> workerTasks = new ArrayDeque<>();
   private long nowNanos;

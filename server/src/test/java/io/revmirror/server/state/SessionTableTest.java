@@ -1,8 +1,10 @@
 package io.revmirror.server.state;
 
-import io.revmirror.engine.model.TransactionId;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.engine.model.TransactionId;
 import org.junit.jupiter.api.Test;
+
 class SessionTableTest {
   @Test
   void tableAndItsCopyDoNotSeeEachOthersChanges() {
@@ -23,7 +25,10 @@ class SessionTableTest {
       table.applyChange(change);
 
       assertThat(unchangedCopy.encode()).isEqualTo(original);
-      assertThat(expected.encode()).isEqualTo(table.encode()).isEqualTo(changedCopy.encode()).isNotEqualTo(original);
+      assertThat(expected.encode())
+          .isEqualTo(table.encode())
+          .isEqualTo(changedCopy.encode())
+          .isNotEqualTo(original);
     }
   }
 }

@@ -146,7 +146,8 @@ final class TestNode implements StorageListener, AutoCloseable {
   CompletableFuture<Void> startCheckpoint(boolean compactHistory) {
     SnapshotMetadata metadata =
         new SnapshotMetadata(TestHistory.getPosition(getRevision()), MEMBERSHIP);
-    return storage.writeCheckpoint(engine.openView(), metadata, () -> new byte[] {42}, compactHistory);
+    return storage.writeCheckpoint(
+        engine.openView(), metadata, () -> new byte[] {42}, compactHistory);
   }
 
   void installCheckpointOf(TestNode source) {

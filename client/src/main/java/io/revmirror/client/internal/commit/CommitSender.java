@@ -1,14 +1,14 @@
 package io.revmirror.client.internal.commit;
 
-import io.revmirror.client.RevmirrorException;
-import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.client.CommitOutcome;
+import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.rpc.RpcConnection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -47,7 +47,7 @@ public final class CommitSender {
     this.streamedOutcomes = streamedOutcomes;
     this.context = context;
     this.cluster = cluster;
-this.shedder = new LoadShedder(context.getNanoTime());
+    this.shedder = new LoadShedder(context.getNanoTime());
     context.addComponent(this::onTick, this::abortCalls);
     cluster.addChangeHandler(this::retryCalls);
   }
@@ -86,7 +86,10 @@ this.shedder = new LoadShedder(context.getNanoTime());
 
   private static long estimateRequestBytes(CommitPayload payload) {
     int itemCount =
-        payload.readKeys().size() + payload.readRanges().size() + payload.guards().size() + payload.writes().size();
+        payload.readKeys().size()
+            + payload.readRanges().size()
+            + payload.guards().size()
+            + payload.writes().size();
     return (long) ITEM_OVERHEAD_BYTES * itemCount + REQUEST_OVERHEAD_BYTES + payload.byteCount();
   }
 
@@ -121,9 +124,9 @@ this.shedder = new LoadShedder(context.getNanoTime());
 
   private boolean tryAddCall(LeaderCall<?> call, int byteCount) {
     if (pendingCalls.size() >= MAX_PENDING_CALLS || pendingBytes + byteCount > MAX_PENDING_BYTES) {
-call.abort(createOverloadFailure());
-return false;
-}
+      call.abort(createOverloadFailure());
+      return false;
+    }
     pendingCalls.add(call);
     pendingBytes += byteCount;
     Futures.addCallback(
@@ -138,13 +141,14 @@ return false;
   private RevmirrorException createOverloadFailure() {
     return Failures.fromCode(
         ErrorCode.OVERLOADED,
-        "this client has %d commits with %d bytes in flight".formatted(pendingCalls.size(), pendingBytes));
+        "this client has %d commits with %d bytes in flight"
+            .formatted(pendingCalls.size(), pendingBytes));
   }
 
   private void onTick() {
     sessionOpener.countTick();
-smallWindow.refuseOverdueCalls(context.getNanoTime());
-largeWindow.refuseOverdueCalls(context.getNanoTime());
+    smallWindow.refuseOverdueCalls(context.getNanoTime());
+    largeWindow.refuseOverdueCalls(context.getNanoTime());
     retryCalls();
   }
 
@@ -162,8 +166,10 @@ largeWindow.refuseOverdueCalls(context.getNanoTime());
         .forEach(LeaderCall::advance);
   }
 
-/** Newest first, or each abort would start a call that waits for its window. */
+  /** Newest first, or each abort would start a call that waits for its window. */
   private void abortCalls() {
-    List.copyOf(pendingCalls).reversed().forEach(call -> call.abort(Failures.createClosedFailure()));
+    List.copyOf(pendingCalls)
+        .reversed()
+        .forEach(call -> call.abort(Failures.createClosedFailure()));
   }
 }

@@ -29,7 +29,7 @@ abstract class LeaderCall<T> {
   private final long deadlineNanos;
   private @Nullable RpcConnection pendingLeader;
   private long requestCount;
-private boolean isStarted;
+  private boolean isStarted;
 
   LeaderCall(
       ClientContext context,
@@ -42,15 +42,20 @@ private boolean isStarted;
     this.future = future;
   }
 
-  /** Sends {@code request}. A timeout closes the connection, which may be half-open, unless a later request was answered. */
+  /**
+   * Sends {@code request}. A timeout closes the connection, which may be half-open, unless a later
+   * request was answered.
+   */
   static <R extends Message> CompletableFuture<R> callLeader(
       RpcConnection leader, Message request, Class<R> replyType) {
-long requestId = leader.getNextRequestId();
+    long requestId = leader.getNextRequestId();
     return leader
         .call(request, replyType, REPLY_TIMEOUT_NANOS)
         .whenComplete(
             (_, error) -> {
-              if (error != null && RpcException.from(error).getCode() == ErrorCode.TIMEOUT && !leader.hasReplyAfter(requestId)) {
+              if (error != null
+                  && RpcException.from(error).getCode() == ErrorCode.TIMEOUT
+                  && !leader.hasReplyAfter(requestId)) {
                 leader.close();
               }
             });
@@ -93,10 +98,10 @@ long requestId = leader.getNextRequestId();
     return leader != null && leader.equals(pendingLeader) && nowNanos - deadlineNanos < 0;
   }
 
-final void start() {
-isStarted = true;
-advance();
-}
+  final void start() {
+    isStarted = true;
+    advance();
+  }
 
   /** Makes what progress is possible now. Called at each tick and change of the cluster. */
   final void advance() {

@@ -1,7 +1,8 @@
 package io.revmirror.client.internal.commit;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 /**
  * Refuses new commits while the client itself cannot keep up, which the leader does not see. It
  * counts the commits that wait for the event loop or for the mirror to apply them. Those that wait

@@ -1,9 +1,10 @@
 package io.revmirror.client.internal.commit;
 
-import java.util.List;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Predicate;
+
 /**
  * Bounds the bytes that a client has at the leader, so that the leader never has to stop reading
  * its connection. Further calls wait here, unsent, and can therefore be refused. Loop-confined.

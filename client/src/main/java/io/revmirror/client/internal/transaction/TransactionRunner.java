@@ -67,9 +67,8 @@ public final class TransactionRunner {
    * held up only if the wait has timed out.
    */
   CompletableFuture<?> makeVisible(long revision, long ownSessionId) {
-CompletableFuture<?> visibility = backend.waitForOwnCommit(revision, ownSessionId);
-sender.trackVisibility(visibility);
-return visibility
-        .thenRun(() -> backend.raiseRevisionFloor(revision));
+    CompletableFuture<?> visibility = backend.waitForOwnCommit(revision, ownSessionId);
+    sender.trackVisibility(visibility);
+    return visibility.thenRun(() -> backend.raiseRevisionFloor(revision));
   }
 }

@@ -1,7 +1,9 @@
 package io.revmirror.client.internal.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
+
 class LoadShedderTest {
   private final LoadShedder shedder = new LoadShedder(0);
   private long nowNanos;

@@ -1,9 +1,11 @@
 package io.revmirror.client.internal.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
+
 import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+
 class SendWindowTest {
   private final SendWindow window = new SendWindow(100);
   private final List<String> events = new ArrayList<>();
@@ -34,6 +36,9 @@ class SendWindowTest {
 
   private void addCall(String name, long byteCount, long refusalNanos) {
     window.addCall(
-        byteCount, refusalNanos, () -> events.add("start " + name), () -> events.add("refuse " + name));
+        byteCount,
+        refusalNanos,
+        () -> events.add("start " + name),
+        () -> events.add("refuse " + name));
   }
 }

@@ -1,4 +1,4 @@
-package io.revmirror.server.scheduler;
+package io.revmirror.server.validation;
 
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.protocol.commit.CommitRequest;

@@ -11,8 +11,9 @@ import java.util.PriorityQueue;
 import org.junit.jupiter.api.Test;
 
 /** Runs an unpaced job against mirrors that are modelled as queues with a byte rate and a delay. */
-class BulkPacerTest {
+class PacerTest {
   private static final int COMMIT_BYTES = 64_000;
+  private static final long COMMIT_COST_NANOS = 1_300_000;
   private static final long STEP_NANOS = 250_000;
   private static final long WARM_UP_NANOS = 5_000_000_000L;
   private static final long DURATION_NANOS = 2 * WARM_UP_NANOS;
@@ -65,7 +66,7 @@ class BulkPacerTest {
   /** The queueing delay in the result is that of the first mirror. */
   private static JobResult runJob(int delayMillis, int... megabytesPerSecondByMirror) {
     MirrorLagMonitor monitor = new MirrorLagMonitor();
-    BulkPacer pacer = new BulkPacer(monitor, 0);
+    Pacer pacer = new Pacer(monitor, 0);
     PriorityQueue<Report> reports =
         new PriorityQueue<>(Comparator.comparingLong(Report::arrivalNanos));
     long[] idleAtNanos = new long[megabytesPerSecondByMirror.length + 1];
@@ -79,14 +80,14 @@ class BulkPacerTest {
             report.mirrorIndex(), new MirrorProgress(report.revision(), false), now);
       }
       pacer.adjustRate(now);
-      if (pacer.requestDelayNanos(now) > 0) {
+      if (pacer.requestDelayNanos(revision, now) > 0) {
         continue;
       }
       if (now >= WARM_UP_NANOS) {
         measuredBytes += COMMIT_BYTES;
         maxQueueingNanos = Math.max(maxQueueingNanos, idleAtNanos[0] - now);
       }
-      pacer.recordCommit(COMMIT_BYTES, now);
+      pacer.chargeExpensiveOperation(revision, COMMIT_COST_NANOS, now);
       monitor.recordBatch(createLargeBatch(revision++), now);
       for (int index = 0; index < megabytesPerSecondByMirror.length; index++) {
         idleAtNanos[index] =

@@ -1,0 +1,109 @@
+package io.revmirror.server.validation;
+
+import io.revmirror.engine.RowReader;
+import io.revmirror.engine.RowVisitor;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.StoredRow;
+import io.revmirror.server.index.MemberChange;
+import io.revmirror.server.state.RangeSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The rows and index ranges that one {@link Evaluation} has read. A write reads its row first. */
+final class Dependencies {
+  private final Set<HashedKey> keys = new HashSet<>();
+  private final Map<Integer, List<KeyRange>> unsortedRangesBySpace = new HashMap<>();
+  private final Map<Integer, RangeSet> rangesBySpace = new HashMap<>();
+
+  void addRange(int space, KeyRange range) {
+    unsortedRangesBySpace.computeIfAbsent(space, _ -> new ArrayList<>()).add(range);
+  }
+
+  /** Must follow the last read and precede {@link #isChangedBy}. */
+  void sortRanges() {
+    unsortedRangesBySpace.forEach(
+        (space, ranges) -> rangesBySpace.put(space, new RangeSet(ranges)));
+  }
+
+  /** Every evaluation also depends on the catalog. */
+  boolean isChangedBy(ChangeSet commit) {
+    for (RowChange change : commit.rowChanges()) {
+      if (keys.contains(new HashedKey(change.key()))
+          || containsPosition(Keys.ROW_SPACE, change.key())) {
+        return true;
+      }
+    }
+    for (MemberChange change : commit.memberChanges()) {
+      if (containsPosition(change.index().id(), change.buildPosition())) {
+        return true;
+      }
+    }
+    return !commit.catalogChange().isEmpty();
+  }
+
+  /** Returns a reader of {@code rows} that adds whatever it reads. */
+  RowReader recordReads(RowReader rows) {
+    return new RowReader() {
+      @Override
+      public long getRevision() {
+        return rows.getRevision();
+      }
+
+      @Override
+      public @Nullable StoredRow getRow(byte[] key) {
+        keys.add(new HashedKey(key));
+        return rows.getRow(key);
+      }
+
+      @Override
+      public void scanRows(KeyRange range, boolean reverse, long limit, RowVisitor visitor) {
+        RecordedScan scan = new RecordedScan(limit, visitor);
+        try {
+          rows.scanRows(range, reverse, limit, scan);
+        } finally {
+          addRange(
+              Keys.ROW_SPACE,
+              scan.stopKey == null ? range : range.getConsumedRange(scan.stopKey, reverse));
+        }
+      }
+
+      @Override
+      public long countRows(KeyRange range) {
+        addRange(Keys.ROW_SPACE, range);
+        return rows.countRows(range);
+      }
+    };
+  }
+
+  private boolean containsPosition(int space, byte[] position) {
+    RangeSet ranges = rangesBySpace.get(space);
+    return ranges != null && ranges.contains(position, 0, position.length);
+  }
+
+  /** Notes the key at which a scan stopped, because it does not depend on the rows beyond. */
+  private static final class RecordedScan implements RowVisitor {
+    private final RowVisitor visitor;
+    private long remainingRowCount;
+    private byte @Nullable [] stopKey;
+
+    RecordedScan(long limit, RowVisitor visitor) {
+      this.remainingRowCount = limit;
+      this.visitor = visitor;
+    }
+
+    @Override
+    public boolean visitRow(StoredRow row) {
+      stopKey = row.key();
+      if (visitor.visitRow(row) && --remainingRowCount > 0) {
+        stopKey = null;
+      }
+      return stopKey == null;
+    }
+  }
+}

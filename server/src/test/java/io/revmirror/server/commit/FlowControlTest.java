@@ -1,0 +1,129 @@
+package io.revmirror.server.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.engine.model.FieldType;
+import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.commit.Committed;
+import io.revmirror.protocol.commit.MirrorProgress;
+import io.revmirror.protocol.commit.Write;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class FlowControlTest {
+  private static final Duration EVALUATION_TIME = Duration.ofMillis(100);
+  private static final String WIDE_VALUE = "{'n':0,'padding':'" + "x".repeat(150_000) + "'}";
+
+  @AutoClose private final TestLeader leader = new TestLeader(TestLeader.CONFIG);
+  private final TestSession heavy = new TestSession(leader);
+  private final TestSession light = new TestSession(leader);
+
+  @Test
+  void smallRequestsWithLargeEffectsLeaveTheCoreLoop() {
+    heavy.createIndex(IndexSpec.of("by_n", "wide", IndexField.ofJson("/n", FieldType.INTEGER)));
+    heavy.beginTransaction().putRow("wide", WIDE_VALUE).expectCommit();
+    leader.setEvaluationTime(EVALUATION_TIME);
+    String array = IntStream.range(0, 400).boxed().toList().toString();
+    List<CompletableFuture<Message>> replies =
+        List.of(
+            heavy.beginTransaction().addWrite(createIncrement("wide")).submit(),
+            heavy.beginTransaction().deleteRow("wide").submit(),
+            heavy.beginTransaction().putRow("wide-array", "{'n':" + array + "}").submit());
+    var cheapReply = heavy.beginTransaction().putRow("cheap", "").submit();
+    runFor(20);
+
+    assertThat(cheapReply.resultNow()).isInstanceOf(Committed.class);
+    assertThat(replies).noneMatch(CompletableFuture::isDone);
+    runFor(400);
+    assertThat(replies).allMatch(reply -> reply.resultNow() instanceof Committed);
+  }
+
+  @Test
+  void outdatedEvaluationIsRepeatedOnceAndDelaysOnlyWritesToItsRows() {
+    leader.setEvaluationTime(EVALUATION_TIME);
+    var expensive =
+        heavy.beginTransaction().addWrite(createIncrement("hot")).makeExpensive().submit();
+    var overtaking = light.beginTransaction().addWrite(createIncrement("hot")).submit();
+    runFor(110);
+    var blocked = light.beginTransaction().addWrite(createIncrement("hot")).submit();
+    var unrelated = light.beginTransaction().putRow("other", "").submit();
+    runFor(110);
+
+    assertThat(
+            Stream.of(overtaking, unrelated, expensive, blocked)
+                .map(reply -> ((Committed) reply.resultNow()).revision()))
+        .containsExactly(2L, 3L, 4L, 5L);
+    assertThat(leader.getEvaluationCount()).isEqualTo(2);
+    assertThat(leader.getValue("hot")).isEqualTo("{\"n\":3}");
+  }
+
+  @Test
+  void leaderChangeRefusesRunningBlockedAndQueuedOperations() {
+    leader.setEvaluationTime(EVALUATION_TIME);
+    var running = heavy.beginTransaction().putRow("hot", "running").makeExpensive().submit();
+    var queued = heavy.beginTransaction().putRow("hot", "queued").makeExpensive().submit();
+    var _ = light.beginTransaction().putRow("hot", "committed").submit();
+    runFor(110);
+    var blocked = light.beginTransaction().putRow("hot", "blocked").submit();
+    leader.changeLeader(0);
+    runFor(200);
+
+    Stream.of(running, queued, blocked)
+        .forEach(reply -> TestTransaction.assertFailure(reply.resultNow(), ErrorCode.NOT_LEADER));
+    assertThat(leader.getValue("hot")).isEqualTo("committed");
+  }
+
+  @Test
+  void onlyTheClientAboveItsShareIsRefused() {
+    leader.setEvaluationTime(EVALUATION_TIME);
+    List<CompletableFuture<Message>> replies =
+        IntStream.range(0, 50)
+            .mapToObj(
+                index ->
+                    heavy.beginTransaction().putRow("heavy/" + index, "").makeExpensive().submit())
+            .toList();
+    var lightReply = light.beginTransaction().putRow("light", "").makeExpensive().submit();
+    runFor(3200);
+
+    assertThat(lightReply.resultNow()).isEqualTo(new Committed(3));
+    TestTransaction.assertFailure(replies.getLast().resultNow(), ErrorCode.OVERLOADED);
+    assertThat(leader.getValue("heavy/49")).isNull();
+  }
+
+  @Test
+  void floodOfCheapCommitsIsPacedWhileMirrorsLag() {
+    String value = "v".repeat(10_000);
+    for (int millis = 0; millis < 1000; millis++) {
+      var _ = leader.submit(1, new MirrorProgress(1, /* isSaturated= */ true));
+      for (int count = 0; count < 10; count++) {
+        var _ = heavy.beginTransaction().putRow("flood", value).submit();
+      }
+      var lightReply = light.beginTransaction().putRow("light", "").submit();
+      leader.advanceTime(Duration.ofMillis(1));
+      while (!lightReply.isDone()) {
+        assertThat(leader.commitNext()).isTrue();
+      }
+    }
+
+    assertThat(leader.getView().getRow(Keys.fromString("flood")).version()).isBetween(1000L, 5000L);
+  }
+
+  private void runFor(int durationMillis) {
+    for (int millis = 0; millis < durationMillis; millis++) {
+      leader.commitAll(); // Ends by waiting a millisecond for another batch.
+    }
+  }
+
+  private static Write createIncrement(String key) {
+    return new Write.Increment(Keys.fromString(key), "/n", 1);
+  }
+}
