@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class IndexCreator {
   private IndexCreator() {}
 
+  @SuppressWarnings("NullAway") // NullAway ignores the @Nullable type argument of CommitResult.
   static CommitResult<@Nullable Void> createIndex(Client client, IndexSpec spec) {
     try {
       return client.write(transaction -> transaction.createIndex(spec));

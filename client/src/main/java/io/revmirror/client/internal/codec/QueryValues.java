@@ -6,6 +6,7 @@ import io.revmirror.client.internal.codec.ClassDescription.Property;
 import io.revmirror.client.internal.codec.JsonTree.Scalar;
 import java.io.IOException;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -84,7 +85,9 @@ public final class QueryValues {
       boolean isTruncated = value.equals(convertValue(pointer, instant.minusNanos(1)));
       return new StoredBound(value, isTruncated ? !isLower : inclusive);
     }
-    if (order == InstantOrder.BY_SECOND && instant.getNano() == 0 && isLower == inclusive) {
+    if (order == InstantOrder.BY_SECOND
+        && instant.equals(instant.truncatedTo(ChronoUnit.SECONDS))
+        && isLower == inclusive) {
       // With nine zeros, a whole second sorts before every other text of that second.
       return new StoredBound(InstantFormat.formatInstant(instant), inclusive);
     }
