@@ -75,12 +75,17 @@ final class Follower implements Role {
       case ReadIndexResponse response -> context.reads().onResponse(response);
       case SyncNotice notice -> notices.addNotice(senderId, notice);
       case Resignation _ -> expireTimeout();
-      case TimeoutNow _ when context.state().isVerified() -> {
+      case TimeoutNow _ when maySkipPreVote() -> {
         return new Candidate(context, VoteKind.MAJORITY, new Ballot());
       }
       default -> {}
     }
     return this;
+  }
+
+  /** A transfer that was meant for another host of this node id finds an outdated log. */
+  private boolean maySkipPreVote() {
+    return context.state().isVerified() && log.getLastPosition().term() == context.getTerm();
   }
 
   private void onAppendRequest(int senderId, AppendRequest request) {

@@ -88,6 +88,19 @@ class StoreNodeTest {
   }
 
   @Test
+  void configuredClusterIdClaimsAnEmptyDirectoryAndRefusesAForeignOne() throws IOException {
+    UUID clusterId = UUID.randomUUID();
+    try (StoreNode node = StoreNode.start(CONFIG.withClusterId(clusterId), environment)) {
+      assertThat(node.getStatus().join().clusterId()).isEqualTo(clusterId);
+      assertThat(node.getStatus().join().role()).isEqualTo(NodeRole.RECOVERING);
+    }
+
+    assertThatThrownBy(() -> StoreNode.start(CONFIG.withClusterId(UUID.randomUUID()), environment))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("belongs to node 1 of cluster " + clusterId);
+  }
+
+  @Test
   void refusesAPortOrDirectoryOfAnotherNode() throws IOException {
     StoreNode.format(CONFIG, disk, UUID.randomUUID());
     try (StoreNode node = startLeader()) {

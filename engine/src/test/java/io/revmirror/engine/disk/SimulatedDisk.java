@@ -129,6 +129,16 @@ public final class SimulatedDisk implements Disk {
     files.putAll(durableFiles);
   }
 
+  /** Copies the memory directory of {@code source}, which an {@link Image} omits. */
+  public synchronized void copyMemoryFiles(SimulatedDisk source) {
+    source.files.forEach(
+        (path, inode) -> {
+          if (!isOnDisk(path)) {
+            files.put(path, new SimulatedInode(inode.read(0, inode.getSize())));
+          }
+        });
+  }
+
   /** Ends the process and removes every file on the disk. The memory directory is kept. */
   public void wipeFiles() {
     restoreImage(new Image(new TreeMap<>()));

@@ -33,13 +33,18 @@ public final class Cluster {
 
   /** Formats and starts voters with the ids 1 to {@code voterCount}. */
   public Cluster(int voterCount, long seed) {
+    this(voterCount, seed, true);
+  }
+
+  /** Unless {@code isUpgraded}, the disks are those of a cluster of the previous version. */
+  public Cluster(int voterCount, long seed, boolean isUpgraded) {
     random = new SplittableRandom(seed);
     Membership membership =
         Membership.of(
             IntStream.rangeClosed(1, voterCount)
                 .mapToObj(id -> new Member(id, "node-" + id, true))
-                .toList());
-    faultBudget = new FaultBudget(this, membership);
+                .toList()).withUpgraded(isUpgraded);
+ faultBudget = new FaultBudget(this, membership);
     invariants =
         List.of(
             new OneLeaderPerTerm(),
@@ -78,14 +83,25 @@ public final class Cluster {
 
   /** Starts a new node, adds it as a learner and promotes it. */
   public SimulatedNode addVoter() {
+    SimulatedNode node = addLearner();
+    promoteLearner(node);
+    return node;
+  }
+
+  /** Starts a new node, adds it as a learner and waits until it is verified. */
+  public SimulatedNode addLearner() {
     SimulatedNode node = addEmptyNode();
     node.start();
     waitForLeader().getRaft().addLearner(node.getId(), "node-" + node.getId());
-    runUntil(() -> node.getRaft().isVerified());
-    commitCommand();
-    waitForLeader().getRaft().promoteLearner(node.getId());
+    RaftNode leader = waitForLeader().getRaft();
+    runUntil(() -> leader.getStatus().followers().stream().anyMatch(follower -> follower.id() == node.getId() && follower.verified()));
     commitCommand();
     return node;
+  }
+
+  void promoteLearner(SimulatedNode node) {
+    waitForLeader().getRaft().promoteLearner(node.getId());
+    commitCommand();
   }
 
   RaftConfig createConfig(int id) {

@@ -1,5 +1,6 @@
 package io.revmirror.raft.simulation;
 
+import java.util.function.Predicate;
 import io.revmirror.raft.model.EntryType;
 import io.revmirror.raft.model.LogEntry;
 import io.revmirror.raft.model.LogPosition;
@@ -17,7 +18,8 @@ final class FaultBudget implements Invariant {
   /** The committed membership, followed by those proposed after it. */
   private final List<Membership> memberships = new ArrayList<>();
 
-  private long committedIndex = 1;
+  private boolean requiresMinority;
+ private long committedIndex = 1;
   private LogPosition appliedPosition = LogPosition.ZERO;
 
   FaultBudget(Cluster cluster, Membership initial) {
@@ -39,15 +41,26 @@ final class FaultBudget implements Invariant {
   }
 
   boolean allowsMembership(Membership membership) {
-    return !membership.hasMajority(id -> cluster.getNode(id).hasLostData());
+    return tolerates(membership, SimulatedNode::hasLostData);
+  }
+
+  /**
+   * Applies the assumption for a cluster whose voters have all moved in one cold start: the lost
+   * disks, also of removed nodes, are fewer than half of the voters.
+   */
+  void requireMinority() {
+    requiresMinority = true;
+  }
+
+  private boolean tolerates(Membership membership, Predicate<SimulatedNode> isLost) {
+    return requiresMinority
+        ? 2 * cluster.getNodes().stream().filter(isLost).count() < membership.countVoters(_ -> true)
+        : !membership.hasMajority(id -> isLost.test(cluster.getNode(id)));
   }
 
   boolean allowsDataLoss(SimulatedNode node) {
     return memberships.stream()
-        .noneMatch(
-            membership ->
-                membership.hasMajority(
-                    id -> id == node.getId() || cluster.getNode(id).hasLostData()));
+        .allMatch(membership -> tolerates(membership, other -> other.equals(node) || other.hasLostData()));
   }
 
   @Override

@@ -18,6 +18,11 @@ class RaftSimulationTest {
     runSeeds(seed -> new RandomRun(seed).enableFaultsAfterVotes().run());
   }
 
+  @Test
+  void keepsInvariantsWhenFoundersReturnAfterAGrowth() {
+    runSeeds(seed -> new RandomRun(1 + Math.floorMod(seed, 5), seed).returnFoundersAfterGrowth().run());
+  }
+
   private static void runSeeds(Consumer<Long> simulation) {
     long firstSeed = Long.getLong("raft.firstSeed", 0);
     LongStream.range(firstSeed, firstSeed + Long.getLong("raft.seedCount", 500))

@@ -34,7 +34,11 @@ final class RandomRun {
   private boolean faultsEnabled = true;
 
   RandomRun(long seed) {
-    cluster = new Cluster(VOTER_COUNTS[Math.floorMod(seed, VOTER_COUNTS.length)], seed);
+    this(VOTER_COUNTS[Math.floorMod(seed, VOTER_COUNTS.length)], seed);
+  }
+
+  RandomRun(int founderCount, long seed) {
+    cluster = new Cluster(founderCount, seed);
     random = cluster.random;
     List<Consumer<SimulatedNode>> faults =
         List.of(
@@ -76,6 +80,41 @@ final class RandomRun {
                     cluster.drawDelayMillis(5), () -> injectFaultAndRestart(node));
               }
             });
+    return this;
+  }
+
+  /**
+   * Moves all founders in one cold start, and grows the cluster until a majority of them is a
+   * minority of the voters. That majority then returns to its former hosts, behind a partition.
+   */
+  RandomRun returnFoundersAfterGrowth() {
+    int founderCount = cluster.getNodes().size();
+    int returningCount = founderCount / 2 + 1;
+    int voterCount = random.nextInt(2 * returningCount + 1, MAX_NODE_COUNT + 1);
+    cluster.faultBudget.requireMinority();
+    cluster.waitForConvergence();
+    for (int count = random.nextInt(voterCount - founderCount + 1); count > 0; count--) {
+      cluster.addLearner();
+    }
+    List<SimulatedNode> nodes = List.copyOf(cluster.getNodes());
+    nodes.forEach(this::saveImage);
+    for (SimulatedNode founder : nodes.subList(0, founderCount)) {
+      founder.crash();
+      founder.moveToNewHost(founder.copyDisk());
+      founder.start();
+    }
+    cluster.waitForConvergence();
+    nodes.subList(founderCount, nodes.size()).forEach(cluster::promoteLearner);
+    while (cluster.getNodes().size() < voterCount) {
+      cluster.addVoter();
+    }
+    cluster.getNetwork().dropPackets(
+        packet -> (packet.senderId() <= returningCount) != (packet.recipientId() <= returningCount));
+    for (SimulatedNode founder : nodes.subList(0, returningCount)) {
+      founder.returnToFormerHost();
+      founder.start();
+    }
+    cluster.runFor(cluster.drawDelayMillis(12));
     return this;
   }
 

@@ -23,6 +23,7 @@ final class FaultInjector {
   private final Workload workload;
   private final Operator operator;
   private final NodeFaults nodeFaults;
+ private final HostFaults hostFaults;
   private final List<FaultType> enabledTypes = new ArrayList<>();
   private final long meanGapNanos;
 
@@ -38,6 +39,7 @@ final class FaultInjector {
     this.workload = workload;
     this.operator = operator;
     nodeFaults = new NodeFaults(scheduler, cluster);
+ hostFaults = new HostFaults(scheduler, network, cluster, nodeFaults);
     meanGapNanos = scheduler.drawNanos(150, 1500);
     while (enabledTypes.isEmpty()) {
       Arrays.stream(FaultType.values())
@@ -122,6 +124,13 @@ final class FaultInjector {
       case BACKUP -> operator.takeBackup();
       case LEADERSHIP_TRANSFER -> operator.transferLeadership(node);
       case MEMBER_REPLACEMENT -> operator.replaceMember(node);
+      case GROWTH -> operator.growCluster();
+      case HOST_MOVE -> hostFaults.moveNodes(List.of(node), durationNanos);
+      case MOVE_AND_GROWTH -> {
+        hostFaults.moveNodes(cluster.getMembers(), durationNanos);
+        operator.growCluster();
+      }
+      case SECOND_CLUSTER -> hostFaults.exposeToSecondCluster(node, durationNanos);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.revmirror.systemtests.simulation;
 
+import java.util.List;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,7 +32,7 @@ final class Operator {
   private final SimulatedCluster cluster;
   private final ClientHistory history;
   private final SimulatedProcess process;
-  private boolean replacing;
+  private boolean isChangingMembers;
   private int runningOperationCount;
 
   Operator(
@@ -79,23 +80,44 @@ final class Operator {
 
   /** Adds a new voter, removes {@code oldNode}, and stops that node some time later. */
   void replaceMember(SimulatedNode oldNode) {
-    if (replacing || !cluster.canReplaceMember()) {
+    if (isChangingMembers || !cluster.canReplaceMember()) {
       return;
     }
-    replacing = true;
+    isChangingMembers = true;
     SimulatedNode newNode = cluster.addMember();
     newNode.startNode();
     startOperation(
         () -> {
-          callUntilSuccess(
-              "member addition",
-              admin ->
-                  admin.addMember(new Member(newNode.id, newNode.getEndpoint(), true), TIMEOUT));
+          addVoter(newNode);
           callUntilSuccess("member removal", admin -> admin.removeMember(oldNode.id, TIMEOUT));
           cluster.removeMember(oldNode);
           scheduler.schedule(scheduler.drawNanos(10, 3000), oldNode::retireNode);
-          replacing = false;
+          isChangingMembers = false;
+          // An empty node needs the updated configuration to find the cluster id.
+          cluster.getMembers().stream().filter(SimulatedNode::isStarting).forEach(SimulatedNode::restartGracefully);
         });
+  }
+
+  /** Adds two voters to a cluster of one or three, and restarts the others with the new list. */
+  void growCluster() {
+    List<SimulatedNode> oldNodes = cluster.getMembers();
+    if (isChangingMembers || oldNodes.size() > 3) {
+      return;
+    }
+    isChangingMembers = true;
+    List<SimulatedNode> newNodes = List.of(cluster.addMember(), cluster.addMember());
+    newNodes.forEach(SimulatedNode::startNode);
+    oldNodes.forEach(node -> scheduler.schedule(scheduler.drawNanos(1, 1000), node::restartGracefully));
+    startOperation(
+        () -> {
+          newNodes.forEach(this::addVoter);
+          cluster.completeGrowth();
+          isChangingMembers = false;
+        });
+  }
+
+  private void addVoter(SimulatedNode node) {
+    callUntilSuccess("member addition", admin -> admin.addMember(new Member(node.id, node.getEndpoint(), true), TIMEOUT));
   }
 
   /** Makes every member recompute its digest and derive its indexes again. */

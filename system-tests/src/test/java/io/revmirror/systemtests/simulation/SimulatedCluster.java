@@ -1,5 +1,6 @@
 package io.revmirror.systemtests.simulation;
 
+import java.util.stream.Stream;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.raft.RaftConfig;
 import io.revmirror.server.NodeConfig;
@@ -28,17 +29,21 @@ final class SimulatedCluster {
   private final SimulatedNetwork network;
   private final List<SimulatedNode> allNodes = new ArrayList<>();
   private final List<SimulatedNode> members = new ArrayList<>();
-  private final int voterCount;
+  private final List<SimulatedNode> otherHosts = new ArrayList<>();
+ private final int founderCount;
   private final StorageConfig storageConfig;
   private final CommitConfig commitConfig;
   private final int maxAppendBytes;
   private BiConsumer<SimulatedProcess, StoreService> serviceListener;
+ private UUID clusterId;
+ private int voterCount;
 
   /** Draws sizes so small that a few hundred commits roll segments, evict caches and compact. */
   SimulatedCluster(Scheduler scheduler, SimulatedNetwork network) {
     this.scheduler = scheduler;
     this.network = network;
-    voterCount = scheduler.drawElement(List.of(1, 3, 3, 3, 3, 5, 5, 5, 5, 5));
+    founderCount = scheduler.drawElement(List.of(1, 3, 3, 3, 3, 5, 5, 5, 5, 5));
+ voterCount = founderCount;
     storageConfig =
         StorageConfig.createDefault(DATA_DIRECTORY)
             .withSegmentBytes(scheduler.drawElement(List.of(8 << 10, 64 << 10)))
@@ -52,16 +57,20 @@ final class SimulatedCluster {
     maxAppendBytes = scheduler.drawElement(List.of(1 << 10, 1 << 20));
   }
 
-  void formatAndStart(BiConsumer<SimulatedProcess, StoreService> listener) throws IOException {
+  void formatAndStart(BiConsumer<SimulatedProcess, StoreService> listener) {
     serviceListener = listener;
-    UUID clusterId = new UUID(scheduler.getRandom().nextLong(), scheduler.getRandom().nextLong());
+    clusterId = drawClusterId();
     for (int count = 0; count < voterCount; count++) {
       addMember();
     }
     for (SimulatedNode node : members) {
-      StoreNode.format(createConfig(node.id), node.machine.getDisk(), clusterId);
+      node.formatDisk(clusterId);
       node.startNode();
     }
+  }
+
+  UUID drawClusterId() {
+    return new UUID(scheduler.getRandom().nextLong(), scheduler.getRandom().nextLong());
   }
 
   List<SimulatedNode> getMembers() {
@@ -74,7 +83,8 @@ final class SimulatedCluster {
 
   /** Adds a machine with an empty disk to the configuration, without starting it. */
   SimulatedNode addMember() {
-    SimulatedNode node = new SimulatedNode(allNodes.size() + 1, scheduler, network, this);
+    int id = allNodes.size() + 1;
+ SimulatedNode node = new SimulatedNode("store" + id, id, scheduler, network, this);
     allNodes.add(node);
     members.add(node);
     return node;
@@ -84,7 +94,18 @@ final class SimulatedCluster {
    * Returns whether a founding member would remain, without which an idle client has no contact.
    */
   boolean canReplaceMember() {
-    return allNodes.size() < 2 * voterCount - 1;
+    return allNodes.size() - voterCount < founderCount - 1;
+  }
+
+  /** Adds a machine that has the configuration of member {@code id}, but not its endpoint. */
+  SimulatedNode addOtherHost(String hostPrefix, int id) {
+    otherHosts.add(new SimulatedNode(hostPrefix + otherHosts.size(), id, scheduler, network, this));
+    return otherHosts.getLast();
+  }
+
+  /** Records that all members are voters. */
+  void completeGrowth() {
+    voterCount = members.size();
   }
 
   void removeMember(SimulatedNode node) {
@@ -108,8 +129,7 @@ final class SimulatedCluster {
   /** Fails on any logged exception that no injected disk fault accounts for. */
   void requireExpectedExceptions(SimulationLog log) {
     for (SimulationLog.LoggedException entry : log.getExceptions()) {
-      if (allNodes.stream()
-          .noneMatch(
+      if (Stream.concat(allNodes.stream(), otherHosts.stream()).noneMatch(
               node ->
                   node.machine.getHost().equals(entry.host())
                       && node.isExpectedFailure(entry.exception()))) {
@@ -121,7 +141,9 @@ final class SimulatedCluster {
   }
 
   void onServiceStarted(SimulatedProcess process, StoreService service) {
-    serviceListener.accept(process, service);
+    if (service.getClusterId().equals(clusterId)) {
+ serviceListener.accept(process, service);
+}
   }
 
   NodeConfig createConfig(int nodeId) {

@@ -1,5 +1,7 @@
 package io.revmirror.systemtests.simulation;
 
+import java.io.UncheckedIOException;
+import java.util.UUID;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.server.StoreNode;
@@ -21,14 +23,15 @@ final class SimulatedNode {
   private StoreNode node;
   private boolean hasLostData;
   private boolean hasLatentDamage;
-  private boolean mayFailIo;
+  private boolean isDuplicated;
+ private boolean mayFailIo;
   private boolean retired;
 
-  SimulatedNode(int id, Scheduler scheduler, SimulatedNetwork network, SimulatedCluster cluster) {
+  SimulatedNode(String host, int id, Scheduler scheduler, SimulatedNetwork network, SimulatedCluster cluster) {
     this.id = id;
     this.scheduler = scheduler;
     this.cluster = cluster;
-    machine = new Machine("store" + id, scheduler, network);
+    machine = new Machine(host, scheduler, network);
   }
 
   Endpoint getEndpoint() {
@@ -46,7 +49,35 @@ final class SimulatedNode {
   /** Returns whether the disk may lack data that the node has acknowledged. */
   boolean isDamaged() {
     hasLostData &= !isReady();
-    return hasLostData || hasLatentDamage;
+    return hasLostData || hasLatentDamage || isDuplicated;
+  }
+
+  /** Counts the node as damaged for good, because a former host may have replaced it unnoticed. */
+  void markDuplicated() {
+    isDuplicated = true;
+  }
+
+  void formatDisk(UUID clusterId) {
+    try {
+      StoreNode.format(cluster.createConfig(id), machine.getDisk(), clusterId);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Kills {@code source}, and copies its disk and, if {@code copiesMarker}, its marker. */
+  void copyHost(SimulatedNode source, boolean copiesMarker) {
+    source.machine.killProcess();
+    mayFailIo = source.mayFailIo;
+    machine.getDisk().restoreImage(source.machine.getDisk().copyImage());
+    if (copiesMarker) {
+      machine.getDisk().copyMemoryFiles(source.machine.getDisk());
+    }
+  }
+
+  /** Returns whether the process runs, but has not opened its storage. */
+  boolean isStarting() {
+    return machine.isRunning() && !node.getService().isDone();
   }
 
   /** Counts the stopped node as damaged until it has caught up. */
@@ -80,7 +111,7 @@ final class SimulatedNode {
     SimulationLog.recordEvent("node start", this);
     SimulatedProcess process = machine.startProcess();
     try {
-      node = StoreNode.start(cluster.createConfig(id), process);
+      node = StoreNode.start(cluster.createConfig(id).withListenEndpoint(getEndpoint()), process);
     } catch (IOException e) {
       if (!mayFailIo) {
         throw new AssertionError(this + " cannot start: " + e, e);

@@ -45,14 +45,14 @@ final class Simulation {
       Throwable failure = null;
       try {
         new Simulation(scheduler).runPhases(log);
-      } catch (IOException | RuntimeException | AssertionError | StackOverflowError e) {
+      } catch (RuntimeException | AssertionError | StackOverflowError e) {
         failure = e;
       }
       return new Result(scheduler.getFingerprint(), log.getCounters(), failure);
     }
   }
 
-  private void runPhases(SimulationLog log) throws IOException {
+  private void runPhases(SimulationLog log) {
     try {
       cluster.formatAndStart(workload::startAdapter);
       workload.startApplications(network);

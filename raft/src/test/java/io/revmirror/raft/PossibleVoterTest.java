@@ -1,0 +1,91 @@
+package io.revmirror.raft;
+
+import io.revmirror.raft.message.TimeoutNow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.raft.message.AppendRequest;
+import io.revmirror.raft.model.DiskState;
+import io.revmirror.raft.model.LogPosition;
+import io.revmirror.raft.simulation.Cluster;
+import io.revmirror.raft.simulation.DiskImage;
+import io.revmirror.raft.simulation.SimulatedNode;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PossibleVoterTest {
+  @ParameterizedTest
+  @CsvSource({
+    "3, 0, 0, 2, true", "3, 1, 0, 2, true", "5, 1, 0, 3, true", "1, 1, 0, 1, true", "3, 0, 2, 3, true", "5, 0, 1, 4, true",
+    "3, 2, 0, 2, false", "3, 1, 1, 2, false", "3, 0, 1, 2, false", "3, 0, 2, 2, false", "2, 0, 3, 2, false", "1, 0, 1, 1, false"
+  })
+  void restartedVotersMustOutnumberTheSilentPossibleVoters(
+      int voterCount, int learnerCount, int unknownCount, int restartedCount, boolean expectsLeader) {
+    Cluster cluster = Cluster.createSettled(voterCount, 1);
+    IntStream.range(0, learnerCount).forEach(_ -> cluster.addLearner());
+    restartWithUnknownNodes(cluster, unknownCount, restartedCount);
+    cluster.runFor(expectsLeader ? 300 : 10_000);
+
+    assertThat(cluster.findLeader().isPresent()).isEqualTo(expectsLeader);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2, true", "1, 1, false", "2, 2, false"})
+  void onlyASoleVoterDisregardsHostsThatRefuseTheConnection(
+      int voterCount, int refusingCount, boolean expectsLeader) {
+    Cluster cluster = Cluster.createSettled(voterCount, 1);
+    restartWithUnknownNodes(cluster, 2, voterCount);
+    for (SimulatedNode voter : cluster.getNodes().subList(0, voterCount)) {
+      IntStream.rangeClosed(voterCount + 1, voterCount + refusingCount)
+          .forEach(id -> voter.getRaft().setConnectionRefused(id, true));
+    }
+    cluster.runFor(10_000);
+
+    assertThat(cluster.findLeader().isPresent()).isEqualTo(expectsLeader);
+  }
+
+  @Test
+  void startingTheUnknownNodeEndsTheWait() {
+    Cluster cluster = Cluster.createSettled(3, 1);
+    restartWithUnknownNodes(cluster, 1, 2);
+    cluster.getNode(4).start();
+
+    assertThat(cluster.waitForLeader().getId()).isIn(1, 2);
+  }
+
+  @Test
+  void vouchingEndsTheWait() {
+    Cluster cluster = Cluster.createSettled(3, 1);
+    restartWithUnknownNodes(cluster, 1, 2);
+    IntStream.of(1, 2).forEach(id -> cluster.getRaft(id).vouch(List.of(3, 4)));
+
+    assertThat(cluster.waitForLeader().getId()).isIn(1, 2);
+  }
+
+  @Test
+  void transferToTheNewHostDoesNotLetTheFormerHostSkipThePreVote() {
+    Cluster cluster = Cluster.createSettled(1, 1);
+    SimulatedNode founder = cluster.getNode(1);
+    founder.moveToNewHost(founder.copyDisk());
+    founder.start();
+    cluster.addVoter();
+    cluster.addVoter();
+    founder.returnToFormerHost();
+    founder.start();
+    cluster.getNetwork().isolateNode(1);
+    founder.getRaft().onMessage(2, new TimeoutNow(cluster.getRaft(2).getTerm()));
+    cluster.runFor(1000);
+
+    assertThat(founder.getRaft().isLeader()).isFalse();
+  }
+
+  private static void restartWithUnknownNodes(Cluster cluster, int unknownCount, int restartedCount) {
+    cluster.waitForConvergence();
+    IntStream.range(0, unknownCount).forEach(_ -> cluster.addEmptyNode());
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    cluster.runFor(10);
+    cluster.getNodes().subList(0, restartedCount).forEach(SimulatedNode::start);
+  }
+}

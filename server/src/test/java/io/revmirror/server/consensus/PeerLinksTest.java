@@ -1,0 +1,189 @@
+package io.revmirror.server.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.cluster.PeerState;
+import io.revmirror.protocol.cluster.RaftPayload;
+import io.revmirror.protocol.cluster.Topology;
+import io.revmirror.protocol.cluster.Welcome;
+import io.revmirror.protocol.runtime.Connection;
+import io.revmirror.protocol.runtime.ConnectionHandler;
+import io.revmirror.protocol.runtime.Environment;
+import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.runtime.SystemEnvironment;
+import io.revmirror.raft.message.VoteRequest;
+import io.revmirror.raft.model.Member;
+import io.revmirror.raft.model.Membership;
+import io.revmirror.server.NodeConfig;
+import io.revmirror.server.RawClient;
+import io.revmirror.server.StoreNode;
+import io.revmirror.server.disk.NodeIdentity;
+import io.revmirror.server.storage.NodeStorage;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Node 1 is real. The test plays node 2, whose listener runs the previous protocol version. */
+class PeerLinksTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final long HEARTBEAT_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
+  private static final Endpoint ANY_PORT = new Endpoint("127.0.0.1", 0);
+  private static final UUID CLUSTER_ID = new UUID(1, 2);
+  private static final Hello PEER_HELLO = Hello.forPeer(CLUSTER_ID, 2);
+  private static final long LOGGED_INCARNATION = 7;
+
+  @TempDir Path directory;
+  private final Environment environment = SystemEnvironment.create(null);
+  private final EventLoop loop = environment.createEventLoop("node-2");
+  private final Recorder listener = new Recorder();
+  private final Endpoint peerEndpoint =
+      environment.getNetwork().listen(ANY_PORT, List.of(loop), _ -> listener).getEndpoint();
+  private StoreNode node;
+
+  @AfterEach
+  void stopNode() {
+    try (environment) {
+      if (node != null) {
+        node.close();
+      }
+    }
+  }
+
+  @Test
+  void dialFallsBackAndOmitsWhatThePreviousVersionLacks() throws IOException {
+    startNode(false);
+
+    assertThat(listener.waitForVoteRequest().recipientIncarnation()).isEqualTo(Membership.NO_INCARNATION);
+    assertThat(listener.waitForMessage(PeerState.class).recipientIncarnation()).isZero();
+    assertThat(listener.getMessages(Hello.class).map(Hello::version)).startsWith(3, 2);
+  }
+
+  @Test
+  void callFallsBackToThePreviousVersion() {
+    new RawClient(peerEndpoint).close();
+
+    assertThat(listener.getMessages(Hello.class).map(Hello::version)).containsExactly(2, 1);
+  }
+
+  @Test
+  void acceptsThePreviousVersionBeforeTheUpgrade() throws IOException {
+    startNode(false);
+    Recorder peer = dialNode(PEER_HELLO.withPreviousVersion(), 0, 0);
+
+    assertThat(peer.waitForMessage(PeerState.class).recipientIncarnation()).isZero();
+  }
+
+  @Test
+  void upgradedClusterUsesThePreviousVersionOnlyWithClients() throws IOException {
+    startNode(true);
+
+    assertThat(dialNode(PEER_HELLO.withPreviousVersion(), 0, 0).waitForMessage(Failure.class).code())
+        .isEqualTo(ErrorCode.UNSUPPORTED_VERSION);
+    await().atMost(TIMEOUT).until(() -> listener.getMessages(Hello.class).count() >= 3);
+    assertThat(listener.getMessages(Hello.class).map(Hello::version)).containsOnly(3);
+    new RawClient(node.getEndpoint(), null, Hello.forClient(null, "").withPreviousVersion()).close();
+  }
+
+  @Test
+  void secondProcessTakesTheLinkOnlyIfTheLogNamesItsIncarnation() throws IOException {
+    startNode(true);
+    Recorder first = dialNode(PEER_HELLO, 1, LOGGED_INCARNATION + 1);
+    assertThat(first.waitForVoteRequest().recipientIncarnation()).isEqualTo(LOGGED_INCARNATION);
+
+    Recorder formerHost = dialNode(PEER_HELLO, 2, LOGGED_INCARNATION + 2);
+    assertThat(formerHost.closure).succeedsWithin(TIMEOUT);
+    assertThat(formerHost.waitForMessage(PeerState.class).recipientIncarnation()).isEqualTo(LOGGED_INCARNATION);
+    assertThat(formerHost.getMessages(RaftPayload.class)).isEmpty();
+    assertThat(first.closure).isNotDone();
+
+    dialNode(PEER_HELLO, 3, LOGGED_INCARNATION).waitForVoteRequest();
+    assertThat(first.closure).succeedsWithin(TIMEOUT);
+  }
+
+  private void startNode(boolean isUpgraded) throws IOException {
+    NodeConfig defaults =
+        NodeConfig.createDefault(1, Map.of(1, ANY_PORT, 2, peerEndpoint), directory.resolve("data"));
+    NodeConfig config =
+        defaults
+            .withClientLoopCount(1)
+            .withCommit(defaults.commit().withConflictWindowBytes(1 << 20))
+            .withStorage(defaults.storage().withMarkerDirectory(directory.resolve("markers")));
+    Membership membership =
+        Membership.of(List.of(new Member(1, ANY_PORT.toString(), true), new Member(2, peerEndpoint.toString(), true)))
+            .withIncarnation(2, LOGGED_INCARNATION)
+            .withUpgraded(isUpgraded);
+    NodeStorage.format(config.storage(), environment.getDisk(), new NodeIdentity(CLUSTER_ID, 1), membership);
+    node = StoreNode.start(config, environment);
+    node.getService().join();
+  }
+
+  private Recorder dialNode(Hello hello, long processId, long incarnation) {
+    Recorder recorder = new Recorder();
+    Connection connection = environment.getNetwork().connect(node.getEndpoint(), loop, recorder);
+    connection.send(1, hello);
+    if (recorder.waitForMessage(Message.class) instanceof Welcome) {
+      recorder.waitForMessage(PeerState.class);
+      sendHeartbeats(connection, new PeerState(List.of(1, 2), peerEndpoint, processId, incarnation, 0, 0, 0));
+    }
+    return recorder;
+  }
+
+  private void sendHeartbeats(Connection connection, PeerState state) {
+    connection.send(Connection.PUSH_REQUEST_ID, state);
+    loop.schedule(HEARTBEAT_INTERVAL_NANOS, () -> sendHeartbeats(connection, state));
+  }
+
+  /** Records all messages, and answers a {@link Hello} as the previous version does. */
+  private static final class Recorder implements ConnectionHandler {
+    private final Queue<Message> messages = new ConcurrentLinkedQueue<>();
+    private final CompletableFuture<Void> closure = new CompletableFuture<>();
+
+    @Override
+    public void onMessage(Connection connection, long requestId, Message message) {
+      messages.add(message);
+      if (message instanceof Hello hello && !hello.hasPreviousVersion()) {
+  connection.send(requestId, new Failure(ErrorCode.UNSUPPORTED_VERSION, "version " + hello.version()));
+} else if (message instanceof Hello hello) {
+  connection.send(requestId, new Welcome(CLUSTER_ID, 2, new Topology(0, 0, List.of())));
+  if (hello.kind() == Hello.Kind.PEER) {
+    connection.selectPreviousVersion();
+    connection.send(Connection.PUSH_REQUEST_ID, new PeerState(List.of(1, 2), ANY_PORT, 0, 0, 0, 0, 0));
+  }
+      }
+    }
+
+    @Override
+    public void onClose(Connection connection, Throwable cause) {
+      closure.complete(null);
+    }
+
+    <T> Stream<T> getMessages(Class<T> type) {
+      return messages.stream().filter(type::isInstance).map(type::cast);
+    }
+
+    <T> T waitForMessage(Class<T> type) {
+      return await().atMost(TIMEOUT).until(() -> getMessages(type).findFirst(), Optional::isPresent).orElseThrow();
+    }
+
+    VoteRequest waitForVoteRequest() {
+      return (VoteRequest) RaftMessageCodec.decode(waitForMessage(RaftPayload.class).bytes());
+    }
+  }
+}
