@@ -122,7 +122,7 @@ A log of 0.1.0 names no incarnation. Trusting any marker until the first admissi
 that moved before the upgrade, so such a node starts recovering, and the upgrade ends with a cold start. A leader of 0.1.0 cannot
 admit a new node, so the protocol between nodes has a new version; that for clients has not.
 
-What remains is not detectable by anyone. If a majority of ids moves in one cold start, and all their former hosts return
+[Identity](identity.md) continues this entry. We wrote at the time: what remains is not detectable by anyone. If a majority of ids moves in one cold start, and all their former hosts return
 together, those hosts see exactly what they would see after a crash of all processes. That is a majority of old disks.
 `GrowthRule` also cannot see the configuration on a former host: that of a sole founder would elect itself.
 

@@ -1,13 +1,9 @@
 package io.revmirror.raft;
 
-import io.revmirror.raft.message.TimeoutNow;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.revmirror.raft.message.AppendRequest;
-import io.revmirror.raft.model.DiskState;
-import io.revmirror.raft.model.LogPosition;
+import io.revmirror.raft.message.TimeoutNow;
 import io.revmirror.raft.simulation.Cluster;
-import io.revmirror.raft.simulation.DiskImage;
 import io.revmirror.raft.simulation.SimulatedNode;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,11 +14,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PossibleVoterTest {
   @ParameterizedTest
   @CsvSource({
-    "3, 0, 0, 2, true", "3, 1, 0, 2, true", "5, 1, 0, 3, true", "1, 1, 0, 1, true", "3, 0, 2, 3, true", "5, 0, 1, 4, true",
-    "3, 2, 0, 2, false", "3, 1, 1, 2, false", "3, 0, 1, 2, false", "3, 0, 2, 2, false", "2, 0, 3, 2, false", "1, 0, 1, 1, false"
+    "3, 0, 0, 2, true", "3, 1, 0, 2, true", "5, 1, 0, 3, true", "1, 1, 0, 1, true",
+        "3, 0, 2, 3, true", "5, 0, 1, 4, true",
+    "3, 2, 0, 2, false", "3, 1, 1, 2, false", "3, 0, 1, 2, false", "3, 0, 2, 2, false",
+        "2, 0, 3, 2, false", "1, 0, 1, 1, false"
   })
   void restartedVotersMustOutnumberTheSilentPossibleVoters(
-      int voterCount, int learnerCount, int unknownCount, int restartedCount, boolean expectsLeader) {
+      int voterCount,
+      int learnerCount,
+      int unknownCount,
+      int restartedCount,
+      boolean expectsLeader) {
     Cluster cluster = Cluster.createSettled(voterCount, 1);
     IntStream.range(0, learnerCount).forEach(_ -> cluster.addLearner());
     restartWithUnknownNodes(cluster, unknownCount, restartedCount);
@@ -81,7 +83,8 @@ class PossibleVoterTest {
     assertThat(founder.getRaft().isLeader()).isFalse();
   }
 
-  private static void restartWithUnknownNodes(Cluster cluster, int unknownCount, int restartedCount) {
+  private static void restartWithUnknownNodes(
+      Cluster cluster, int unknownCount, int restartedCount) {
     cluster.waitForConvergence();
     IntStream.range(0, unknownCount).forEach(_ -> cluster.addEmptyNode());
     cluster.getNodes().forEach(SimulatedNode::crash);

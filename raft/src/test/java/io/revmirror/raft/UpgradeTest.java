@@ -2,17 +2,9 @@ package io.revmirror.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.revmirror.raft.message.AppendRequest;
-import io.revmirror.raft.model.DiskState;
-import io.revmirror.raft.model.LogPosition;
 import io.revmirror.raft.simulation.Cluster;
-import io.revmirror.raft.simulation.DiskImage;
 import io.revmirror.raft.simulation.SimulatedNode;
-import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class UpgradeTest {
   private final Cluster cluster = new Cluster(3, 1, false);

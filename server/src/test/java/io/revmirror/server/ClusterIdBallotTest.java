@@ -42,7 +42,7 @@ class ClusterIdBallotTest {
     "founder down down down,",
     "founderWithLearner down down down, founderWithLearner",
     "founderWithLearner foreign down down, founderWithLearner",
-"founderWithLearner foreign foreign down,"
+    "founderWithLearner foreign foreign down,"
   })
   void findsTheClusterOfTheMajority(String answers, String expectedCluster) {
     List<String> clusterNames = List.of(answers.split(" ", -1));
@@ -70,9 +70,11 @@ class ClusterIdBallotTest {
   private static List<Member> selectMembers(String clusterName, List<Member> configured) {
     Member ownMember = configured.getFirst();
     return switch (clusterName) {
-      case "foreign" -> List.of(ownMember, configured.get(1), new Member(9, new Endpoint("staging", 7400), true));
+      case "foreign" ->
+          List.of(ownMember, configured.get(1), new Member(9, new Endpoint("staging", 7400), true));
       case "founder" -> List.of(configured.get(1));
-      case "founderWithLearner" -> List.of(new Member(1, ownMember.endpoint(), false), configured.get(1));
+      case "founderWithLearner" ->
+          List.of(new Member(1, ownMember.endpoint(), false), configured.get(1));
       default -> configured;
     };
   }

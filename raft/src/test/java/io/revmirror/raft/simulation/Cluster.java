@@ -41,10 +41,11 @@ public final class Cluster {
     random = new SplittableRandom(seed);
     Membership membership =
         Membership.of(
-            IntStream.rangeClosed(1, voterCount)
-                .mapToObj(id -> new Member(id, "node-" + id, true))
-                .toList()).withUpgraded(isUpgraded);
- faultBudget = new FaultBudget(this, membership);
+                IntStream.rangeClosed(1, voterCount)
+                    .mapToObj(id -> new Member(id, "node-" + id, true))
+                    .toList())
+            .withUpgraded(isUpgraded);
+    faultBudget = new FaultBudget(this, membership);
     invariants =
         List.of(
             new OneLeaderPerTerm(),
@@ -94,7 +95,10 @@ public final class Cluster {
     node.start();
     waitForLeader().getRaft().addLearner(node.getId(), "node-" + node.getId());
     RaftNode leader = waitForLeader().getRaft();
-    runUntil(() -> leader.getStatus().followers().stream().anyMatch(follower -> follower.id() == node.getId() && follower.verified()));
+    runUntil(
+        () ->
+            leader.getStatus().followers().stream()
+                .anyMatch(follower -> follower.id() == node.getId() && follower.verified()));
     commitCommand();
     return node;
   }

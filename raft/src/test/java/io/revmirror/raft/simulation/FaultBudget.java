@@ -1,12 +1,12 @@
 package io.revmirror.raft.simulation;
 
-import java.util.function.Predicate;
 import io.revmirror.raft.model.EntryType;
 import io.revmirror.raft.model.LogEntry;
 import io.revmirror.raft.model.LogPosition;
 import io.revmirror.raft.model.Membership;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The assumption under which the other invariants hold: the nodes that have lost data and are not
@@ -19,7 +19,7 @@ final class FaultBudget implements Invariant {
   private final List<Membership> memberships = new ArrayList<>();
 
   private boolean requiresMinority;
- private long committedIndex = 1;
+  private long committedIndex = 1;
   private LogPosition appliedPosition = LogPosition.ZERO;
 
   FaultBudget(Cluster cluster, Membership initial) {
@@ -60,7 +60,9 @@ final class FaultBudget implements Invariant {
 
   boolean allowsDataLoss(SimulatedNode node) {
     return memberships.stream()
-        .allMatch(membership -> tolerates(membership, other -> other.equals(node) || other.hasLostData()));
+        .allMatch(
+            membership ->
+                tolerates(membership, other -> other.equals(node) || other.hasLostData()));
   }
 
   @Override

@@ -20,7 +20,8 @@ class RaftSimulationTest {
 
   @Test
   void keepsInvariantsWhenFoundersReturnAfterAGrowth() {
-    runSeeds(seed -> new RandomRun(1 + Math.floorMod(seed, 5), seed).returnFoundersAfterGrowth().run());
+    runSeeds(
+        seed -> new RandomRun(1 + Math.floorMod(seed, 5), seed).returnFoundersAfterGrowth().run());
   }
 
   private static void runSeeds(Consumer<Long> simulation) {

@@ -108,8 +108,11 @@ final class RandomRun {
     while (cluster.getNodes().size() < voterCount) {
       cluster.addVoter();
     }
-    cluster.getNetwork().dropPackets(
-        packet -> (packet.senderId() <= returningCount) != (packet.recipientId() <= returningCount));
+    cluster
+        .getNetwork()
+        .dropPackets(
+            packet ->
+                (packet.senderId() <= returningCount) != (packet.recipientId() <= returningCount));
     for (SimulatedNode founder : nodes.subList(0, returningCount)) {
       founder.returnToFormerHost();
       founder.start();

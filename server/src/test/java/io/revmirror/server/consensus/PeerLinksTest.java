@@ -70,7 +70,8 @@ class PeerLinksTest {
   void dialFallsBackAndOmitsWhatThePreviousVersionLacks() throws IOException {
     startNode(false);
 
-    assertThat(listener.waitForVoteRequest().recipientIncarnation()).isEqualTo(Membership.NO_INCARNATION);
+    assertThat(listener.waitForVoteRequest().recipientIncarnation())
+        .isEqualTo(Membership.NO_INCARNATION);
     assertThat(listener.waitForMessage(PeerState.class).recipientIncarnation()).isZero();
     assertThat(listener.getMessages(Hello.class).map(Hello::version)).startsWith(3, 2);
   }
@@ -94,11 +95,13 @@ class PeerLinksTest {
   void upgradedClusterUsesThePreviousVersionOnlyWithClients() throws IOException {
     startNode(true);
 
-    assertThat(dialNode(PEER_HELLO.withPreviousVersion(), 0, 0).waitForMessage(Failure.class).code())
+    assertThat(
+            dialNode(PEER_HELLO.withPreviousVersion(), 0, 0).waitForMessage(Failure.class).code())
         .isEqualTo(ErrorCode.UNSUPPORTED_VERSION);
     await().atMost(TIMEOUT).until(() -> listener.getMessages(Hello.class).count() >= 3);
     assertThat(listener.getMessages(Hello.class).map(Hello::version)).containsOnly(3);
-    new RawClient(node.getEndpoint(), null, Hello.forClient(null, "").withPreviousVersion()).close();
+    new RawClient(node.getEndpoint(), null, Hello.forClient(null, "").withPreviousVersion())
+        .close();
   }
 
   @Test
@@ -109,7 +112,8 @@ class PeerLinksTest {
 
     Recorder formerHost = dialNode(PEER_HELLO, 2, LOGGED_INCARNATION + 2);
     assertThat(formerHost.closure).succeedsWithin(TIMEOUT);
-    assertThat(formerHost.waitForMessage(PeerState.class).recipientIncarnation()).isEqualTo(LOGGED_INCARNATION);
+    assertThat(formerHost.waitForMessage(PeerState.class).recipientIncarnation())
+        .isEqualTo(LOGGED_INCARNATION);
     assertThat(formerHost.getMessages(RaftPayload.class)).isEmpty();
     assertThat(first.closure).isNotDone();
 
@@ -119,17 +123,22 @@ class PeerLinksTest {
 
   private void startNode(boolean isUpgraded) throws IOException {
     NodeConfig defaults =
-        NodeConfig.createDefault(1, Map.of(1, ANY_PORT, 2, peerEndpoint), directory.resolve("data"));
+        NodeConfig.createDefault(
+            1, Map.of(1, ANY_PORT, 2, peerEndpoint), directory.resolve("data"));
     NodeConfig config =
         defaults
             .withClientLoopCount(1)
             .withCommit(defaults.commit().withConflictWindowBytes(1 << 20))
             .withStorage(defaults.storage().withMarkerDirectory(directory.resolve("markers")));
     Membership membership =
-        Membership.of(List.of(new Member(1, ANY_PORT.toString(), true), new Member(2, peerEndpoint.toString(), true)))
+        Membership.of(
+                List.of(
+                    new Member(1, ANY_PORT.toString(), true),
+                    new Member(2, peerEndpoint.toString(), true)))
             .withIncarnation(2, LOGGED_INCARNATION)
             .withUpgraded(isUpgraded);
-    NodeStorage.format(config.storage(), environment.getDisk(), new NodeIdentity(CLUSTER_ID, 1), membership);
+    NodeStorage.format(
+        config.storage(), environment.getDisk(), new NodeIdentity(CLUSTER_ID, 1), membership);
     node = StoreNode.start(config, environment);
     node.getService().join();
   }
@@ -140,7 +149,8 @@ class PeerLinksTest {
     connection.send(1, hello);
     if (recorder.waitForMessage(Message.class) instanceof Welcome) {
       recorder.waitForMessage(PeerState.class);
-      sendHeartbeats(connection, new PeerState(List.of(1, 2), peerEndpoint, processId, incarnation, 0, 0, 0));
+      sendHeartbeats(
+          connection, new PeerState(List.of(1, 2), peerEndpoint, processId, incarnation, 0, 0, 0));
     }
     return recorder;
   }
@@ -159,13 +169,15 @@ class PeerLinksTest {
     public void onMessage(Connection connection, long requestId, Message message) {
       messages.add(message);
       if (message instanceof Hello hello && !hello.hasPreviousVersion()) {
-  connection.send(requestId, new Failure(ErrorCode.UNSUPPORTED_VERSION, "version " + hello.version()));
-} else if (message instanceof Hello hello) {
-  connection.send(requestId, new Welcome(CLUSTER_ID, 2, new Topology(0, 0, List.of())));
-  if (hello.kind() == Hello.Kind.PEER) {
-    connection.selectPreviousVersion();
-    connection.send(Connection.PUSH_REQUEST_ID, new PeerState(List.of(1, 2), ANY_PORT, 0, 0, 0, 0, 0));
-  }
+        connection.send(
+            requestId, new Failure(ErrorCode.UNSUPPORTED_VERSION, "version " + hello.version()));
+      } else if (message instanceof Hello hello) {
+        connection.send(requestId, new Welcome(CLUSTER_ID, 2, new Topology(0, 0, List.of())));
+        if (hello.kind() == Hello.Kind.PEER) {
+          connection.selectPreviousVersion();
+          connection.send(
+              Connection.PUSH_REQUEST_ID, new PeerState(List.of(1, 2), ANY_PORT, 0, 0, 0, 0, 0));
+        }
       }
     }
 
@@ -179,7 +191,10 @@ class PeerLinksTest {
     }
 
     <T> T waitForMessage(Class<T> type) {
-      return await().atMost(TIMEOUT).until(() -> getMessages(type).findFirst(), Optional::isPresent).orElseThrow();
+      return await()
+          .atMost(TIMEOUT)
+          .until(() -> getMessages(type).findFirst(), Optional::isPresent)
+          .orElseThrow();
     }
 
     VoteRequest waitForVoteRequest() {

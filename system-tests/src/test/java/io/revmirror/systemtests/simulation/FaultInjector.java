@@ -23,7 +23,7 @@ final class FaultInjector {
   private final Workload workload;
   private final Operator operator;
   private final NodeFaults nodeFaults;
- private final HostFaults hostFaults;
+  private final HostFaults hostFaults;
   private final List<FaultType> enabledTypes = new ArrayList<>();
   private final long meanGapNanos;
 
@@ -39,7 +39,7 @@ final class FaultInjector {
     this.workload = workload;
     this.operator = operator;
     nodeFaults = new NodeFaults(scheduler, cluster);
- hostFaults = new HostFaults(scheduler, network, cluster, nodeFaults);
+    hostFaults = new HostFaults(scheduler, network, cluster, nodeFaults);
     meanGapNanos = scheduler.drawNanos(150, 1500);
     while (enabledTypes.isEmpty()) {
       Arrays.stream(FaultType.values())

@@ -1,16 +1,8 @@
 package io.revmirror.systemtests.simulation;
 
-import io.revmirror.engine.disk.DiskFile;
-import io.revmirror.engine.disk.SimulatedDisk;
-import io.revmirror.protocol.Endpoint;
-import io.revmirror.server.NodeConfig;
-import io.revmirror.server.StoreNode;
 import io.revmirror.systemtests.simulation.runtime.Machine;
 import io.revmirror.systemtests.simulation.runtime.Scheduler;
 import io.revmirror.systemtests.simulation.runtime.SimulatedNetwork;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,7 +15,11 @@ final class HostFaults {
   private final SimulatedCluster cluster;
   private final NodeFaults nodeFaults;
 
-  HostFaults(Scheduler scheduler, SimulatedNetwork network, SimulatedCluster cluster, NodeFaults nodeFaults) {
+  HostFaults(
+      Scheduler scheduler,
+      SimulatedNetwork network,
+      SimulatedCluster cluster,
+      NodeFaults nodeFaults) {
     this.scheduler = scheduler;
     this.network = network;
     this.cluster = cluster;

@@ -1,6 +1,5 @@
 package io.revmirror.systemtests.simulation;
 
-import java.util.List;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +18,7 @@ import io.revmirror.systemtests.simulation.runtime.SimulatedProcess;
 import io.revmirror.systemtests.simulation.runtime.SimulationLog;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -94,7 +94,9 @@ final class Operator {
           scheduler.schedule(scheduler.drawNanos(10, 3000), oldNode::retireNode);
           isChangingMembers = false;
           // An empty node needs the updated configuration to find the cluster id.
-          cluster.getMembers().stream().filter(SimulatedNode::isStarting).forEach(SimulatedNode::restartGracefully);
+          cluster.getMembers().stream()
+              .filter(SimulatedNode::isStarting)
+              .forEach(SimulatedNode::restartGracefully);
         });
   }
 
@@ -107,7 +109,8 @@ final class Operator {
     isChangingMembers = true;
     List<SimulatedNode> newNodes = List.of(cluster.addMember(), cluster.addMember());
     newNodes.forEach(SimulatedNode::startNode);
-    oldNodes.forEach(node -> scheduler.schedule(scheduler.drawNanos(1, 1000), node::restartGracefully));
+    oldNodes.forEach(
+        node -> scheduler.schedule(scheduler.drawNanos(1, 1000), node::restartGracefully));
     startOperation(
         () -> {
           newNodes.forEach(this::addVoter);
@@ -117,7 +120,9 @@ final class Operator {
   }
 
   private void addVoter(SimulatedNode node) {
-    callUntilSuccess("member addition", admin -> admin.addMember(new Member(node.id, node.getEndpoint(), true), TIMEOUT));
+    callUntilSuccess(
+        "member addition",
+        admin -> admin.addMember(new Member(node.id, node.getEndpoint(), true), TIMEOUT));
   }
 
   /** Makes every member recompute its digest and derive its indexes again. */

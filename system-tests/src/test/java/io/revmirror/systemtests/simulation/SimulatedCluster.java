@@ -1,10 +1,8 @@
 package io.revmirror.systemtests.simulation;
 
-import java.util.stream.Stream;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.raft.RaftConfig;
 import io.revmirror.server.NodeConfig;
-import io.revmirror.server.StoreNode;
 import io.revmirror.server.commit.CommitConfig;
 import io.revmirror.server.service.StoreService;
 import io.revmirror.server.storage.StorageConfig;
@@ -12,7 +10,6 @@ import io.revmirror.systemtests.simulation.runtime.Scheduler;
 import io.revmirror.systemtests.simulation.runtime.SimulatedNetwork;
 import io.revmirror.systemtests.simulation.runtime.SimulatedProcess;
 import io.revmirror.systemtests.simulation.runtime.SimulationLog;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +17,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /** The store nodes of a run, and the member list in their configuration files. */
 final class SimulatedCluster {
@@ -30,20 +28,20 @@ final class SimulatedCluster {
   private final List<SimulatedNode> allNodes = new ArrayList<>();
   private final List<SimulatedNode> members = new ArrayList<>();
   private final List<SimulatedNode> otherHosts = new ArrayList<>();
- private final int founderCount;
+  private final int founderCount;
   private final StorageConfig storageConfig;
   private final CommitConfig commitConfig;
   private final int maxAppendBytes;
   private BiConsumer<SimulatedProcess, StoreService> serviceListener;
- private UUID clusterId;
- private int voterCount;
+  private UUID clusterId;
+  private int voterCount;
 
   /** Draws sizes so small that a few hundred commits roll segments, evict caches and compact. */
   SimulatedCluster(Scheduler scheduler, SimulatedNetwork network) {
     this.scheduler = scheduler;
     this.network = network;
     founderCount = scheduler.drawElement(List.of(1, 3, 3, 3, 3, 5, 5, 5, 5, 5));
- voterCount = founderCount;
+    voterCount = founderCount;
     storageConfig =
         StorageConfig.createDefault(DATA_DIRECTORY)
             .withSegmentBytes(scheduler.drawElement(List.of(8 << 10, 64 << 10)))
@@ -84,7 +82,7 @@ final class SimulatedCluster {
   /** Adds a machine with an empty disk to the configuration, without starting it. */
   SimulatedNode addMember() {
     int id = allNodes.size() + 1;
- SimulatedNode node = new SimulatedNode("store" + id, id, scheduler, network, this);
+    SimulatedNode node = new SimulatedNode("store" + id, id, scheduler, network, this);
     allNodes.add(node);
     members.add(node);
     return node;
@@ -129,7 +127,8 @@ final class SimulatedCluster {
   /** Fails on any logged exception that no injected disk fault accounts for. */
   void requireExpectedExceptions(SimulationLog log) {
     for (SimulationLog.LoggedException entry : log.getExceptions()) {
-      if (Stream.concat(allNodes.stream(), otherHosts.stream()).noneMatch(
+      if (Stream.concat(allNodes.stream(), otherHosts.stream())
+          .noneMatch(
               node ->
                   node.machine.getHost().equals(entry.host())
                       && node.isExpectedFailure(entry.exception()))) {
@@ -142,8 +141,8 @@ final class SimulatedCluster {
 
   void onServiceStarted(SimulatedProcess process, StoreService service) {
     if (service.getClusterId().equals(clusterId)) {
- serviceListener.accept(process, service);
-}
+      serviceListener.accept(process, service);
+    }
   }
 
   NodeConfig createConfig(int nodeId) {

@@ -1,7 +1,5 @@
 package io.revmirror.systemtests.simulation;
 
-import java.io.UncheckedIOException;
-import java.util.UUID;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.server.StoreNode;
@@ -11,7 +9,9 @@ import io.revmirror.systemtests.simulation.runtime.SimulatedNetwork;
 import io.revmirror.systemtests.simulation.runtime.SimulatedProcess;
 import io.revmirror.systemtests.simulation.runtime.SimulationLog;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /** A store machine with a supervisor that restarts its node after an exit. */
@@ -24,10 +24,15 @@ final class SimulatedNode {
   private boolean hasLostData;
   private boolean hasLatentDamage;
   private boolean isDuplicated;
- private boolean mayFailIo;
+  private boolean mayFailIo;
   private boolean retired;
 
-  SimulatedNode(String host, int id, Scheduler scheduler, SimulatedNetwork network, SimulatedCluster cluster) {
+  SimulatedNode(
+      String host,
+      int id,
+      Scheduler scheduler,
+      SimulatedNetwork network,
+      SimulatedCluster cluster) {
     this.id = id;
     this.scheduler = scheduler;
     this.cluster = cluster;

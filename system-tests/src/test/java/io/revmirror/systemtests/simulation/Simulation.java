@@ -8,7 +8,6 @@ import io.revmirror.systemtests.simulation.runtime.Scheduler;
 import io.revmirror.systemtests.simulation.runtime.SimulatedNetwork;
 import io.revmirror.systemtests.simulation.runtime.SimulationLog;
 import io.revmirror.systemtests.simulation.workload.Workload;
-import java.io.IOException;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 
