@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.engine.Engine;
+import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.cluster.Member;
@@ -15,6 +16,7 @@ import io.revmirror.raft.RefusedException;
 import io.revmirror.raft.model.LogRead;
 import io.revmirror.raft.model.Membership;
 import io.revmirror.server.storage.NodeStorage;
+import io.revmirror.server.trace.NodeTimeline;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +44,7 @@ public final class RaftDriver {
   private final ReadBarrier readBarrier;
   private final SnapshotInstaller installer;
   private final PeerLinks peers;
+  private final NodeTimeline timeline;
   private final Runnable topologyListener;
 
   private boolean isDrainScheduled;
@@ -53,6 +56,7 @@ public final class RaftDriver {
     this.context = context;
     this.topologyListener = topologyListener;
     storage = opened.storage();
+    timeline = new NodeTimeline(context.environment());
     raft =
         new RaftNode(
             context.config().raft(),
@@ -134,6 +138,10 @@ public final class RaftDriver {
     return leadership;
   }
 
+  public NodeTimeline getTimeline() {
+    return timeline;
+  }
+
   public ReadBarrier getReadBarrier() {
     return readBarrier;
   }
@@ -165,6 +173,7 @@ public final class RaftDriver {
     replica.tick();
     leadership.tick();
     readBarrier.tick();
+    timeline.tick();
     scheduleDrain();
   }
 
@@ -173,13 +182,15 @@ public final class RaftDriver {
     raft.setDeliveryPaused(replica.isBacklogged());
     RaftOutput output = raft.drainOutput();
     if (output.write() != null) {
+      timeline.recordAppend(output.write().entries());
       storage.write(output.write());
     }
+    timeline.recordSync(raft.getDurableIndex());
     peers.sendMessages(output.messages());
     output.logReads().forEach(this::readLog);
 
     leadership.closePipelineIfDeposed();
-    replica.applyEntries(output.committedEntries(), leadership::onApplied);
+    replica.applyEntries(output.committedEntries(), this::onApplied);
     leadership.updatePipeline();
     readBarrier.completeReads(output.readIndex(), replica.getPublishedIndex());
     if (readBarrier.hasConfirmedReads()) {
@@ -193,6 +204,11 @@ public final class RaftDriver {
     if (raft.hasCommittedEntries()) {
       scheduleDrain();
     }
+  }
+
+  private void onApplied(ChangeBatch batch) {
+    timeline.recordApply(replica.getAppliedIndex(), batch.getRevision());
+    leadership.onApplied(batch);
   }
 
   private void readLog(LogRead read) {

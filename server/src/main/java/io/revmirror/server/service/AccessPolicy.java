@@ -24,6 +24,7 @@ import io.revmirror.protocol.security.Role;
 import io.revmirror.protocol.snapshot.SnapshotRequest;
 import io.revmirror.protocol.stream.StreamDemand;
 import io.revmirror.protocol.stream.Subscribe;
+import io.revmirror.protocol.trace.TraceRequest;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +66,7 @@ final class AccessPolicy {
   @Nullable Failure checkRequest(Message request) {
     return switch (request) {
       case CommitRequest commit -> checkCommit(commit);
-      case OpenSession _, ResolveRequest _ -> checkRole(identity, Role.WRITER);
+      case OpenSession _, ResolveRequest _, TraceRequest _ -> checkRole(identity, Role.WRITER);
       case ViewRequest _, CloseView _ -> null;
       case Probe _,
           MirrorProgress _,

@@ -20,12 +20,14 @@ import io.revmirror.protocol.security.Role;
 import io.revmirror.protocol.snapshot.SnapshotRequest;
 import io.revmirror.protocol.stream.StreamDemand;
 import io.revmirror.protocol.stream.Subscribe;
+import io.revmirror.protocol.trace.TraceRequest;
 import io.revmirror.server.admin.AdminService;
 import io.revmirror.server.commit.Requester;
 import io.revmirror.server.consensus.RaftDriver;
 import io.revmirror.server.stream.Subscription;
-import io.revmirror.server.validation.PreparedWrites;
+import io.revmirror.server.trace.ConnectionTimeline;
 import io.revmirror.server.validation.RequestSizes;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,7 @@ final class ClientConnection {
   private final InFlightRequests inFlight;
   private final AccessPolicy accessPolicy;
   private final ConnectionViews views;
+  private final ConnectionTimeline timeline = new ConnectionTimeline();
   private volatile @Nullable Subscription subscription;
 
   ClientConnection(
@@ -73,7 +76,11 @@ final class ClientConnection {
     switch (request) {
       case CommitRequest commit -> submitCommit(requestId, commit);
       case OpenSession _, ResolveRequest _, MirrorProgress _ ->
-          submitToPipeline(request, null, inFlight.beginRequest(requestId, 0));
+          dispatcher.submitRequest(
+              connection, requester, request, null, () -> {}, inFlight.beginRequest(requestId, 0));
+      case TraceRequest trace ->
+          new TraceResponder(driver, connection.getEventLoop(), timeline)
+              .answerRequest(trace, inFlight.beginRequest(requestId, 0, true));
       case Probe probe -> answerProbe(probe, inFlight.beginRequest(requestId, 0));
       case ViewRequest read ->
           views.handleRequest(
@@ -126,23 +133,30 @@ final class ClientConnection {
     long requestBytes = RequestSizes.estimateBytes(commit);
     boolean isAdmitted = inFlight.canAdmit(requestBytes);
     long startNanos = getNanoTime();
+    AtomicLong submittedNanos = new AtomicLong(startNanos);
+    long sequence = commit.transactionId().sequence();
     Consumer<Message> receiver =
         inFlight
             .beginRequest(requestId, requestBytes, commit.allowsDelayedReply())
-            .andThen(reply -> store.recordCommit(reply, startNanos));
+            .andThen(
+                reply -> {
+                  store.recordCommit(reply, startNanos);
+                  timeline.recordAttempt(sequence, startNanos, submittedNanos.get(), getNanoTime());
+                });
     if (isAdmitted) {
-      submitToPipeline(commit, dispatcher.prepareCommit(commit), receiver);
+      dispatcher.submitRequest(
+          connection,
+          requester,
+          commit,
+          dispatcher.prepareCommit(commit),
+          () -> submittedNanos.set(getNanoTime()),
+          receiver);
     } else {
       receiver.accept(
           new Failure(
               ErrorCode.OVERLOADED,
               "node " + store.getNodeId() + " has too many request bytes in flight"));
     }
-  }
-
-  private void submitToPipeline(
-      Message request, @Nullable PreparedWrites prepared, Consumer<Message> receiver) {
-    dispatcher.submitRequest(connection, requester, request, prepared, receiver);
   }
 
   private void answerProbe(Probe probe, Consumer<Message> receiver) {
@@ -179,6 +193,8 @@ final class ClientConnection {
     closeSubscription();
     if (driver.isVerified()) {
       subscription = store.getFeed().subscribe(connection, requestId, subscribe);
+      subscription.setDeliveryListener(
+          revision -> timeline.recordDelivery(revision, getNanoTime()));
     } else {
       refuseWhileRecovering(requestId);
     }

@@ -30,16 +30,23 @@ final class CommitDispatcher {
     return preparer.prepareWrites(driver.getEngine(), commit);
   }
 
-  /** Submits {@code request} on the core loop. {@code receiver} runs on the connection's loop. */
+  /**
+   * Runs {@code onSubmitted} and submits {@code request}, on the core loop. {@code receiver} runs
+   * on the connection's loop.
+   */
   void submitRequest(
       Connection connection,
       Requester requester,
       Message request,
       @Nullable PreparedWrites prepared,
+      Runnable onSubmitted,
       Consumer<Message> receiver) {
     ReplyReceiver batchedReceiver = replyBatcher.createReceiver(connection, receiver);
     Runnable task =
-        () -> driver.getLeadership().submitRequest(requester, request, prepared, batchedReceiver);
+        () -> {
+          onSubmitted.run();
+          driver.getLeadership().submitRequest(requester, request, prepared, batchedReceiver);
+        };
     driver.getContext().coreLoop().execute(task);
   }
 }

@@ -3,6 +3,7 @@ package io.revmirror.server.service;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.runtime.Connection;
+import io.revmirror.protocol.trace.TraceReply;
 import io.revmirror.server.scheduler.MemoryBudget;
 import java.util.function.Consumer;
 
@@ -40,7 +41,7 @@ final class InFlightRequests {
     return beginRequest(requestId, requestBytes, false);
   }
 
-  /** With {@code allowsDelayedReply}, a {@link Committed} reply may wait for a later flush. */
+  /** With {@code allowsDelayedReply}, a successful reply may wait for a later flush. */
   Consumer<Message> beginRequest(long requestId, long requestBytes, boolean allowsDelayedReply) {
     long chargedBytes = requestBytes + REQUEST_OVERHEAD_BYTES;
     if (nodeBudget.addBytes(clientId, chargedBytes) > MAX_CONNECTION_BYTES) {
@@ -52,7 +53,7 @@ final class InFlightRequests {
           && remainingBytes + chargedBytes > MAX_CONNECTION_BYTES) {
         connection.getEventLoop().execute(this::updateReadEnabled);
       }
-      if (allowsDelayedReply && reply instanceof Committed) {
+      if (allowsDelayedReply && (reply instanceof Committed || reply instanceof TraceReply)) {
         connection.sendLazily(requestId, reply);
       } else {
         connection.send(requestId, reply);

@@ -97,6 +97,10 @@ public final class CheckpointWriter {
     return result;
   }
 
+  public boolean isWriting() {
+    return activeRequest != null;
+  }
+
   private long computeChunkIntervalNanos(EngineView view) {
     long durationNanos =
         Math.min(

@@ -241,6 +241,11 @@ public final class NodeStorage {
     return download.getResult().whenCompleteAsync((_, _) -> {}, this::runOnCoreLoop);
   }
 
+  /** Core loop only. */
+  public boolean isWritingCheckpoint() {
+    return checkpointWriter.isWriting();
+  }
+
   public ChangeFeed getFeed() {
     return feed;
   }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.LongConsumer;
 
 /**
  * One subscriber's position in the history. It pulls batches while the subscriber is writable, from
@@ -35,6 +36,7 @@ public final class Subscription {
   private final SubscriberGroup group;
   private final BatchSubscriber subscriber;
   private final Queue<ChangeBatch> batchesFromLog = new ArrayDeque<>();
+  private LongConsumer deliveryListener = _ -> {};
   private long revision;
   private long awaitedRevision;
   private long awaitedSessionId;
@@ -71,9 +73,17 @@ public final class Subscription {
         subscriber.onBatch(batch);
       }
     }
+    if (deliveredBytes > 0) {
+      deliveryListener.accept(revision);
+    }
     if (revision >= feedRevision) {
       minLagRevisions = Long.MAX_VALUE;
     }
+  }
+
+  /** Sets who is told the last revision of each delivery. */
+  public void setDeliveryListener(LongConsumer listener) {
+    deliveryListener = listener;
   }
 
   /** Exempts the batches that {@code demand} names from coalescing. */

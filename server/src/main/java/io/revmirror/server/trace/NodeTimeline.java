@@ -2,8 +2,10 @@ package io.revmirror.server.trace;
 
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.trace.ProcessActivity;
+import io.revmirror.raft.model.LogEntry;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +39,10 @@ public final class NodeTimeline {
     this.environment = environment;
   }
 
-  /** Records that the log holds the entries through {@code lastIndex}. */
-  public void recordAppend(long lastIndex) {
-    appendsByIndex.addEvent(lastIndex, environment.nanoTime());
+  public void recordAppend(List<LogEntry> entries) {
+    if (!entries.isEmpty()) {
+      appendsByIndex.addEvent(entries.getLast().index(), environment.nanoTime());
+    }
   }
 
   public void recordSync(long durableIndex) {
@@ -48,7 +51,7 @@ public final class NodeTimeline {
     }
   }
 
-  /** Records that the entry at {@code index}, which ends at {@code revision}, is being applied. */
+  /** Records that the entry at {@code index}, which ends at {@code revision}, has been applied. */
   public void recordApply(long index, long revision) {
     long nowNanos = environment.nanoTime();
     appendsByRevision.addEvent(revision, appendsByIndex.findTimeOfReaching(index).orElse(nowNanos));
