@@ -1,5 +1,8 @@
 package io.revmirror.cli.command;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonMappingException;
@@ -19,19 +22,21 @@ import java.util.stream.Collectors;
 /** Binds a UTF-8 file to a record, with errors that name the file, the line and the member. */
 public final class DocumentReader {
   private static final int MAX_DOCUMENT_BYTES = 64 << 20;
+  private static final Pattern INVISIBLE_CHARACTER = Pattern.compile("[\\p{Z}\\p{Cf}&&[^ ]]");
 
   private DocumentReader() {}
 
   public static <T> T readDocument(Path file, ObjectReader reader, Class<T> type)
       throws IOException {
+    String text = readText(file);
     try {
-      T document = reader.readValue(readText(file), type);
+      T document = reader.readValue(text, type);
       if (document == null) {
         throw new IllegalArgumentException(file + " holds null instead of an object");
       }
       return document;
     } catch (JsonProcessingException e) {
-      throw new IllegalArgumentException(file + describeLocation(e) + ": " + describeCause(e), e);
+      throw new IllegalArgumentException(file + describeLocation(e) + ": " + describeCause(e) + describeInvisibleCharacter(text, e.getLocation()), e);
     }
   }
 
@@ -51,6 +56,15 @@ public final class DocumentReader {
       }
       return text;
     }
+  }
+
+  /** Names a character of the line at {@code location} that editors show as a space or not at all. */
+  private static String describeInvisibleCharacter(String text, @Nullable JsonLocation location) {
+    if (location == null || location.getLineNr() < 1) {
+      return "";
+    }
+    Matcher matcher = INVISIBLE_CHARACTER.matcher(text.lines().skip(location.getLineNr() - 1L).findFirst().orElse(""));
+    return matcher.find() ? "; the line contains a " + Character.getName(matcher.group().codePointAt(0)) : "";
   }
 
   private static String describeLocation(JsonProcessingException exception) {

@@ -54,6 +54,13 @@ class DataCommandsTest {
   }
 
   @Test
+  void syntaxErrorNamesAnInvisibleCharacter() throws IOException {
+    Path file = Files.writeString(directory.resolve("pasted.json"), "{\n \"writes\":\u00a0[]}");
+    assertThat(CommandRun.start(cluster.getEndpoints(), "txn", file).waitForError())
+        .contains("line 2", "the line contains a NO-BREAK SPACE");
+  }
+
+  @Test
   void writesAndReadsRows() {
     assertThat(runForJson("put a/1 @Zürich").get("revision").asLong()).isEqualTo(2);
     runForJson("put a/2", "line\nbreak");
