@@ -1,8 +1,5 @@
 package io.revmirror.cli.command;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonMappingException;
@@ -17,7 +14,10 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Binds a UTF-8 file to a record, with errors that name the file, the line and the member. */
 public final class DocumentReader {
@@ -36,7 +36,13 @@ public final class DocumentReader {
       }
       return document;
     } catch (JsonProcessingException e) {
-      throw new IllegalArgumentException(file + describeLocation(e) + ": " + describeCause(e) + describeInvisibleCharacter(text, e.getLocation()), e);
+      throw new IllegalArgumentException(
+          file
+              + describeLocation(e)
+              + ": "
+              + describeCause(e)
+              + describeInvisibleCharacter(text, e.getLocation()),
+          e);
     }
   }
 
@@ -58,13 +64,19 @@ public final class DocumentReader {
     }
   }
 
-  /** Names a character of the line at {@code location} that editors show as a space or not at all. */
+  /**
+   * Names a character of the line at {@code location} that editors show as a space or not at all.
+   */
   private static String describeInvisibleCharacter(String text, @Nullable JsonLocation location) {
     if (location == null || location.getLineNr() < 1) {
       return "";
     }
-    Matcher matcher = INVISIBLE_CHARACTER.matcher(text.lines().skip(location.getLineNr() - 1L).findFirst().orElse(""));
-    return matcher.find() ? "; the line contains a " + Character.getName(matcher.group().codePointAt(0)) : "";
+    Matcher matcher =
+        INVISIBLE_CHARACTER.matcher(
+            text.lines().skip(location.getLineNr() - 1L).findFirst().orElse(""));
+    return matcher.find()
+        ? "; the line contains a " + Character.getName(matcher.group().codePointAt(0))
+        : "";
   }
 
   private static String describeLocation(JsonProcessingException exception) {

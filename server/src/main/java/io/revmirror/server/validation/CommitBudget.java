@@ -12,12 +12,16 @@ final class CommitBudget {
   /** Existing rows are copied and parsed, so a small request could otherwise cost gigabytes. */
   private static final int READ_BYTES_PER_COMMIT_BYTE = 8;
 
-  private final int maxCommitBytes;
+  private int maxCommitBytes;
   private long writtenBytes;
   private long readBytes;
 
   CommitBudget(int maxCommitBytes) {
     this.maxCommitBytes = maxCommitBytes;
+  }
+
+  void raiseLimitToMaximum() {
+    maxCommitBytes = Limits.MAX_COMMIT_BYTES;
   }
 
   void chargeChange(int payloadBytes) {

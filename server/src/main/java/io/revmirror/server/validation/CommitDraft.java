@@ -128,6 +128,10 @@ public final class CommitDraft implements RowReader {
 
   /** Derives the index changes of all writes. The caller checks unique indexes. */
   public ChangeSet buildChangeSet() {
+    // Later indexes and updates can give a row more entries than the commit limit admits at once.
+    if (replacedRows.size() == 1 && rows.getRow(replacedRows.getFirst().key()) == null) {
+      budget.raiseLimitToMaximum();
+    }
     List<RowChange> rowChanges = new ArrayList<>(replacedRows.size());
     List<MemberChange> memberChanges = new ArrayList<>();
     Consumer<MemberChange> sink =

@@ -67,8 +67,8 @@ class PrefixDeletionTest {
     Table<String> table = Table.ofStrings("wide/");
     String value = "{\"numbers\":" + IntStream.range(0, 500).boxed().toList() + "}";
     IntStream.range(0, 6).forEach(index -> client.put(table, "k".repeat(1000) + index, value));
-    // Each index has 0.5 MB of entries for each row.
-    for (int index = 0; index < 3; index++) {
+    // Each index has 0.5 MB of entries for each row, so even one row exceeds the limit.
+    for (int index = 0; index < 5; index++) {
       fixture.createIndex(
           IndexSpec.of("wide" + index, "wide/", IndexField.ofJson("/numbers", FieldType.INTEGER)));
     }
