@@ -3,6 +3,7 @@ package io.revmirror.systemtests.simulation;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.revmirror.engine.disk.SimulatedDisk;
+import io.revmirror.systemtests.simulation.runtime.Degradation;
 import io.revmirror.systemtests.simulation.runtime.Machine;
 import io.revmirror.systemtests.simulation.runtime.Scheduler;
 import io.revmirror.systemtests.simulation.runtime.SimulatedNetwork;
@@ -90,6 +91,8 @@ final class FaultInjector {
               drawSubset(network.getMachines()),
               scheduler.drawNanos(10, 3000),
               durationNanos);
+      case SLOW_NODE -> degradeMachine(node.machine, durationNanos);
+      case SLOW_APPLICATION -> degradeMachine(application, durationNanos);
       case CONNECTION_RESET -> applyToProcess(anyMachine, network::resetConnections);
       case PAUSE -> applyToProcess(anyMachine, process -> process.pauseFor(durationNanos));
       case WALL_CLOCK_STEP ->
@@ -132,6 +135,12 @@ final class FaultInjector {
       }
       case SECOND_CLUSTER -> hostFaults.exposeToSecondCluster(node, durationNanos);
     }
+  }
+
+  private void degradeMachine(Machine machine, long durationNanos) {
+    Degradation degradation = scheduler.drawElement(List.of(Degradation.values()));
+    SimulationLog.recordEvent("degradation " + degradation, machine.getHost());
+    degradation.degradeMachine(machine, durationNanos);
   }
 
   private void partitionNetwork(FaultType type, long durationNanos) {

@@ -13,6 +13,10 @@ public enum FaultType {
   BLOCK_NODE_OUTPUT(Scope.NODE, NodeFaults::blockOutput),
   BLOCK_NODE_INPUT(Scope.NODE, NodeFaults::blockInput),
   CUT_TWO_LINKS(Scope.NODE, NodeFaults::cutTwoLinks),
+  DEGRADE_NODE_LINK(
+      Scope.NODE, fault -> SlowMachineFaults.degradeLink(fault, fault.getNode().getProcess())),
+  STALL_NODE_REPEATEDLY(
+      Scope.NODE, fault -> SlowMachineFaults.stallRepeatedly(fault, fault.getNode().getProcess())),
   REBOOT_NODE(Scope.NODE, NodeFaults::rebootNode),
   WIPE_DISK(Scope.NODE, NodeFaults::wipeDisk),
   ROLL_BACK_DISK(Scope.NODE, NodeFaults::rollBackDisk),
@@ -23,6 +27,11 @@ public enum FaultType {
   RESTART_CLIENT(Scope.CLIENT, ClientFaults::restartClient),
   PAUSE_CLIENT(Scope.CLIENT, ClientFaults::pauseClient),
   ISOLATE_CLIENT(Scope.CLIENT, ClientFaults::isolateClient),
+  DEGRADE_CLIENT_LINK(
+      Scope.CLIENT, fault -> SlowMachineFaults.degradeLink(fault, fault.getWorker().getProcess())),
+  STALL_CLIENT_REPEATEDLY(
+      Scope.CLIENT,
+      fault -> SlowMachineFaults.stallRepeatedly(fault, fault.getWorker().getProcess())),
   LOSE_REPLIES(Scope.CLIENT, ClientFaults::loseReplies),
   DELAY_REQUESTS(Scope.CLIENT, ClientFaults::delayRequests),
   KILL_CLIENT_BEFORE_REPLY(Scope.CLIENT, ClientFaults::killBeforeReply),

@@ -7,10 +7,12 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntFunction;
 
 /**
  * TCP proxies between named processes on loopback. Thread-safe.
@@ -29,11 +31,18 @@ public final class ProxyNetwork implements Closeable {
     }
   }
 
+  /**
+   * Holds each read of the directions that {@code links} names, for a time that depends on its
+   * size.
+   */
+  public record Slowdown(Partition links, IntFunction<Duration> delayByByteCount) {}
+
   private record Pipe(String sender, String receiver, Socket input, Socket output) {}
 
   private final InetAddress loopback = InetAddress.getLoopbackAddress();
   private final List<ServerSocket> listeners = new CopyOnWriteArrayList<>();
   private final List<Partition> partitions = new CopyOnWriteArrayList<>();
+  private final List<Slowdown> slowdowns = new CopyOnWriteArrayList<>();
   private final Set<Pipe> pipes = ConcurrentHashMap.newKeySet();
 
   /** Returns a port through which {@code client} reaches {@code server} at {@code serverPort}. */
@@ -65,6 +74,14 @@ public final class ProxyNetwork implements Closeable {
 
   public void removePartition(Partition partition) {
     partitions.remove(partition);
+  }
+
+  public void addSlowdown(Slowdown slowdown) {
+    slowdowns.add(slowdown);
+  }
+
+  public void removeSlowdown(Slowdown slowdown) {
+    slowdowns.remove(slowdown);
   }
 
   public void removeAllPartitions() {
@@ -107,6 +124,11 @@ public final class ProxyNetwork implements Closeable {
       byte[] buffer = new byte[BUFFER_BYTES];
       int byteCount;
       while ((byteCount = pipe.input().getInputStream().read(buffer)) >= 0) {
+        for (Slowdown slowdown : slowdowns) {
+          if (slowdown.links().blocksDirection(pipe.sender(), pipe.receiver())) {
+            Thread.sleep(slowdown.delayByByteCount().apply(byteCount));
+          }
+        }
         waitUntilUnblocked(pipe);
         pipe.output().getOutputStream().write(buffer, 0, byteCount);
       }

@@ -22,6 +22,17 @@ public final class Scheduler {
     }
   }
 
+  /** The longest delays of threads without a fault, in milliseconds. */
+  public record TaskDelays(double preemptionMillis, double taskMillis, double slowTaskMillis) {
+    /** Explores many interleavings. */
+    public static final TaskDelays ADVERSARIAL = new TaskDelays(30, 3, 100);
+
+    /** Resembles a machine with spare cores and a solid-state disk. */
+    public static final TaskDelays REALISTIC = new TaskDelays(5, 0.6, 3);
+  }
+
+  final TaskDelays taskDelays;
+
   private final Queue<Event> events = new PriorityQueue<>();
   private final RandomGenerator random;
   private long nowNanos;
@@ -29,7 +40,12 @@ public final class Scheduler {
   private long fingerprint;
 
   public Scheduler(long seed) {
+    this(seed, TaskDelays.ADVERSARIAL);
+  }
+
+  public Scheduler(long seed, TaskDelays taskDelays) {
     random = new SplittableRandom(seed);
+    this.taskDelays = taskDelays;
   }
 
   public RandomGenerator getRandom() {

@@ -168,6 +168,7 @@ final class SimulatedConnection implements Connection {
     process.scheduler.addToFingerprint(Arrays.hashCode(frame));
     unreadBytes += frame.length;
     writable &= unreadBytes <= network.getHighWatermarkBytes();
+    outbound.addBytes(frame.length);
     sendEvent(
         () -> {
           acknowledgeBytes(frame.length);

@@ -77,7 +77,7 @@ final class SimulatedEventLoop implements EventLoop {
     if (scheduled) {
       long delayNanos =
           scheduler.drawBoolean(PREEMPTION_PROBABILITY)
-              ? scheduler.drawNanos(0.1, 30)
+              ? scheduler.drawNanos(0.1, scheduler.taskDelays.preemptionMillis())
               : scheduler.getRandom().nextLong(MAX_TASK_DELAY_NANOS);
       scheduler.schedule(delayNanos, this::runNextTask);
     }

@@ -17,8 +17,17 @@ public final class SimulatedNetwork {
   private final double duplicationProbability;
 
   /** Affects what any of {@code sources} sends to any of {@code targets}. */
-  private record LinkFault(
-      List<Machine> sources, List<Machine> targets, boolean blocks, long maxDelayNanos) {
+  private static final class LinkFault {
+    List<Machine> sources;
+    List<Machine> targets;
+    long endNanos;
+    boolean blocks;
+    long maxDelayNanos;
+    long fixedDelayNanos;
+    double lossProbability;
+    double nanosPerByte;
+    long busyUntilNanos;
+
     boolean affectsLink(Machine source, Machine target) {
       return sources.contains(source) && targets.contains(target);
     }
@@ -31,18 +40,43 @@ public final class SimulatedNetwork {
     duplicationProbability = scheduler.drawElement(List.of(0.0, 0.01, 0.05));
   }
 
+  /** Creates a network with large buffers that duplicates nothing. */
+  public SimulatedNetwork(Scheduler scheduler, long meanRoundTripNanos) {
+    this.scheduler = scheduler;
+    // A packet takes between a quarter of the bound and all of it.
+    maxLatencyNanos = meanRoundTripNanos * 4 / 5;
+    highWatermarkBytes = 1 << 20;
+    duplicationProbability = 0;
+  }
+
   public List<Machine> getMachines() {
     return List.copyOf(machines.values());
   }
 
   /** Drops the packets of one direction. TCP delivers their frames afterward, if still open. */
   public void blockLinks(List<Machine> sources, List<Machine> targets, long durationNanos) {
-    addFault(new LinkFault(sources, targets, true, 0), durationNanos);
+    addFault(sources, targets, durationNanos).blocks = true;
   }
 
   public void delayLinks(
       List<Machine> sources, List<Machine> targets, long maxDelayNanos, long durationNanos) {
-    addFault(new LinkFault(sources, targets, false, maxDelayNanos), durationNanos);
+    addFault(sources, targets, durationNanos).maxDelayNanos = maxDelayNanos;
+  }
+
+  public void addFixedDelay(
+      List<Machine> sources, List<Machine> targets, long delayNanos, long durationNanos) {
+    addFault(sources, targets, durationNanos).fixedDelayNanos = delayNanos;
+  }
+
+  public void addPacketLoss(
+      List<Machine> sources, List<Machine> targets, double probability, long durationNanos) {
+    addFault(sources, targets, durationNanos).lossProbability = probability;
+  }
+
+  /** Sends the packets of all the links through one queue. */
+  public void limitBandwidth(
+      List<Machine> sources, List<Machine> targets, double bitsPerSecond, long durationNanos) {
+    addFault(sources, targets, durationNanos).nanosPerByte = Byte.SIZE * 1e9 / bitsPerSecond;
   }
 
   /** Breaks about half of the connections of a process, and loses their undelivered frames. */
@@ -72,7 +106,7 @@ public final class SimulatedNetwork {
 
   boolean canDeliver(Machine source, Machine target) {
     for (LinkFault fault : faults) {
-      if (fault.blocks() && fault.affectsLink(source, target)) {
+      if (fault.blocks && fault.affectsLink(source, target)) {
         return false;
       }
     }
@@ -81,16 +115,47 @@ public final class SimulatedNetwork {
 
   long drawLatencyNanos(Machine source, Machine target) {
     long boundNanos = maxLatencyNanos;
+    long fixedDelayNanos = 0;
     for (LinkFault fault : faults) {
       if (fault.affectsLink(source, target)) {
-        boundNanos += fault.maxDelayNanos();
+        boundNanos += fault.maxDelayNanos;
+        fixedDelayNanos += fault.fixedDelayNanos;
       }
     }
-    return scheduler.getRandom().nextLong(boundNanos / 4, boundNanos);
+    return fixedDelayNanos + scheduler.getRandom().nextLong(boundNanos / 4, boundNanos);
   }
 
-  private void addFault(LinkFault fault, long durationNanos) {
+  boolean drawLoss(Machine source, Machine target) {
+    return faults.stream()
+        .anyMatch(
+            fault ->
+                fault.lossProbability > 0
+                    && fault.affectsLink(source, target)
+                    && scheduler.drawBoolean(fault.lossProbability));
+  }
+
+  /** Returns the time at which {@code byteCount} further bytes have been transmitted. */
+  long reserveBandwidth(Machine source, Machine target, int byteCount) {
+    long transmittedNanos = scheduler.getNowNanos();
+    for (LinkFault fault : faults) {
+      if (fault.nanosPerByte > 0 && fault.affectsLink(source, target)) {
+        fault.busyUntilNanos =
+            Math.max(fault.busyUntilNanos, scheduler.getNowNanos())
+                + (long) (fault.nanosPerByte * byteCount);
+        transmittedNanos =
+            Math.max(transmittedNanos, Math.min(fault.busyUntilNanos, fault.endNanos));
+      }
+    }
+    return transmittedNanos;
+  }
+
+  private LinkFault addFault(List<Machine> sources, List<Machine> targets, long durationNanos) {
+    LinkFault fault = new LinkFault();
+    fault.sources = sources;
+    fault.targets = targets;
+    fault.endNanos = scheduler.getNowNanos() + durationNanos;
     faults.add(fault);
     scheduler.schedule(durationNanos, () -> faults.remove(fault));
+    return fault;
   }
 }

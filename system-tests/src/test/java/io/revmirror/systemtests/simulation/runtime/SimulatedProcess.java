@@ -32,12 +32,13 @@ public final class SimulatedProcess implements Environment {
 
   /** Stops every thread while the clock advances, as SIGSTOP or a machine suspend does. */
   public void pauseFor(long durationNanos) {
-    pausedUntilNanos = scheduler.getNowNanos() + durationNanos;
+    pausedUntilNanos = Math.max(pausedUntilNanos, scheduler.getNowNanos() + durationNanos);
   }
 
   /** Stops the worker threads, as a disk that does not answer does. */
   public void stallWorkersFor(long durationNanos) {
-    workersStalledUntilNanos = scheduler.getNowNanos() + durationNanos;
+    workersStalledUntilNanos =
+        Math.max(workersStalledUntilNanos, scheduler.getNowNanos() + durationNanos);
   }
 
   public void setAfterEachTask(Runnable action) {

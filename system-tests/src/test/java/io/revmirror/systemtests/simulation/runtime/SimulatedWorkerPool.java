@@ -43,7 +43,10 @@ final class SimulatedWorkerPool implements WorkerPool {
   }
 
   private void scheduleTask(long stallNanos, Runnable task) {
-    double maxMillis = scheduler.drawBoolean(SLOW_TASK_PROBABILITY) ? 100 : 3;
+    double maxMillis =
+        scheduler.drawBoolean(SLOW_TASK_PROBABILITY)
+            ? scheduler.taskDelays.slowTaskMillis()
+            : scheduler.taskDelays.taskMillis();
     scheduler.schedule(stallNanos + scheduler.drawNanos(0.02, maxMillis), () -> finishTask(task));
   }
 

@@ -1,0 +1,177 @@
+package io.revmirror.systemtests.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.revmirror.client.ClientBuilder;
+import io.revmirror.client.Mirror;
+import io.revmirror.client.RevisionFloor;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.server.NodeConfig;
+import io.revmirror.server.StoreNode;
+import io.revmirror.systemtests.simulation.runtime.ApplicationThread;
+import io.revmirror.systemtests.simulation.runtime.Machine;
+import io.revmirror.systemtests.simulation.runtime.Scheduler;
+import io.revmirror.systemtests.simulation.runtime.SimulatedNetwork;
+import io.revmirror.systemtests.simulation.runtime.SimulatedProcess;
+import io.revmirror.systemtests.simulation.runtime.SimulationLog;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/**
+ * Nodes with the default configuration, and mirrors that run transactions at random times, for
+ * measurements of latency in simulated time. Code takes no time, so CPU cost does not show.
+ */
+final class SimulatedFleet implements AutoCloseable {
+  private static final long MEAN_TRANSACTION_GAP_NANOS = MILLISECONDS.toNanos(10);
+  private static final double HOT_KEY_PROBABILITY = 0.02;
+  private static final int KEY_COUNT = 2000;
+  private static final byte[] VALUE = new byte[200];
+
+  /** An application machine, with the latencies of its transactions in the current interval. */
+  record Member(Machine machine, Mirror mirror, List<Long> latenciesNanos) {}
+
+  final Scheduler scheduler;
+  final SimulatedNetwork network;
+  final List<Member> members = new ArrayList<>();
+
+  private final SimulationLog log;
+  private final Map<Integer, Endpoint> endpoints = new TreeMap<>();
+  private final Map<Integer, Machine> nodeMachines = new TreeMap<>();
+  private final Map<Integer, StoreNode> nodes = new TreeMap<>();
+  private int moveCount;
+
+  /** Returns once the mirrors have run transactions for a second. */
+  SimulatedFleet(long seed, int nodeCount, int mirrorCount, long roundTripNanos)
+      throws IOException {
+    scheduler = new Scheduler(seed, Scheduler.TaskDelays.REALISTIC);
+    log = SimulationLog.open(scheduler, SimulationLog.Verbosity.NONE);
+    network = new SimulatedNetwork(scheduler, roundTripNanos);
+    for (int nodeId = 1; nodeId <= nodeCount; nodeId++) {
+      endpoints.put(nodeId, new Endpoint("store" + nodeId, Endpoint.DEFAULT_PORT));
+    }
+    for (int nodeId : endpoints.keySet()) {
+      Machine machine = new Machine("store" + nodeId, scheduler, network);
+      NodeConfig config = NodeConfig.createDefault(nodeId, endpoints, Path.of("/data"));
+      config =
+          config.withClientLoopCount(2).withStorage(config.storage().withSegmentBytes(256 << 10));
+      StoreNode.format(config, machine.getDisk(), new UUID(1, seed));
+      nodeMachines.put(nodeId, machine);
+      nodes.put(nodeId, StoreNode.start(config, machine.startProcess()));
+    }
+    scheduler.runUntil(
+        () -> nodes.values().stream().allMatch(StoreNode::isReady), SECONDS.toNanos(30));
+    for (int index = 0; index < mirrorCount; index++) {
+      Machine machine = new Machine("app" + index, scheduler, network);
+      Mirror mirror = configureBuilder(Mirror.builder(), machine.startProcess()).start();
+      members.add(new Member(machine, mirror, new ArrayList<>()));
+    }
+    runInterval(1);
+    members.forEach(this::scheduleTransaction);
+    runInterval(1);
+  }
+
+  <B extends ClientBuilder<B>> B configureBuilder(B builder, SimulatedProcess process) {
+    return builder
+        .endpoints(List.copyOf(endpoints.values()))
+        .environment(process)
+        .clientName(process.getHost())
+        .revisionFloor(new RevisionFloor())
+        .executor(task -> ApplicationThread.start(process, task));
+  }
+
+  Machine getNodeMachine(int nodeId) {
+    return nodeMachines.get(nodeId);
+  }
+
+  List<Integer> getFollowerIds() {
+    return nodes.keySet().stream().filter(nodeId -> !nodes.get(nodeId).isLeader()).toList();
+  }
+
+  List<Integer> getSourceNodeIds() {
+    return members.stream().map(member -> member.mirror().getStatistics().sourceNodeId()).toList();
+  }
+
+  /** Returns the follower that serves the most mirrors. */
+  int findBusiestFollower() {
+    List<Integer> sourceIds = getSourceNodeIds();
+    return Collections.max(
+        getFollowerIds(),
+        Comparator.comparingInt(nodeId -> Collections.frequency(sourceIds, nodeId)));
+  }
+
+  /** Clears the latencies and the count of moves, and runs for {@code seconds}. */
+  void runInterval(int seconds) {
+    members.forEach(member -> member.latenciesNanos().clear());
+    moveCount = 0;
+    for (int step = 0; step < 10 * seconds; step++) {
+      List<Integer> previousIds = getSourceNodeIds();
+      scheduler.runFor(MILLISECONDS.toNanos(100));
+      List<Integer> currentIds = getSourceNodeIds();
+      for (int index = 0; index < members.size(); index++) {
+        moveCount += previousIds.get(index).equals(currentIds.get(index)) ? 0 : 1;
+      }
+    }
+    if (!log.getExceptions().isEmpty()) {
+      throw new AssertionError(
+          "an exception was logged", log.getExceptions().getFirst().exception());
+    }
+  }
+
+  /** Returns how often mirrors changed their source in the last interval. */
+  int getMoveCount() {
+    return moveCount;
+  }
+
+  /** Returns the p99 of the transactions that ended in the last interval. */
+  double getP99Millis() {
+    return getP99Millis(
+        members.stream().flatMap(member -> member.latenciesNanos().stream()).toList());
+  }
+
+  static double getP99Millis(List<Long> latenciesNanos) {
+    return latenciesNanos.stream().sorted().toList().get(latenciesNanos.size() * 99 / 100) / 1e6;
+  }
+
+  @Override
+  public void close() {
+    log.close();
+  }
+
+  /** A failed transaction fails the run. */
+  private void scheduleTransaction(Member member) {
+    scheduler.schedule(
+        (long) (MEAN_TRANSACTION_GAP_NANOS * scheduler.getRandom().nextExponential()),
+        () -> {
+          ApplicationThread.start(member.machine().getProcess(), () -> runTransaction(member));
+          scheduleTransaction(member);
+        });
+  }
+
+  private void runTransaction(Member member) {
+    long startNanos = scheduler.getNowNanos();
+    byte[] key =
+        ("key/"
+                + (scheduler.drawBoolean(HOT_KEY_PROBABILITY)
+                    ? 0
+                    : scheduler.getRandom().nextInt(KEY_COUNT)))
+            .getBytes(UTF_8);
+    member
+        .mirror()
+        .transact(
+            transaction -> {
+              boolean wasPresent = transaction.get(key).isPresent();
+              transaction.put(key, VALUE);
+              return wasPresent;
+            });
+    member.latenciesNanos().add(scheduler.getNowNanos() - startNanos);
+  }
+}
