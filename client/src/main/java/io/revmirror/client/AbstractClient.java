@@ -83,16 +83,16 @@ abstract class AbstractClient implements Client {
 
   @Override
   public final <T extends @Nullable Object> CommitResult<T> transact(
-      Function<Transaction, T> body) {
+      TransactionOptions options, Function<Transaction, T> body) {
     TransactionScope.requireOutsideBody();
-    return transactions.runBlocking(buffer -> TransactionScope.runBody(body, buffer));
+    return transactions.runBlocking(options, buffer -> TransactionScope.runBody(body, buffer));
   }
 
   @Override
   public final <T extends @Nullable Object> CompletableFuture<CommitResult<T>> transactAsync(
-      Function<Transaction, T> body) {
+      TransactionOptions options, Function<Transaction, T> body) {
     TransactionScope.requireOutsideBody();
-    return transactions.runAsync(buffer -> TransactionScope.runBody(body, buffer));
+    return transactions.runAsync(options, buffer -> TransactionScope.runBody(body, buffer));
   }
 
   @Override

@@ -73,7 +73,13 @@ public interface Client extends AutoCloseable {
    * @throws UnavailableException if the commit was refused and did not take effect
    * @throws OutcomeUnknownException if the outcome is still unknown at the commit timeout
    */
-  <T extends @Nullable Object> CommitResult<T> transact(Function<Transaction, T> body);
+  default <T extends @Nullable Object> CommitResult<T> transact(Function<Transaction, T> body) {
+    return transact(TransactionOptions.DEFAULT, body);
+  }
+
+  /** Like {@link #transact(Function)}, with {@code options}. */
+  <T extends @Nullable Object> CommitResult<T> transact(
+      TransactionOptions options, Function<Transaction, T> body);
 
   /**
    * The non-blocking form of {@link #transact}. A mirror may run the first attempt on the calling
@@ -84,12 +90,25 @@ public interface Client extends AutoCloseable {
    * transaction has no effect. After {@code orTimeout} nothing more is sent, and an attempt that
    * may commit is named by a suppressed {@link OutcomeUnknownException}.
    */
+  default <T extends @Nullable Object> CompletableFuture<CommitResult<T>> transactAsync(
+      Function<Transaction, T> body) {
+    return transactAsync(TransactionOptions.DEFAULT, body);
+  }
+
+  /** Like {@link #transactAsync(Function)}, with {@code options}. */
   <T extends @Nullable Object> CompletableFuture<CommitResult<T>> transactAsync(
-      Function<Transaction, T> body);
+      TransactionOptions options, Function<Transaction, T> body);
 
   /** Runs {@link #transact} with a body that returns no value. */
   default CommitResult<@Nullable Void> write(Consumer<Transaction> body) {
+    return write(TransactionOptions.DEFAULT, body);
+  }
+
+  /** Like {@link #write(Consumer)}, with {@code options}. */
+  default CommitResult<@Nullable Void> write(
+      TransactionOptions options, Consumer<Transaction> body) {
     return this.<@Nullable Void>transact(
+        options,
         transaction -> {
           body.accept(transaction);
           return null;

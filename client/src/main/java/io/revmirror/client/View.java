@@ -41,6 +41,26 @@ public interface View {
   /** Passes the rows that match {@code query} to {@code action} without collecting them. */
   <T> void forEach(Query<T> query, Consumer<Row<T>> action);
 
+  /** Returns the keys of the rows whose leading index fields equal {@code values}. */
+  default List<String> findKeys(Index<?> index, Object... values) {
+    return findKeys(index.select(values));
+  }
+
+  /**
+   * Returns the keys of the result of {@link #find(Query)}, without the prefix of the table. With
+   * an index query, a transaction then conflicts only if a row joins or leaves the result, and not
+   * if a value changes.
+   */
+  default List<String> findKeys(Query<?> query) {
+    return findKeyPage(query).keys();
+  }
+
+  /** Like {@link #findKeys(Query)}, with a cursor if the limit of {@code query} was reached. */
+  KeyPage findKeyPage(Query<?> query);
+
+  /** Like {@link #findKeys(Query)}, but passes each whole key to {@code action}. */
+  void forEachRawKey(Query<?> query, Consumer<byte[]> action);
+
   /** Counts the rows whose leading index fields equal {@code values}, without a scan. */
   default long count(Index<?> index, Object... values) {
     return count(index.select(values));

@@ -18,11 +18,11 @@ public record JsonRow(
     long version) {
 
   public static JsonRow fromRow(Row<byte[]> row) {
-    String key = TerminalText.decodeUtf8(row.rawKey()).orElse(null);
+    JsonKey key = JsonKey.fromRawKey(row.rawKey());
     String value = TerminalText.decodeUtf8(row.value()).orElse(null);
     return new JsonRow(
-        key,
-        key == null ? Base64.getEncoder().encodeToString(row.rawKey()) : null,
+        key.key(),
+        key.keyBase64(),
         value,
         value == null ? Base64.getEncoder().encodeToString(row.value()) : null,
         row.modRevision(),

@@ -1,5 +1,6 @@
 package io.revmirror.cli.data;
 
+import io.revmirror.cli.command.TerminalText;
 import io.revmirror.client.Query;
 import io.revmirror.client.Row;
 import io.revmirror.client.View;
@@ -30,6 +31,9 @@ abstract class QueryCommand extends ReadCommand {
   @Option(names = "--count", description = "Print only the number of rows.")
   boolean isCountOnly;
 
+  @Option(names = "--keys-only", description = "Read and print the keys without their values.")
+  boolean isKeysOnly;
+
   /** Returns the query before bounds, order and limit apply. */
   abstract Query<byte[]> selectRows(View view);
 
@@ -45,6 +49,12 @@ abstract class QueryCommand extends ReadCommand {
     if (isCountOnly) {
       long count = view.count(buildQuery(view));
       printResult(new Count(view.getRevision(), count), formatSummary(count, view));
+    } else if (isKeysOnly) {
+      this.<byte[]>printRows(
+          view,
+          action -> view.forEachRawKey(buildQuery(view), action),
+          JsonKey::fromRawKey,
+          TerminalText::formatBytes);
     } else {
       super.printView(view);
     }

@@ -15,6 +15,7 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import picocli.CommandLine.Option;
 
 /** A command that streams rows of one revision to standard output. */
@@ -51,21 +52,35 @@ abstract class ReadCommand extends Subcommand {
   }
 
   void printView(View view) throws IOException {
+    this.<Row<byte[]>>printRows(
+        view, action -> readRows(view, action), JsonRow::fromRow, ReadCommand::formatRow);
+  }
+
+  /** Prints each row that {@code reader} passes to its argument. */
+  final <R> void printRows(
+      View view,
+      Consumer<Consumer<R>> reader,
+      Function<R, Object> toJson,
+      Function<R, String> toText)
+      throws IOException {
     if (getInvocation().isJson()) {
-      printJson(view);
+      printJson(view, reader, toJson);
     } else {
-      printText(view);
+      PrintWriter output = getOutput();
+      long rowCount = streamRows(reader, row -> output.print(toText.apply(row) + "\n"));
+      output.println(formatSummary(rowCount, view));
     }
   }
 
   /** The generator buffers its output, so a query that is rejected prints only its error. */
-  private void printJson(View view) throws IOException {
+  private <R> void printJson(View view, Consumer<Consumer<R>> reader, Function<R, Object> toJson)
+      throws IOException {
     JsonGenerator generator = ROW_WRITER.createGenerator(getOutput());
     generator.writeStartObject();
     generator.writeNumberField("revision", view.getRevision());
     generator.writeArrayFieldStart("rows");
     try {
-      printRows(view, row -> writeRow(generator, row));
+      streamRows(reader, row -> writeRow(generator, toJson.apply(row)));
     } catch (RuntimeException e) {
       if (generator.getOutputContext().getEntryCount() == 0) {
         throw e;
@@ -80,32 +95,22 @@ abstract class ReadCommand extends Subcommand {
     getOutput().println();
   }
 
-  private static void writeRow(JsonGenerator generator, Row<byte[]> row) {
+  private static void writeRow(JsonGenerator generator, Object row) {
     try {
-      ROW_WRITER.writeValue(generator, JsonRow.fromRow(row));
+      ROW_WRITER.writeValue(generator, row);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private void printText(View view) {
-    PrintWriter output = getOutput();
-    long rowCount = printRows(view, row -> output.print(formatRow(row)));
-    output.println(formatSummary(rowCount, view));
-  }
-
   private static String formatRow(Row<byte[]> row) {
-    return TerminalText.formatBytes(row.rawKey())
-        + "\t"
-        + TerminalText.formatBytes(row.value())
-        + "\n";
+    return TerminalText.formatBytes(row.rawKey()) + "\t" + TerminalText.formatBytes(row.value());
   }
 
   /** Returns the row count. It stops reading once the output fails, as a closed pipe does. */
-  private long printRows(View view, Consumer<Row<byte[]>> printer) {
+  private <R> long streamRows(Consumer<Consumer<R>> reader, Consumer<R> printer) {
     AtomicLong rowCount = new AtomicLong();
-    readRows(
-        view,
+    reader.accept(
         row -> {
           printer.accept(row);
           if (rowCount.incrementAndGet() % OUTPUT_CHECK_INTERVAL_ROWS == 0) {

@@ -75,6 +75,8 @@ class DataCommandsTest {
         .isEqualTo("a/1\t@Zürich\na/2\tline\\x0abreak\n(2 rows at revision 4)\n");
     assertThat(runForKeys("scan a/ --reverse --limit 1")).containsExactly("a/2");
     assertThat(runForKeys("scan a/ --from a/1 --to a/2")).containsExactly("a/1");
+    assertThat(runForJson("scan a/ --keys-only --limit 1").get("rows"))
+        .hasToString("[{\"key\":\"a/1\"}]");
     assertThat(runForJson("scan a/ --count").get("count").asLong()).isEqualTo(2);
     assertThat(runForJson("delete a/1").get("revision").asLong()).isEqualTo(5);
     assertThat(runForKeys("get a/1")).isEmpty();

@@ -27,8 +27,34 @@ public record CommitRequest(
     List<Guard> guards,
     List<Write> writes,
     long grantToken,
-    boolean allowsDelayedReply)
+    boolean allowsDelayedReply,
+    RetryTiming timing)
     implements Message {
+  public CommitRequest(
+      TransactionId transactionId,
+      long acknowledgedSequence,
+      List<Long> unresolvedSequences,
+      long readRevision,
+      List<byte[]> readKeys,
+      List<ReadRange> readRanges,
+      List<Guard> guards,
+      List<Write> writes,
+      long grantToken,
+      boolean allowsDelayedReply) {
+    this(
+        transactionId,
+        acknowledgedSequence,
+        unresolvedSequences,
+        readRevision,
+        readKeys,
+        readRanges,
+        guards,
+        writes,
+        grantToken,
+        allowsDelayedReply,
+        RetryTiming.UNKNOWN);
+  }
+
   public static CommitRequest readFrom(ByteReader reader) {
     return new CommitRequest(
         TransactionId.readFrom(reader),
@@ -40,7 +66,8 @@ public record CommitRequest(
         reader.readList(Guard::readFrom),
         reader.readList(Write::readFrom),
         reader.readVarLong(),
-        reader.readBoolean());
+        reader.readBoolean(),
+        reader.hasRemaining() ? RetryTiming.readFrom(reader) : RetryTiming.UNKNOWN);
   }
 
   public CommitRequest withGuards(List<Guard> newGuards) {
@@ -54,7 +81,8 @@ public record CommitRequest(
         newGuards,
         writes,
         grantToken,
-        allowsDelayedReply);
+        allowsDelayedReply,
+        timing);
   }
 
   @Override
@@ -70,5 +98,10 @@ public record CommitRequest(
         .writeList(writes, Write::writeTo)
         .writeVarLong(grantToken)
         .writeBoolean(allowsDelayedReply);
+  }
+
+  @Override
+  public void writeExtensionTo(ByteWriter writer) {
+    timing.writeTo(writer);
   }
 }

@@ -8,16 +8,23 @@ import io.revmirror.engine.model.KeyRange;
  * Reads one page of rows. The reply is {@link ScanReply}.
  *
  * @param space 0 for a range of row keys, otherwise the id of the index whose positions are scanned
+ * @param keysOnly whether the rows of the reply have empty values and revisions of 0
  */
-public record ScanRequest(long viewId, int space, KeyRange range, boolean reverse, int limit)
+public record ScanRequest(
+    long viewId, int space, KeyRange range, boolean reverse, int limit, boolean keysOnly)
     implements ViewRequest {
+  public ScanRequest(long viewId, int space, KeyRange range, boolean reverse, int limit) {
+    this(viewId, space, range, reverse, limit, false);
+  }
+
   public static ScanRequest readFrom(ByteReader reader) {
     return new ScanRequest(
         reader.readVarLong(),
         reader.readVarInt(),
         KeyRange.readFrom(reader),
         reader.readBoolean(),
-        reader.readVarInt());
+        reader.readVarInt(),
+        reader.hasRemaining() && reader.readBoolean());
   }
 
   @Override
@@ -25,5 +32,10 @@ public record ScanRequest(long viewId, int space, KeyRange range, boolean revers
     writer.writeVarLong(viewId).writeVarInt(space);
     range.writeTo(writer);
     writer.writeBoolean(reverse).writeVarInt(limit);
+  }
+
+  @Override
+  public void writeExtensionTo(ByteWriter writer) {
+    writer.writeBoolean(keysOnly);
   }
 }

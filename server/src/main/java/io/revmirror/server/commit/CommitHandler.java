@@ -1,6 +1,5 @@
 package io.revmirror.server.commit;
 
-import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
@@ -8,13 +7,11 @@ import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Committed;
-import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.server.batch.Batcher;
 import io.revmirror.server.batch.DeferredReply;
 import io.revmirror.server.lease.HotEntries;
 import io.revmirror.server.lease.LeaseManager;
-import io.revmirror.server.lease.LockQueue;
 import io.revmirror.server.lease.LockRanges;
 import io.revmirror.server.lease.ReplyReceiver;
 import io.revmirror.server.scheduler.WriteOperation;
@@ -25,6 +22,7 @@ import io.revmirror.server.state.Session;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.CostMeter;
+import io.revmirror.server.validation.MemberScan;
 import io.revmirror.server.validation.PendingState;
 import io.revmirror.server.validation.PreparedWrites;
 import io.revmirror.server.validation.ReadValidator;
@@ -83,16 +81,18 @@ final class CommitHandler {
       CommitRequest request,
       Supplier<ChangeSet> expectedChanges,
       RecentChange change,
+      boolean heldLease,
       ReplyReceiver receiver) {
     ReadRange read = findChangedRead(request, change);
     if (read != null) {
       hotEntries.recordConflict(change);
       leases.scheduleRetry(
-          request, LockRanges.selectRanges(request, read, expectedChanges), change, receiver);
+          request,
+          LockRanges.selectRanges(request, read, expectedChanges, readValidator, heldLease),
+          change,
+          receiver);
     } else {
-      Conflict reply =
-          new Conflict(change.space(), change.position(), change.revision(), Conflict.NO_GRANT);
-      batcher.awaitRevision(change.revision(), new DeferredReply(receiver, reply, false));
+      leases.replyWithoutLease(change, receiver);
     }
   }
 
@@ -103,9 +103,7 @@ final class CommitHandler {
         return read;
       }
     }
-    return change.space() == Keys.ROW_SPACE
-        ? new ReadRange(Keys.ROW_SPACE, KeyRange.ofKey(change.position()))
-        : null;
+    return change.space() == Keys.ROW_SPACE ? ReadRange.ofKey(change.position()) : null;
   }
 
   /** Returns the reply if the session state decides it, or null if the id may still commit. */
@@ -152,6 +150,10 @@ final class CommitHandler {
     private final ReplyReceiver receiver;
     private long estimatedNanos;
     private boolean hasRedeemedLease;
+    private boolean heldLease;
+
+    /** Written by the worker, and read after it has handed the operation back. */
+    private @Nullable MemberScan memberScan;
 
     /** False for a lease holder, and for a commit that has already waited for a lock. */
     private boolean mayDefer;
@@ -186,6 +188,7 @@ final class CommitHandler {
 
     @Override
     public ChangeSet evaluate(PendingState state) {
+      memberScan = MemberScan.scanIfNeeded(state, request);
       return validateWrites(state, null);
     }
 
@@ -193,7 +196,8 @@ final class CommitHandler {
     public void decide(Supplier<ChangeSet> evaluated) {
       if (!hasRedeemedLease) {
         hasRedeemedLease = true;
-        mayDefer = !leases.redeemLease(request);
+        heldLease = leases.redeemLease(request);
+        mayDefer = !heldLease;
       }
       Message sessionReply = checkSession(request);
       if (sessionReply != null) {
@@ -202,10 +206,14 @@ final class CommitHandler {
       }
       ChangeSet changes;
       try {
-        RecentChange conflict = readValidator.findConflict(request);
+        RecentChange conflict = readValidator.findConflict(request, memberScan);
         if (conflict != null) {
           handleConflict(
-              request, prepared != null ? prepared::changes : evaluated, conflict, receiver);
+              request,
+              prepared != null ? prepared::changes : evaluated,
+              conflict,
+              heldLease,
+              receiver);
           estimatedNanos = CostMeter.estimateValidationNanos(request);
           return;
         }
@@ -225,10 +233,9 @@ final class CommitHandler {
 
     /** Postpones a commit that would waste another transaction's lease. It is validated again. */
     private void commitOrDefer(ChangeSet changes) {
-      LockQueue lock = mayDefer ? leases.findBlockingLock(changes) : null;
+      boolean isDeferred = mayDefer && leases.tryDeferWrite(request, changes, this);
       mayDefer = false;
-      if (lock != null) {
-        lock.deferWrite(this);
+      if (isDeferred) {
         return;
       }
       pending.requireUnlocked(changes);

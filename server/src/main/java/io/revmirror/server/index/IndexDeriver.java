@@ -63,7 +63,8 @@ public final class IndexDeriver {
 
   /**
    * Emits the member changes for replacing {@code oldRow} with {@code newRow}, where null is an
-   * absent row. An entry that both rows belong to does not change.
+   * absent row. An entry that both rows belong to does not change: if its index is ready, it goes
+   * to {@code updateSink}.
    *
    * @throws InvalidValueException if an index cannot interpret {@code newRow}, even if its backfill
    *     has yet to reach the key
@@ -72,7 +73,8 @@ public final class IndexDeriver {
       byte[] key,
       @Nullable StoredRow oldRow,
       @Nullable StoredRow newRow,
-      Consumer<MemberChange> sink) {
+      Consumer<MemberChange> sink,
+      Consumer<MemberChange> updateSink) {
     IndexGroup group = findGroup(key);
     if (group == null) {
       return;
@@ -86,7 +88,13 @@ public final class IndexDeriver {
         List<byte[]> oldKeys =
             oldParsed == null ? List.of() : extractor.extractStoredKeys(oldParsed);
         emitDifference(index, oldKeys, newKeys, key, -1, sink);
-        emitDifference(index, newKeys, oldKeys, key, 1, sink);
+        for (byte[] indexKey : newKeys) {
+          if (Collections.binarySearch(oldKeys, indexKey, Keys.ORDER) < 0) {
+            sink.accept(new MemberChange(index, indexKey, key, 1));
+          } else if (index.isReady()) {
+            updateSink.accept(new MemberChange(index, indexKey, key, 0));
+          }
+        }
       }
     }
   }

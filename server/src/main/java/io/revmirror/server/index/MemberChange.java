@@ -6,9 +6,9 @@ import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.NullEncoding;
 
 /**
- * A row joining or leaving an index entry.
+ * A row joining or leaving an index entry, or being written within it.
  *
- * @param delta 1 if the row joins, -1 if it leaves
+ * @param delta 1 if the row joins, -1 if it leaves, 0 if it stays
  */
 public record MemberChange(IndexDefinition index, byte[] indexKey, byte[] key, int delta) {
   public boolean hasNullField() {

@@ -4,6 +4,7 @@ import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexKeyBuilder;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.admin.HotEntryStatus;
+import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.server.state.RecentChange;
 import io.revmirror.server.validation.PendingState;
 import java.util.Arrays;
@@ -32,14 +33,15 @@ public final class HotEntries {
   }
 
   public void recordConflict(RecentChange change) {
-    IndexDefinition index = pending.getCatalog().findById(change.space());
+    int space = ReadRange.getIndexId(change.space());
+    IndexDefinition index = pending.getCatalog().findById(space);
     byte[] key =
         index == null
             ? change.position()
             : Arrays.copyOf(
                 change.position(),
                 IndexKeyBuilder.getIndexKeyLength(index.spec(), change.position()));
-    conflictCounts.merge(new Entry(change.space(), key), 1L, Long::sum);
+    conflictCounts.merge(new Entry(space, key), 1L, Long::sum);
     if (conflictCounts.size() > MAX_TRACKED_COUNT) {
       // Misra-Gries: an entry with more than 1 / MAX_TRACKED_COUNT of all conflicts survives.
       reduceCounts(count -> count - 1);

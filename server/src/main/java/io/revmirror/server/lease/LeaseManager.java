@@ -1,7 +1,6 @@
 package io.revmirror.server.lease;
 
 import io.revmirror.engine.model.IndexDefinition;
-import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
@@ -12,22 +11,18 @@ import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.server.batch.BatchWaiter;
 import io.revmirror.server.batch.Batcher;
-import io.revmirror.server.index.MemberChange;
+import io.revmirror.server.batch.DeferredReply;
 import io.revmirror.server.scheduler.Operation;
 import io.revmirror.server.state.RecentChange;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.PendingState;
-import io.revmirror.server.validation.RowChange;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.NavigableSet;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Lets transactions that conflict on the same key or range retry one at a time, in FIFO order.
@@ -39,25 +34,27 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The holder is sent the withheld conflict reply with a lease. Until the retry arrives or the
  * lease expires, other commits that would change what the holder read are deferred. They run before
- * the next turn, so neither side starves. Leases affect only the order of validation, never its
- * result.
+ * the next turn, so neither side starves. The {@link SlowHolderPolicy} limits long leases. Leases
+ * affect only the order of validation, never its result.
  */
 public final class LeaseManager {
   private static final int MAX_WAITER_COUNT = 1 << 16;
   private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  private final TreeMap<ReadRange, LockQueue> queues = new TreeMap<>(LockRanges.BY_START);
+  private final LockTable locks = new LockTable();
+  private final SlowHolderPolicy policy = new SlowHolderPolicy();
 
   /** The waiters that hold no lock yet. */
-  private final Map<Long, LockWaiter> waitersByArrivalIndex = new LinkedHashMap<>();
+  private final Set<LockWaiter> waiters = new LinkedHashSet<>();
 
   private final LeaseTable leases;
   private final PendingState pending;
   private final Batcher batcher;
   private final Environment environment;
+  private final EventLoop coreLoop;
   private final Consumer<Operation> priorityQueue;
   private final long startNanos;
-  private long arrivalCount;
+  private boolean isClosed;
 
   /**
    * Creates a scheduler whose {@code priorityQueue} runs operations in order, before new requests.
@@ -71,6 +68,7 @@ public final class LeaseManager {
     this.pending = pending;
     this.batcher = batcher;
     this.environment = environment;
+    this.coreLoop = coreLoop;
     this.leases = new LeaseTable(coreLoop, this::endLease);
     this.priorityQueue = priorityQueue;
     this.startNanos = environment.nanoTime();
@@ -82,23 +80,31 @@ public final class LeaseManager {
       NavigableSet<ReadRange> ranges,
       RecentChange change,
       ReplyReceiver receiver) {
-    ReadRange queuedRange = Collections.max(ranges, Comparator.comparingInt(this::getQueueLength));
-    LockQueue queue = queues.get(queuedRange);
+    LockQueue queue = locks.openLongestQueue(ranges);
     boolean hasWaitedBefore = request.grantToken() != Conflict.NO_GRANT;
-    if (waitersByArrivalIndex.size() + leases.getSize() >= MAX_WAITER_COUNT
-        || (queue != null && queue.isFull() && !hasWaitedBefore)) {
+    if (waiters.size() + leases.getSize() >= MAX_WAITER_COUNT
+        || (queue.isFull() && !hasWaitedBefore)) {
+      locks.removeIfIdle(queue);
       receiver.accept(createOverloadFailure(change));
       return;
     }
-    long sessionId = request.transactionId().sessionId();
-    var waiter =
-        new LockWaiter(
-            arrivalCount++, getElapsedNanos(), sessionId, ranges, queuedRange, change, receiver);
-    waitersByArrivalIndex.put(waiter.arrivalIndex(), waiter);
-    queue = getQueue(queuedRange);
+    RetryEstimate estimate = RetryEstimate.fromRequest(request, getElapsedNanos());
+    LockWaiter waiter = new LockWaiter(estimate, ranges, change, receiver, queue);
+    waiters.add(waiter);
     queue.addWaiter(waiter);
     // Only this waiter can begin a turn now, and nothing it read changed after that revision.
     promoteNextWaiter(queue, change.revision());
+    if (waiters.contains(waiter)) {
+      long timeoutNanos =
+          Math.min(MAX_WAIT_NANOS, estimate.deadlineNanos() - estimate.arrivalNanos());
+      waiter.setTimeout(coreLoop.schedule(timeoutNanos, () -> onWaitTimeout(waiter)));
+    }
+  }
+
+  /** Replies to a conflict as soon as {@code change} has committed. */
+  public void replyWithoutLease(RecentChange change, ReplyReceiver receiver) {
+    Conflict reply = createConflict(change, change.revision(), Conflict.NO_GRANT);
+    batcher.awaitRevision(change.revision(), new DeferredReply(receiver, reply, false));
   }
 
   /**
@@ -113,91 +119,101 @@ public final class LeaseManager {
    * Ends the lease that {@code request} is the retry of. Returns false if it has no current lease.
    */
   public boolean redeemLease(CommitRequest request) {
-    if (request.grantToken() == Conflict.NO_GRANT) {
-      return false;
-    }
-    leases.recordRetry(request, getElapsedNanos());
-    return endLease(request.grantToken());
+    return request.grantToken() != Conflict.NO_GRANT && endLease(request.grantToken());
   }
 
-  /** Returns a queue whose holder would conflict with {@code changes}, if there is one. */
-  public @Nullable LockQueue findBlockingLock(ChangeSet changes) {
-    if (queues.isEmpty()) {
-      return null;
-    }
-    for (RowChange change : changes.rowChanges()) {
-      LockQueue queue = findBlockingLock(Keys.ROW_SPACE, change.key());
-      if (queue != null) {
-        return queue;
-      }
-    }
-    for (MemberChange change : changes.memberChanges()) {
-      LockQueue queue = findBlockingLock(change.index().id(), change.buildPosition());
-      if (queue != null) {
-        return queue;
-      }
-    }
-    return null;
-  }
-
-  private @Nullable LockQueue findBlockingLock(int space, byte[] position) {
-    var nearest = queues.floorEntry(new ReadRange(space, new KeyRange(position, null)));
-    return nearest != null
-            && nearest.getKey().space() == space
-            && nearest.getValue().isLocked(position)
-        ? nearest.getValue()
-        : null;
+  /**
+   * Returns true if {@code changes} would waste a lease. {@code write} then runs when that ends.
+   */
+  public boolean tryDeferWrite(CommitRequest request, ChangeSet changes, Operation write) {
+    RetryEstimate estimate = RetryEstimate.fromRequest(request, getElapsedNanos());
+    policy.recordCommit(estimate);
+    return locks.tryDeferWrite(write, estimate, changes);
   }
 
   /** Refuses every waiting transaction and deferred write. */
   public void close(Failure refusal) {
+    isClosed = true;
     leases.clear();
-    waitersByArrivalIndex.values().forEach(waiter -> waiter.receiver().accept(refusal));
-    for (LockQueue queue : queues.values()) {
-      queue.drainDeferredWrites().forEach(write -> write.refuse(refusal));
+    for (LockWaiter waiter : List.copyOf(waiters)) {
+      endWait(waiter);
+      waiter.receiver.accept(refusal);
     }
+    locks.refuseDeferredWrites(refusal);
   }
 
   private void promoteNextWaiter(LockQueue queue, long revision) {
+    LockWaiter parked = queue.pollParkedWaiter();
+    if (parked != null) {
+      requestLocks(parked, revision);
+    }
     for (var waiter = queue.pollPromotableWaiter();
         waiter != null;
         waiter = queue.pollPromotableWaiter()) {
-      if (getElapsedNanos() - waiter.arrivalNanos() > MAX_WAIT_NANOS) {
-        waitersByArrivalIndex.remove(waiter.arrivalIndex());
-        waiter.receiver().accept(createOverloadFailure(waiter.change()));
-        continue;
+      LockQueue cooling =
+          policy.isSlow(waiter.estimate) ? locks.findCoolingQueue(waiter.ranges) : null;
+      if (!policy.tryAdmitWaiter(waiter.estimate, pending.getRevision(), getElapsedNanos())) {
+        denyLease(waiter, /* isOverloaded= */ false);
+      } else if (cooling == null) {
+        requestLocks(waiter, revision);
+      } else if (!cooling.tryParkWaiter(waiter)) {
+        denyLease(waiter, /* isOverloaded= */ true);
       }
-      queue.beginPromotion(getElapsedNanos());
-      var lockRequest =
-          new LockRequest(waiter, queue, waiter.ranges().stream().map(this::getQueue).toList());
-      lockRequest.queues().forEach(requested -> requested.addRequest(lockRequest));
-      tryAcquireLocks(lockRequest, revision);
     }
+    locks.removeIfIdle(queue);
+  }
+
+  private void onWaitTimeout(LockWaiter waiter) {
+    if (waiter.queue.removeWaiter(waiter)) {
+      denyLease(waiter, waiter.queue.isOverloaded());
+      locks.removeIfIdle(waiter.queue);
+    }
+  }
+
+  private void denyLease(LockWaiter waiter, boolean isOverloaded) {
+    endWait(waiter);
+    if (isOverloaded) {
+      waiter.receiver.accept(createOverloadFailure(waiter.change));
+    } else {
+      replyWithoutLease(waiter.change, waiter.receiver);
+    }
+  }
+
+  private void endWait(LockWaiter waiter) {
+    waiters.remove(waiter);
+    waiter.cancelTimeout();
+  }
+
+  private void requestLocks(LockWaiter waiter, long revision) {
+    waiter.queue.beginPromotion(getElapsedNanos());
+    var lockRequest =
+        new LockRequest(waiter, waiter.ranges.stream().map(locks::openQueue).toList());
+    lockRequest.queues().forEach(requested -> requested.addRequest(lockRequest));
+    tryAcquireLocks(lockRequest, revision);
   }
 
   private void tryAcquireLocks(LockRequest lockRequest, long revision) {
     LockWaiter waiter = lockRequest.waiter();
     for (LockQueue queue : lockRequest.queues()) {
       LockRequest nextHolder = queue.findNextHolder();
-      if (nextHolder == null || nextHolder.waiter().arrivalIndex() != waiter.arrivalIndex()) {
+      if (nextHolder == null || !nextHolder.waiter().equals(waiter)) {
         return;
       }
     }
-    waitersByArrivalIndex.remove(waiter.arrivalIndex());
-    Iterator<ReadRange> ranges = waiter.ranges().iterator();
+    endWait(waiter);
+    Iterator<ReadRange> ranges = waiter.ranges.iterator();
     lockRequest.queues().forEach(queue -> queue.acquireLock(ranges.next().range()));
     if (!batcher.isApplied(revision)) {
-      waiter.receiver().announceRetry(revision);
+      waiter.receiver.announceRetry(revision);
     }
     batcher.awaitRevision(
-        revision, BatchWaiter.of(() -> grantLease(lockRequest, revision), waiter.receiver()));
+        revision, BatchWaiter.of(() -> grantLease(lockRequest, revision), waiter.receiver));
   }
 
   private void grantLease(LockRequest lockRequest, long revision) {
     LockWaiter waiter = lockRequest.waiter();
     long token = leases.addLease(lockRequest, getElapsedNanos());
-    RecentChange change = waiter.change();
-    waiter.receiver().accept(new Conflict(change.space(), change.position(), revision, token));
+    waiter.receiver.accept(createConflict(waiter.change, revision, token));
   }
 
   private boolean endLease(long token) {
@@ -205,12 +221,34 @@ public final class LeaseManager {
     if (holder == null) {
       return false;
     }
+    RetryEstimate estimate = holder.waiter().estimate;
+    long endNanos = Math.min(getElapsedNanos(), token + estimate.getLeaseNanos());
     for (LockQueue queue : holder.queues()) {
+      if (endNanos - token > RetryEstimate.MIN_LEASE_NANOS) {
+        startCooldown(
+            queue,
+            policy.chargeLease(
+                estimate, token, endNanos, queue.listContenders(), pending.getRevision()));
+      }
       queue.drainDeferredWrites().forEach(priorityQueue);
     }
     // No new request runs before the priority queue is empty, so none is deferred in between.
     priorityQueue.accept(Operation.of(() -> releaseLocks(holder), _ -> {}));
     return true;
+  }
+
+  private void startCooldown(LockQueue queue, long cooldownNanos) {
+    if (cooldownNanos > 0) {
+      queue.beginCooldown();
+      coreLoop.schedule(cooldownNanos, () -> endCooldown(queue));
+    }
+  }
+
+  private void endCooldown(LockQueue queue) {
+    if (!isClosed) {
+      queue.endCooldown();
+      promoteNextWaiter(queue, pending.getRevision());
+    }
   }
 
   private void releaseLocks(LockRequest holder) {
@@ -221,27 +259,17 @@ public final class LeaseManager {
         tryAcquireLocks(nextHolder, pending.getRevision());
       }
     }
-    holder.sourceQueue().endPromotion(getElapsedNanos());
-    promoteNextWaiter(holder.sourceQueue(), pending.getRevision());
-    Iterator<LockQueue> lockedQueues = holder.queues().iterator();
-    for (ReadRange range : holder.waiter().ranges()) {
-      if (lockedQueues.next().getLength() == 0) {
-        queues.remove(range);
-      }
-    }
+    holder.waiter().queue.endPromotion(getElapsedNanos());
+    promoteNextWaiter(holder.waiter().queue, pending.getRevision());
+    holder.queues().forEach(locks::removeIfIdle);
   }
 
-  private LockQueue getQueue(ReadRange range) {
-    return queues.computeIfAbsent(range, _ -> new LockQueue());
-  }
-
-  private int getQueueLength(ReadRange range) {
-    LockQueue queue = queues.get(range);
-    return queue == null ? 0 : queue.getLength();
+  private static Conflict createConflict(RecentChange change, long revision, long token) {
+    return new Conflict(ReadRange.getIndexId(change.space()), change.position(), revision, token);
   }
 
   private Failure createOverloadFailure(RecentChange change) {
-    IndexDefinition index = pending.getCatalog().findById(change.space());
+    IndexDefinition index = pending.getCatalog().findById(ReadRange.getIndexId(change.space()));
     String subject = index == null ? "key" : "index " + index.spec().name() + " at";
     return new Failure(
         ErrorCode.OVERLOADED,

@@ -1,6 +1,5 @@
 package io.revmirror.server.lease;
 
-import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.runtime.Cancellable;
 import io.revmirror.protocol.runtime.EventLoop;
 import java.util.HashMap;
@@ -15,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 final class LeaseTable {
   private final Map<Long, LockRequest> holdersByToken = new HashMap<>();
   private final Map<Long, Cancellable> expiriesByToken = new HashMap<>();
-  private final LeaseDurations durations = new LeaseDurations();
   private final EventLoop coreLoop;
   private final LongConsumer onExpired;
   private long lastToken;
@@ -34,15 +32,13 @@ final class LeaseTable {
   long addLease(LockRequest holder, long elapsedNanos) {
     long token = Math.max(lastToken + 1, elapsedNanos);
     lastToken = token;
-    long leaseNanos = durations.getLeaseNanos(holder.waiter().sessionId());
+    RetryEstimate estimate = holder.waiter().estimate;
+    long usableNanos = estimate.deadlineNanos() - elapsedNanos + estimate.getRetryNanos();
+    long leaseNanos =
+        Math.clamp(usableNanos, RetryEstimate.MIN_LEASE_NANOS, estimate.getLeaseNanos());
     expiriesByToken.put(token, coreLoop.schedule(leaseNanos, () -> onExpired.accept(token)));
     holdersByToken.put(token, holder);
     return token;
-  }
-
-  /** Records how long {@code retry} took after its lease, which may have expired. */
-  void recordRetry(CommitRequest retry, long elapsedNanos) {
-    durations.recordAttempt(retry.transactionId().sessionId(), elapsedNanos - retry.grantToken());
   }
 
   /** Makes the lease last until it is removed. Returns false if it has no expiry timer. */

@@ -1,6 +1,7 @@
 package io.revmirror.server.lease;
 
 import io.revmirror.engine.model.KeyRange;
+import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.server.scheduler.Operation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,30 +12,53 @@ import org.jspecify.annotations.Nullable;
 /**
  * The retries that contend for one key or range. Waiters are promoted one at a time, in arrival
  * order. The lock is granted in the order of the requests, which promoted waiters of any queue
- * make.
+ * make. After a lease that delayed others, the queue <em>cools down</em>: slow waiters are parked
+ * until that ends.
  */
-public final class LockQueue {
+final class LockQueue {
   /** A burst of this size is admitted before its wait can be estimated. */
   private static final int MIN_CAPACITY = 256;
 
   private static final int MAX_CAPACITY = 4096;
   private static final long MAX_EXPECTED_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** From this length on, a wait that times out indicates overload instead of a slow holder. */
+  private static final int MIN_OVERLOADED_LENGTH = 64;
+
+  private record DeferredWrite(Operation operation, RetryEstimate estimate) {}
+
+  /** The key of this queue in the {@link LockTable}. */
+  final ReadRange range;
+
+  private final ArrayDeque<LockWaiter> parkedWaiters = new ArrayDeque<>(0);
   private final ArrayDeque<LockWaiter> waiters = new ArrayDeque<>(2);
   private final ArrayDeque<LockRequest> lockRequests = new ArrayDeque<>(2);
-  private final List<Operation> deferredWrites = new ArrayList<>();
+  private final List<DeferredWrite> deferredWrites = new ArrayList<>();
   private long meanServiceNanos = TimeUnit.MILLISECONDS.toNanos(1);
   private boolean hasPromotedWaiter;
   private long promotionNanos;
+  private int cooldownCount;
 
   /** What the lock's holder read, or null while the lock is free. */
   private @Nullable KeyRange lockedRange;
+
+  LockQueue(ReadRange range) {
+    this.range = range;
+  }
 
   int getLength() {
     return waiters.size() + lockRequests.size();
   }
 
-  public boolean isFull() {
+  boolean isIdle() {
+    return getLength() == 0 && parkedWaiters.isEmpty() && !isCoolingDown();
+  }
+
+  boolean isOverloaded() {
+    return waiters.size() + parkedWaiters.size() >= MIN_OVERLOADED_LENGTH;
+  }
+
+  boolean isFull() {
     return waiters.size()
         >= Math.clamp(MAX_EXPECTED_WAIT_NANOS / meanServiceNanos, MIN_CAPACITY, MAX_CAPACITY);
   }
@@ -46,6 +70,43 @@ public final class LockQueue {
   /** Removes the oldest waiter, unless a promoted one has yet to release its locks. */
   @Nullable LockWaiter pollPromotableWaiter() {
     return hasPromotedWaiter ? null : waiters.poll();
+  }
+
+  /** Like {@link #pollPromotableWaiter}, for the parked waiters once the cooldown has ended. */
+  @Nullable LockWaiter pollParkedWaiter() {
+    return hasPromotedWaiter || isCoolingDown() ? null : parkedWaiters.poll();
+  }
+
+  /** Returns false if too many waiters are parked. */
+  boolean tryParkWaiter(LockWaiter waiter) {
+    waiter.queue = this;
+    return parkedWaiters.size() < MIN_CAPACITY && parkedWaiters.add(waiter);
+  }
+
+  /** Returns false if {@code waiter} has been promoted. */
+  boolean removeWaiter(LockWaiter waiter) {
+    return waiters.remove(waiter) || parkedWaiters.remove(waiter);
+  }
+
+  boolean isCoolingDown() {
+    return cooldownCount > 0;
+  }
+
+  void beginCooldown() {
+    cooldownCount++;
+  }
+
+  void endCooldown() {
+    cooldownCount--;
+  }
+
+  /** Returns the requests that wait for the lock's holder. */
+  List<RetryEstimate> listContenders() {
+    List<RetryEstimate> contenders = new ArrayList<>();
+    deferredWrites.forEach(write -> contenders.add(write.estimate()));
+    waiters.forEach(waiter -> contenders.add(waiter.estimate));
+    lockRequests.stream().skip(1).forEach(request -> contenders.add(request.waiter().estimate));
+    return contenders;
   }
 
   void beginPromotion(long nowNanos) {
@@ -67,8 +128,8 @@ public final class LockQueue {
     return lockedRange == null ? lockRequests.peek() : null;
   }
 
-  void acquireLock(KeyRange range) {
-    lockedRange = range;
+  void acquireLock(KeyRange readRange) {
+    lockedRange = readRange;
   }
 
   /** Returns whether a change at {@code position} would make the holder conflict again. */
@@ -76,12 +137,15 @@ public final class LockQueue {
     return lockedRange != null && lockedRange.contains(position);
   }
 
-  public void deferWrite(Operation write) {
-    deferredWrites.add(write);
+  /** Returns false if the holder's lease could outlast the timeout of {@code write}. */
+  boolean tryDeferWrite(Operation write, RetryEstimate estimate) {
+    long leaseNanos = lockRequests.element().waiter().estimate.getLeaseNanos();
+    return leaseNanos < estimate.deadlineNanos() - estimate.arrivalNanos()
+        && deferredWrites.add(new DeferredWrite(write, estimate));
   }
 
   List<Operation> drainDeferredWrites() {
-    List<Operation> released = List.copyOf(deferredWrites);
+    List<Operation> released = deferredWrites.stream().map(DeferredWrite::operation).toList();
     deferredWrites.clear();
     return released;
   }

@@ -1,11 +1,10 @@
 package io.revmirror.server.lease;
 
-import io.revmirror.engine.model.KeyRange;
-import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.CommitException;
+import io.revmirror.server.validation.ReadValidator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -15,9 +14,9 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /**
- * Selects the ranges that a retry locks: the read that conflicted, and every read that the
- * transaction also changes. Other reads are left out, or a row that all transactions read would
- * serialize all retries.
+ * Selects the ranges that a retry locks: the reads that have changed, and every read that the
+ * transaction also changes. Other reads are left out until a lease has failed, or a row that all
+ * transactions read would serialize all retries.
  */
 public final class LockRanges {
   /** Limited scans of one entry differ only in their ends, so they are one range. */
@@ -27,15 +26,33 @@ public final class LockRanges {
               ? Integer.compare(first.space(), second.space())
               : Arrays.compareUnsigned(first.range().from(), second.range().from());
 
-  /** A larger transaction locks only the read that conflicted, which bounds the work per retry. */
+  // These bound the work per retry.
   private static final int MAX_OPERATION_COUNT = 64;
+  private static final int MAX_CHECKED_KEY_COUNT = 4096;
 
   private LockRanges() {}
 
+  /** With {@code heldLease}, {@code request} has conflicted although its lease was current. */
   public static NavigableSet<ReadRange> selectRanges(
-      CommitRequest request, ReadRange changedRead, Supplier<ChangeSet> changes) {
+      CommitRequest request,
+      ReadRange changedRead,
+      Supplier<ChangeSet> changes,
+      ReadValidator validator,
+      boolean heldLease) {
     NavigableSet<ReadRange> ranges = new TreeSet<>(BY_START);
     ranges.add(changedRead);
+    request.readRanges().stream()
+        .filter(read -> heldLease || isSameQuery(read, changedRead))
+        .limit(MAX_OPERATION_COUNT)
+        .forEach(ranges::add);
+    boolean locksAllKeys = heldLease && request.readKeys().size() <= MAX_OPERATION_COUNT;
+    request.readKeys().stream()
+        .limit(MAX_CHECKED_KEY_COUNT)
+        .filter(
+            key ->
+                locksAllKeys || !validator.areRowsUnchanged(List.of(key), request.readRevision()))
+        .limit(MAX_OPERATION_COUNT)
+        .forEach(key -> ranges.add(ReadRange.ofKey(key)));
     int readCount = request.readKeys().size() + request.readRanges().size();
     if (readCount > 1 && readCount + request.writes().size() <= MAX_OPERATION_COUNT) {
       try {
@@ -47,23 +64,22 @@ public final class LockRanges {
     return ranges;
   }
 
+  /** A query of the rows of an index reads the same positions in both of its spaces. */
+  private static boolean isSameQuery(ReadRange first, ReadRange second) {
+    return ReadRange.getIndexId(first.space()) == ReadRange.getIndexId(second.space())
+        && !first.range().intersectWith(second.range()).isEmpty();
+  }
+
   private static void addChangedReads(
       CommitRequest request, ChangeSet changes, NavigableSet<ReadRange> ranges) {
     List<ReadRange> reads = new ArrayList<>(request.readRanges());
     for (byte[] key : request.readKeys()) {
-      reads.add(new ReadRange(Keys.ROW_SPACE, KeyRange.ofKey(key)));
+      reads.add(ReadRange.ofKey(key));
     }
-    reads.removeIf(read -> !isChangedBy(changes, read));
+    reads.removeIf(
+        read ->
+            !changes.changesPosition(
+                (space, position) -> space == read.space() && read.range().contains(position)));
     ranges.addAll(reads);
-  }
-
-  private static boolean isChangedBy(ChangeSet changes, ReadRange read) {
-    return read.space() == Keys.ROW_SPACE
-        ? changes.rowChanges().stream().anyMatch(change -> read.range().contains(change.key()))
-        : changes.memberChanges().stream()
-            .anyMatch(
-                change ->
-                    change.index().id() == read.space()
-                        && read.range().contains(change.buildPosition()));
   }
 }

@@ -5,7 +5,6 @@ import java.util.List;
 /**
  * A promoted waiter's position in the queues of all its ranges.
  *
- * @param sourceQueue the queue that promoted it
  * @param queues one for each range, in the order of the ranges
  */
-record LockRequest(LockWaiter waiter, LockQueue sourceQueue, List<LockQueue> queues) {}
+record LockRequest(LockWaiter waiter, List<LockQueue> queues) {}

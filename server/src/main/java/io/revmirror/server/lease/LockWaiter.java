@@ -1,22 +1,48 @@
 package io.revmirror.server.lease;
 
 import io.revmirror.protocol.commit.ReadRange;
+import io.revmirror.protocol.runtime.Cancellable;
 import io.revmirror.server.state.RecentChange;
 import java.util.NavigableSet;
+import org.jspecify.annotations.Nullable;
 
-/**
- * A transaction whose conflict reply is withheld until it holds its locks.
- *
- * @param arrivalIndex unique among the waiters of one scheduler
- * @param ranges the keys and ranges that it locks
- * @param queuedRange the range in whose queue it waits
- * @param change the change that it conflicted with
- */
-record LockWaiter(
-    long arrivalIndex,
-    long arrivalNanos,
-    long sessionId,
-    NavigableSet<ReadRange> ranges,
-    ReadRange queuedRange,
-    RecentChange change,
-    ReplyReceiver receiver) {}
+/** A transaction whose conflict reply is withheld until it holds its locks. */
+final class LockWaiter {
+  final RetryEstimate estimate;
+
+  /** The keys and ranges that it locks. */
+  final NavigableSet<ReadRange> ranges;
+
+  /** The change that it conflicted with. */
+  final RecentChange change;
+
+  final ReplyReceiver receiver;
+
+  /** The queue in which it waits to be promoted. */
+  LockQueue queue;
+
+  private @Nullable Cancellable timeout;
+
+  LockWaiter(
+      RetryEstimate estimate,
+      NavigableSet<ReadRange> ranges,
+      RecentChange change,
+      ReplyReceiver receiver,
+      LockQueue queue) {
+    this.estimate = estimate;
+    this.ranges = ranges;
+    this.change = change;
+    this.receiver = receiver;
+    this.queue = queue;
+  }
+
+  void setTimeout(Cancellable timeout) {
+    this.timeout = timeout;
+  }
+
+  void cancelTimeout() {
+    if (timeout != null) {
+      timeout.cancel();
+    }
+  }
+}

@@ -14,6 +14,7 @@ import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.MirrorProgress;
 import io.revmirror.protocol.commit.OpenSession;
+import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.protocol.commit.ResolveRequest;
 import io.revmirror.protocol.commit.Write;
 import io.revmirror.protocol.read.CloseView;
@@ -105,7 +106,8 @@ final class AccessPolicy {
   /** Conflicts and failed guards reveal data, so they need read access. */
   private boolean canReadDependencies(CommitRequest commit) {
     return commit.readKeys().stream().allMatch(identity::canReadKey)
-        && commit.readRanges().stream().allMatch(read -> canReadSpace(read.space(), read.range()))
+        && commit.readRanges().stream()
+            .allMatch(read -> canReadSpace(ReadRange.getIndexId(read.space()), read.range()))
         && commit.guards().stream().allMatch(this::canEvaluateGuard);
   }
 

@@ -124,7 +124,15 @@ final class ViewReader {
       view.scanIndex(
           request.space(), request.range(), request.reverse(), visitLimit, page::tryAddRow);
     }
+    if (request.keysOnly()) {
+      page.rows.replaceAll(ViewReader::removeValue);
+    }
     return new ScanReply(view.getRevision(), page.rows, page.hasMore);
+  }
+
+  private static ScannedRow removeValue(ScannedRow member) {
+    return new ScannedRow(
+        member.indexKey(), new StoredRow(member.row().key(), new byte[0], 0, 0, 0));
   }
 
   private static final class PageBuilder {

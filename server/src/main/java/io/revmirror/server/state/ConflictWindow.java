@@ -32,13 +32,13 @@ public final class ConflictWindow {
   private final ChangeRing ring;
   private final PrefixFilter rowPrefixes;
 
-  ConflictWindow(long capacityBytes, long floorRevision) {
+  public ConflictWindow(long capacityBytes, long floorRevision) {
     ring = new ChangeRing(capacityBytes, floorRevision);
     rowPrefixes = new PrefixFilter((int) (capacityBytes / CAPACITY_BYTES_PER_PREFIX_SLOT));
   }
 
   /** Returns the lowest read revision that this window can validate. */
-  long getFloorRevision() {
+  public long getFloorRevision() {
     return ring.getFloorRevision();
   }
 
@@ -62,6 +62,12 @@ public final class ConflictWindow {
       }
     }
     return catalog;
+  }
+
+  /** Records a change at {@code position} of {@code index}. Revisions must not decrease. */
+  public void recordPosition(IndexDefinition index, byte[] position, long revision) {
+    int hash = hashPrefix(index.id(), position, 0, getFirstFieldLength(index, position, 0));
+    ring.append(revision, index.id(), hash, position, 0, position.length);
   }
 
   public @Nullable RecentChange findKeyChange(byte[] key, long readRevision) {

@@ -1,7 +1,9 @@
 package io.revmirror.server.validation;
 
 import io.revmirror.engine.batch.ChangeBatchBuilder;
+import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
+import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.server.index.MemberChange;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +19,7 @@ public record ChangeSet(
     List<RowChange> rowChanges,
     List<MemberChange> memberChanges,
     CatalogChange catalogChange,
+    MemberUpdates memberUpdates,
     @Nullable ChangeLayer layer) {
   public static final ChangeSet EMPTY = new ChangeSet(0, List.of(), List.of(), CatalogChange.NONE);
 
@@ -25,7 +28,34 @@ public record ChangeSet(
       List<RowChange> rowChanges,
       List<MemberChange> memberChanges,
       CatalogChange catalogChange) {
-    this(revision, rowChanges, memberChanges, catalogChange, null);
+    this(revision, rowChanges, memberChanges, catalogChange, MemberUpdates.NONE, null);
+  }
+
+  /** Tests one position of a {@linkplain ReadRange space}. */
+  @FunctionalInterface
+  public interface PositionPredicate {
+    boolean matches(int space, byte[] position);
+  }
+
+  /** Returns whether this commit changes a position that matches {@code predicate}. */
+  public boolean changesPosition(PositionPredicate predicate) {
+    for (RowChange change : rowChanges) {
+      if (predicate.matches(Keys.ROW_SPACE, change.key())) {
+        return true;
+      }
+    }
+    for (MemberChange change : memberChanges) {
+      if (predicate.matches(change.index().id(), change.buildPosition())) {
+        return true;
+      }
+    }
+    for (MemberChange update : memberUpdates.getUpdates()) {
+      if (predicate.matches(
+          ReadRange.getUpdateSpace(update.index().id()), update.buildPosition())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public boolean isEmpty() {
@@ -43,6 +73,7 @@ public record ChangeSet(
         renumbered,
         memberChanges,
         catalogChange,
+        memberUpdates,
         layer == null ? null : layer.withRevision(newRevision, renumbered));
   }
 

@@ -139,24 +139,30 @@ public final class CommitDraft implements RowReader {
           chargeChange(change.indexKey().length + change.key().length);
           memberChanges.add(change);
         };
+    MemberUpdates updates = new MemberUpdates();
+    Consumer<MemberChange> updateSink = update -> updates.addUpdate(update, meter);
     for (RowChange replaced : replacedRows) {
       StoredRow newRow = rows.getRow(replaced.key());
       if (newRow != null || replaced.row() != null) {
         rowChanges.add(new RowChange(replaced.key(), newRow));
-        deriveMemberChanges(replaced, newRow, sink);
+        deriveMemberChanges(replaced, newRow, sink, updateSink);
       }
     }
-    return new ChangeSet(commitRevision, rowChanges, memberChanges, CatalogChange.NONE);
+    return new ChangeSet(
+        commitRevision, rowChanges, memberChanges, CatalogChange.NONE, updates, null);
   }
 
   private void deriveMemberChanges(
-      RowChange replaced, @Nullable StoredRow newRow, Consumer<MemberChange> sink) {
+      RowChange replaced,
+      @Nullable StoredRow newRow,
+      Consumer<MemberChange> sink,
+      Consumer<MemberChange> updateSink) {
 
     meter.chargeParsing(
         getValueBytes(replaced.row()) + getValueBytes(newRow),
         deriver.countIndexes(replaced.key()));
     try {
-      deriver.deriveChanges(replaced.key(), replaced.row(), newRow, sink);
+      deriver.deriveChanges(replaced.key(), replaced.row(), newRow, sink, updateSink);
     } catch (InvalidValueException e) {
       throw new CommitException(e);
     }

@@ -81,6 +81,10 @@ public final class CostMeter {
     charge(ROW_READ_NANOS + BYTE_READ_NANOS * byteCount);
   }
 
+  void chargeCopy(int byteCount) {
+    charge((long) BYTE_READ_NANOS * byteCount);
+  }
+
   void chargeTreeSearch() {
     charge(TREE_SEARCH_NANOS);
   }

@@ -60,6 +60,7 @@ public final class Evaluation {
               result.rowChanges(),
               result.memberChanges(),
               result.catalogChange(),
+              result.memberUpdates(),
               layer);
     } catch (RuntimeException e) {
       failure = e;

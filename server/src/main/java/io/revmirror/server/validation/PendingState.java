@@ -34,6 +34,7 @@ public final class PendingState {
   private final @Nullable Dependencies dependencies;
 
   private final BackfillQueue backfillQueue;
+  private final MemberUpdateWindow updateWindow;
   private IndexCatalog catalog;
   private IndexDeriver deriver;
   private @Nullable EngineView view;
@@ -49,6 +50,7 @@ public final class PendingState {
     this.catalog = engine.getWriterView().getCatalog();
     this.deriver = new IndexDeriver(catalog);
     this.backfillQueue = new BackfillQueue(catalog);
+    this.updateWindow = new MemberUpdateWindow(engine.getRevision());
   }
 
   private PendingState(PendingState source, EngineView view, Dependencies dependencies) {
@@ -59,6 +61,7 @@ public final class PendingState {
     this.dependencies = dependencies;
     this.catalog = source.catalog;
     this.deriver = source.deriver;
+    this.updateWindow = source.updateWindow;
     this.backfillQueue = source.backfillQueue.createSnapshot();
     this.isClusterUpgraded = source.isClusterUpgraded;
   }
@@ -93,6 +96,7 @@ public final class PendingState {
   public void addCommit(ChangeSet commit) {
 
     changes.addCommit(commit);
+    updateWindow.recordCommit(commit);
     commitObserver.accept(commit);
     if (!commit.catalogChange().isEmpty()) {
       catalog = commit.catalogChange().applyTo(catalog);
@@ -169,6 +173,10 @@ public final class PendingState {
 
   RowReader getRows() {
     return rows;
+  }
+
+  MemberUpdateWindow getUpdateWindow() {
+    return updateWindow;
   }
 
   PendingChanges getChanges() {

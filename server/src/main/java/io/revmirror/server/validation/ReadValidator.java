@@ -37,9 +37,11 @@ public final class ReadValidator {
   /**
    * Returns the newest change that invalidates the request's reads, or null if there is none.
    *
+   * @param scan the scan that a worker made for {@code request}, if any
    * @throws CommitException if the reads cannot be validated
+   * @throws CostLimitException if they need such a scan
    */
-  public @Nullable RecentChange findConflict(CommitRequest request) {
+  public @Nullable RecentChange findConflict(CommitRequest request, @Nullable MemberScan scan) {
     int readCount = request.readKeys().size() + request.readRanges().size();
     if (readCount == 0) {
       return null;
@@ -54,10 +56,17 @@ public final class ReadValidator {
     RecentChange newest = findKeyChange(request.readKeys(), readRevision, windows);
     for (var entry : groupBySpace(request.readRanges()).entrySet()) {
       RangeSet ranges = new RangeSet(entry.getValue());
-      RecentChange change =
-          entry.getKey() == Keys.ROW_SPACE
-              ? findRowChange(ranges, readRevision, windows)
-              : findMemberChange(entry.getKey(), ranges, readRevision, windows);
+      int space = entry.getKey();
+      RecentChange change;
+      if (space == Keys.ROW_SPACE) {
+        change = findRowChange(ranges, readRevision, windows);
+      } else if (isDropped(ReadRange.getIndexId(space))) {
+        change = new RecentChange(space, new byte[0], pending.getRevision());
+      } else if (ReadRange.isUpdateSpace(space)) {
+        change = findMemberUpdate(ReadRange.getIndexId(space), ranges, readRevision, scan);
+      } else {
+        change = findMemberChange(space, ranges, readRevision, windows);
+      }
       newest = RecentChange.selectLater(newest, change);
     }
     return newest;
@@ -66,7 +75,7 @@ public final class ReadValidator {
   /**
    * Returns whether no row at {@code keys} has changed after {@code revision}; false if unknown.
    */
-  boolean areRowsUnchanged(List<byte[]> keys, long revision) {
+  public boolean areRowsUnchanged(List<byte[]> keys, long revision) {
     List<ConflictWindow> windows = state.findConflictWindows(revision);
     return !windows.isEmpty() && findKeyChange(keys, revision, windows) == null;
   }
@@ -95,9 +104,7 @@ public final class ReadValidator {
     }
     List<ConflictWindow> windows = state.findConflictWindows(readRevision);
     if (windows.isEmpty()) {
-      throw new CommitException(
-          ErrorCode.REVISION_TOO_OLD,
-          "readRevision " + readRevision + " precedes the conflict window");
+      throw createTooOldFailure(readRevision);
     }
     return windows;
   }
@@ -116,13 +123,35 @@ public final class ReadValidator {
     return newest;
   }
 
+  private boolean isDropped(int indexId) {
+    IndexCatalog catalog = pending.getCatalog();
+    return indexId < catalog.nextIndexId() && catalog.findById(indexId) == null;
+  }
+
+  private @Nullable RecentChange findMemberUpdate(
+      int indexId, RangeSet positions, long readRevision, @Nullable MemberScan scan) {
+    IndexDefinition index = pending.requireReadyIndex(indexId);
+    MemberUpdateWindow window = pending.getUpdateWindow();
+    long validatedRevision = scan == null ? readRevision : scan.getRevision();
+    if (!window.coversRevision(indexId, validatedRevision)) {
+      // This throws, and so moves the request to a worker, unless it has been there.
+      pending.getMeter().markExpensive();
+      throw createTooOldFailure(readRevision);
+    }
+    return RecentChange.selectLater(
+        scan == null ? null : scan.getNewestUpdate(),
+        window.findUpdate(index, positions, validatedRevision));
+  }
+
+  private static CommitException createTooOldFailure(long readRevision) {
+    return new CommitException(
+        ErrorCode.REVISION_TOO_OLD,
+        "readRevision " + readRevision + " precedes the conflict window");
+  }
+
   private @Nullable RecentChange findMemberChange(
       int indexId, RangeSet positions, long readRevision, List<ConflictWindow> windows) {
-    IndexCatalog catalog = pending.getCatalog();
-    boolean isDropped = indexId < catalog.nextIndexId() && catalog.findById(indexId) == null;
-    if (isDropped) {
-      return new RecentChange(indexId, new byte[0], pending.getRevision());
-    }
+
     IndexDefinition index = pending.requireReadyIndex(indexId);
     RecentChange newest = null;
     for (KeyRange range : positions.getRanges()) {

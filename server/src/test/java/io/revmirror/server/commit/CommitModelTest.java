@@ -33,6 +33,7 @@ class CommitModelTest {
   private final List<CompletableFuture<Void>> scanChecks = new ArrayList<>();
 
   private boolean hasExpensiveRequests;
+  private boolean hasRowsReads;
 
   @Test
   void repliesAndStateMatchTheModel() {
@@ -42,6 +43,13 @@ class CommitModelTest {
   @Test
   void repliesAndStateMatchTheModelWhenAWorkerEvaluatesHalfOfTheRequests() {
     hasExpensiveRequests = true;
+    checkHistories(10);
+  }
+
+  @Test
+  void repliesMatchTheModelWhenRequestsReadTheRowsOfIndexRanges() {
+    hasExpensiveRequests = true;
+    hasRowsReads = true;
     checkHistories(10);
   }
 
@@ -73,6 +81,9 @@ class CommitModelTest {
         long readRevision =
             Math.max(firstRevision, leader.getView().getRevision() - random.nextInt(4));
         RandomTransaction transaction = new RandomTransaction(random, model, session, readRevision);
+        if (hasRowsReads) {
+          transaction.addRowsRead();
+        }
         TestTransaction request = transaction.getRequest();
         if (hasExpensiveRequests && random.nextBoolean()) {
           request.makeExpensive();

@@ -162,6 +162,24 @@ class IndexUpgradeTest {
   }
 
   @Test
+  void updateOfAMemberConflictsOnlyOnceTheUpgradeHasAddedIt() {
+    try (TestLeader leader = new TestLeader(TestLeader.CONFIG)) {
+      TestSession session = createLegacyIndexes(leader, BY_OWNER);
+      IndexDefinition index = findIndex(leader, BY_OWNER);
+      session.beginTransaction().putRow("d/1", "{'owner':'a'}").expectCommit();
+      TestTransaction legacyReader = session.beginTransaction().readRows(index, "a");
+      session.beginTransaction().putRow("d/1", "{'owner':'a'}").expectCommit();
+      legacyReader.putRow("other", "").expectCommit();
+
+      leader.getPipeline().setClusterUpgraded(true);
+      session.beginTransaction().putRow("other", "").expectCommit();
+      TestTransaction reader = session.beginTransaction().readRows(index, "a");
+      session.beginTransaction().putRow("d/1", "{'owner':'a'}").expectCommit();
+      reader.putRow("other", "").expectConflict();
+    }
+  }
+
+  @Test
   void unfinishedLegacyBuildRestartsUnderTheCurrentRules() {
     try (TestLeader leader = new TestLeader(TestLeader.CONFIG)) {
       TestSession session = createLegacyIndexes(leader);

@@ -8,8 +8,10 @@ import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.commit.Guard;
+import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.protocol.commit.Write;
 import io.revmirror.server.commit.StoreModel.Device;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
@@ -76,6 +78,35 @@ final class RandomTransaction {
       model.addRevision(rows);
     }
     return model.getRevision();
+  }
+
+  /**
+   * Adds a read of the rows in a range of tags. Each bound may be within an entry, as a limit makes
+   * it.
+   */
+  void addRowsRead() {
+    String fromTag = chooseTag();
+    String toTag = random.nextInt(3) == 0 ? chooseTag() : fromTag;
+    String fromKey = random.nextBoolean() ? "" : chooseKey(random);
+    String toKey = random.nextBoolean() ? "e" : chooseKey(random);
+    KeyRange positions = new KeyRange(buildPosition(fromTag, fromKey), buildPosition(toTag, toKey));
+    request
+        .readRange(TAG_INDEX_ID, positions)
+        .readRange(ReadRange.getUpdateSpace(TAG_INDEX_ID), positions);
+    StoreModel.Query query =
+        all ->
+            StoreModel.findTagMembers(all, "t", "u").stream()
+                .filter(
+                    member ->
+                        member.compareTo(fromTag + " " + fromKey) >= 0
+                            && member.compareTo(toTag + " " + toKey) < 0)
+                .map(member -> List.of(member, all.get(member.substring(member.indexOf(' ') + 1))))
+                .toList();
+    hasConflict |= model.hasChanged(query, readRevision);
+  }
+
+  private static byte[] buildPosition(String tag, String key) {
+    return Keys.concat(TestTransaction.getEntryRange(tag).from(), Keys.fromString(key));
   }
 
   private void addRead() {

@@ -15,6 +15,7 @@ import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.ReadRange;
+import io.revmirror.protocol.commit.RetryTiming;
 import io.revmirror.protocol.commit.Write;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,7 @@ final class TestTransaction {
   private final List<Guard> guards = new ArrayList<>();
   private final List<Write> writes = new ArrayList<>();
   private long acknowledgedSequence;
+  private RetryTiming timing = RetryTiming.UNKNOWN;
   private long grantToken = Conflict.NO_GRANT;
   private List<Long> unresolvedSequences = List.of();
 
@@ -79,6 +81,16 @@ final class TestTransaction {
 
   TestTransaction readEntry(IndexDefinition index, String firstField) {
     return readRange(index.id(), getEntryRange(firstField));
+  }
+
+  TestTransaction readRows(IndexDefinition index, String firstField) {
+    return readEntry(index, firstField)
+        .readRange(ReadRange.getUpdateSpace(index.id()), getEntryRange(firstField));
+  }
+
+  TestTransaction reportTiming(RetryTiming retryTiming) {
+    timing = retryTiming;
+    return this;
   }
 
   TestTransaction addGuard(Guard guard) {
@@ -140,6 +152,7 @@ final class TestTransaction {
         guards,
         writes,
         grantToken,
-        false);
+        false,
+        timing);
   }
 }

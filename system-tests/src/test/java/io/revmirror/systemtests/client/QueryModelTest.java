@@ -26,7 +26,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +49,17 @@ class QueryModelTest {
 
   private static final Table<Item> ITEMS = Table.ofJson("items/", Item.class);
   private static final Index<Item> BY_TAG = ITEMS.getIndex("by_tag_and_rank");
+  private static final IndexSpec SPEC =
+      IndexSpec.of(
+          BY_TAG.getName(),
+          "items/",
+          IndexField.ofJson("/tags"),
+          IndexField.ofJson("/rank", FieldType.INTEGER));
+  private static final Comparator<Member> MEMBER_ORDER =
+      Comparator.comparing(Member::tag)
+          .thenComparing(Member::rank, Comparator.nullsLast(Long::compare))
+          .thenComparing(Member::key);
+  private static final int FIRST_INDEX_CASE = 2;
   private static final List<String> TAGS = List.of("", "a", "a\0", "ab");
   private static final List<Long> SPECIAL_RANKS =
       Arrays.asList(null, null, Long.MIN_VALUE, Long.MAX_VALUE);
@@ -52,12 +68,7 @@ class QueryModelTest {
   @EnumSource
   void queriesMatchModel(ClientKind kind, @TempDir Path directory) throws IOException {
     try (ClientFixture fixture = new ClientFixture(directory, 1)) {
-      fixture.createIndex(
-          IndexSpec.of(
-              BY_TAG.getName(),
-              "items/",
-              IndexField.ofJson("/tags"),
-              IndexField.ofJson("/rank", FieldType.INTEGER)));
+      fixture.createIndex(SPEC);
       Client client = fixture.connectClient(kind);
       client.put(TEXT, "items0", "outside the table");
       Map<String, Item> model = new TreeMap<>();
@@ -78,7 +89,85 @@ class QueryModelTest {
     }
   }
 
-  private static void writeRandomRow(
+  @ParameterizedTest
+  @EnumSource
+  void conflictsMatchModel(ClientKind kind, @TempDir Path directory) throws IOException {
+    try (ClientFixture fixture = new ClientFixture(directory, 1)) {
+      fixture.createIndex(SPEC);
+      Client client = fixture.connectClient(kind);
+      Map<String, Item> model = new TreeMap<>();
+      Random random = new Random(0);
+      client.write(
+          transaction -> {
+            for (int index = 0; index < 32; index++) {
+              transaction.put(
+                  ClientFixture.DEVICES, "d" + index, new ClientFixture.Device("acme", 0));
+              writeRandomRow(transaction, model, random);
+            }
+          });
+      assertThat(IntStream.range(0, 150).filter(seed -> checkConflict(client, model, seed)).count())
+          .as("conflicts")
+          .isBetween(20L, 130L);
+    }
+  }
+
+  /** Changes rows between an index query and its commit, and returns whether that conflicts. */
+  private static boolean checkConflict(Client client, Map<String, Item> model, int seed) {
+    Random random = new Random(new SplittableRandom(seed).nextLong());
+    long querySeed = random.nextLong();
+    boolean reverse = random.nextBoolean();
+    boolean keysOnly = random.nextInt(4) == 0;
+    int limit = random.nextInt(1, 20);
+    Comparator<Member> order = reverse ? MEMBER_ORDER.reversed() : MEMBER_ORDER;
+    Query<Item> ascending =
+        chooseQuery(model, new Random(querySeed), FIRST_INDEX_CASE).getKey().limit(limit);
+    Query<Item> query = reverse ? ascending.reverse() : ascending;
+    Supplier<Stream<Member>> members =
+        () -> chooseQuery(model, new Random(querySeed), FIRST_INDEX_CASE).getValue().sorted(order);
+    List<String> deletedKeys = model.keySet().stream().filter(_ -> random.nextInt(4) == 0).toList();
+    List<Member> returned =
+        members.get().filter(member -> !deletedKeys.contains(member.key())).limit(limit).toList();
+    Supplier<List<Member>> consumedPositions =
+        () ->
+            members
+                .get()
+                .filter(
+                    member ->
+                        returned.size() < limit || order.compare(member, returned.getLast()) <= 0)
+                .map(member -> new Member(member.tag(), member.rank(), member.key(), null))
+                .toList();
+    List<Member> positionsBefore = consumedPositions.get();
+    String rewrittenKey = List.copyOf(model.keySet()).get(random.nextInt(model.size()));
+    List<String> changedKeys = new ArrayList<>();
+    Consumer<Transaction> concurrentBody =
+        transaction -> {
+          transaction.put(ITEMS, rewrittenKey, model.get(rewrittenKey));
+          changedKeys.addAll(List.of(rewrittenKey, writeRandomRow(transaction, model, random)));
+        };
+
+    var result =
+        client.write(
+            transaction -> {
+              // After this many rows, the read set holds ranges instead of keys.
+              assertThat(transaction.find(ClientFixture.BY_OWNER, "acme")).hasSize(32);
+              deletedKeys.forEach(key -> transaction.delete(ITEMS, key));
+              List<?> rows = keysOnly ? transaction.findKeys(query) : transaction.find(query);
+              if (changedKeys.isEmpty()) {
+                assertThat(rows).hasSameSizeAs(returned);
+                CompletableFuture.runAsync(() -> client.write(concurrentBody)).join();
+              }
+              model.forEach((key, item) -> transaction.replace(ITEMS, key, item));
+            });
+
+    boolean hasConflict =
+        !positionsBefore.equals(consumedPositions.get())
+            || (!keysOnly && returned.stream().map(Member::key).anyMatch(changedKeys::contains));
+    assertThat(result.attemptCount()).as("seed %d", seed).isEqualTo(hasConflict ? 2 : 1);
+    return hasConflict;
+  }
+
+  /** Returns the written key. */
+  private static String writeRandomRow(
       Transaction transaction, Map<String, Item> model, Random random) {
     String key = "k" + random.nextInt(25);
     int choice = random.nextInt(5);
@@ -99,10 +188,14 @@ class QueryModelTest {
       transaction.put(ITEMS, key, item);
       model.put(key, item);
     }
+    return key;
   }
 
-  private static void checkRandomQuery(
-      View view, Map<String, Item> model, Random random, String description) {
+  /**
+   * Returns a query with its result in ascending order. The query depends on {@code random} alone.
+   */
+  private static Map.Entry<Query<Item>, Stream<Member>> chooseQuery(
+      Map<String, Item> model, Random random, int firstCase) {
     String tag = TAGS.get(random.nextInt(TAGS.size()));
     long low = random.nextInt(-4, 2);
     long high = random.nextInt(-1, 5);
@@ -117,53 +210,56 @@ class QueryModelTest {
                             rowTag ->
                                 new Member(
                                     rowTag, row.getValue().rank(), row.getKey(), row.getValue())))
-            .sorted(
-                Comparator.comparing(Member::tag)
-                    .thenComparing(Member::rank, Comparator.nullsLast(Long::compare))
-                    .thenComparing(Member::key));
-    Map.Entry<Query<Item>, Stream<Member>> testCase =
-        switch (random.nextInt(10)) {
-          case 0 ->
-              Map.entry(ITEMS.selectPrefix("k1"), rows.filter(row -> row.key().startsWith("k1")));
-          case 1 ->
-              Map.entry(
-                  ITEMS.selectAll().greaterThan("k2"),
-                  rows.filter(row -> row.key().compareTo("k2") > 0));
-          case 2 -> Map.entry(BY_TAG.select(), members);
-          case 3 ->
-              Map.entry(
-                  BY_TAG.select().atMost(tag),
-                  members.filter(row -> row.tag().compareTo(tag) <= 0));
-          case 4 ->
-              Map.entry(
-                  BY_TAG.select(tag).atLeast(low).lessThan(high),
-                  members.filter(
-                      row -> row.hasRankUnder(tag) && row.rank() >= low && row.rank() < high));
-          case 5 -> Map.entry(BY_TAG.select(tag), members.filter(row -> row.tag().equals(tag)));
-          case 6 ->
-              Map.entry(
-                  BY_TAG.select(tag).atLeast(low),
-                  members.filter(row -> row.hasRankUnder(tag) && row.rank() >= low));
-          case 7 ->
-              Map.entry(
-                  BY_TAG.select(tag).atMost(Long.MAX_VALUE),
-                  members.filter(row -> row.hasRankUnder(tag)));
-          case 8 ->
-              Map.entry(
-                  BY_TAG.select(tag, Long.MAX_VALUE),
-                  members.filter(row -> row.hasRankUnder(tag) && row.rank() == Long.MAX_VALUE));
-          default ->
-              Map.entry(
-                  BY_TAG.select(tag).greaterThan(low).atMost(high),
-                  members.filter(
-                      row -> row.hasRankUnder(tag) && row.rank() > low && row.rank() <= high));
-        };
+            .sorted(MEMBER_ORDER);
+    return switch (firstCase + random.nextInt(10 - firstCase)) {
+      case 0 -> Map.entry(ITEMS.selectPrefix("k1"), rows.filter(row -> row.key().startsWith("k1")));
+      case 1 ->
+          Map.entry(
+              ITEMS.selectAll().greaterThan("k2"),
+              rows.filter(row -> row.key().compareTo("k2") > 0));
+      case 2 -> Map.entry(BY_TAG.select(), members);
+      case 3 ->
+          Map.entry(
+              BY_TAG.select().atMost(tag), members.filter(row -> row.tag().compareTo(tag) <= 0));
+      case 4 ->
+          Map.entry(
+              BY_TAG.select(tag).atLeast(low).lessThan(high),
+              members.filter(
+                  row -> row.hasRankUnder(tag) && row.rank() >= low && row.rank() < high));
+      case 5 -> Map.entry(BY_TAG.select(tag), members.filter(row -> row.tag().equals(tag)));
+      case 6 ->
+          Map.entry(
+              BY_TAG.select(tag).atLeast(low),
+              members.filter(row -> row.hasRankUnder(tag) && row.rank() >= low));
+      case 7 ->
+          Map.entry(
+              BY_TAG.select(tag).atMost(Long.MAX_VALUE),
+              members.filter(row -> row.hasRankUnder(tag)));
+      case 8 ->
+          Map.entry(
+              BY_TAG.select(tag, Long.MAX_VALUE),
+              members.filter(row -> row.hasRankUnder(tag) && row.rank() == Long.MAX_VALUE));
+      default ->
+          Map.entry(
+              BY_TAG.select(tag).greaterThan(low).atMost(high),
+              members.filter(
+                  row -> row.hasRankUnder(tag) && row.rank() > low && row.rank() <= high));
+    };
+  }
+
+  private static void checkRandomQuery(
+      View view, Map<String, Item> model, Random random, String description) {
+    var testCase = chooseQuery(model, random, 0);
     boolean reverse = random.nextBoolean();
     Query<Item> query = reverse ? testCase.getKey().reverse() : testCase.getKey();
     List<Map.Entry<String, Item>> expected =
         testCase.getValue().map(row -> Map.entry(row.key(), row.item())).toList();
 
     assertThat(view.count(query)).as(description).isEqualTo(expected.size());
+    assertThat(view.findKeys(query))
+        .as(description)
+        .isEqualTo(
+            (reverse ? expected.reversed() : expected).stream().map(Map.Entry::getKey).toList());
     assertThat(readAllPages(view, query.limit(random.nextInt(1, 12))))
         .as(description)
         .isEqualTo(reverse ? expected.reversed() : expected);

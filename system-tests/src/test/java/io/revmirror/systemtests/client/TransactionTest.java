@@ -5,17 +5,21 @@ import static io.revmirror.systemtests.client.ClientFixture.DEVICES;
 import static io.revmirror.systemtests.client.ClientFixture.TEXT;
 import static io.revmirror.systemtests.client.ClientFixture.assertFailsWith;
 import static io.revmirror.systemtests.client.ClientFixture.readText;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.revmirror.client.Client;
 import io.revmirror.client.CommitOutcome;
 import io.revmirror.client.CommitResult;
+import io.revmirror.client.KeyPage;
+import io.revmirror.client.Query;
 import io.revmirror.client.ReadResult;
 import io.revmirror.client.Row;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
 import io.revmirror.client.Transaction;
+import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.View;
 import io.revmirror.engine.model.Limits;
 import io.revmirror.protocol.ErrorCode;
@@ -23,6 +27,7 @@ import io.revmirror.systemtests.client.ClientFixture.ClientKind;
 import io.revmirror.systemtests.client.ClientFixture.Device;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -93,6 +98,51 @@ class TransactionTest {
     assertThat(owned.value()).extracting(Row::key).containsExactly("b");
     assertThat(writer.resolveCommit(result.transactionId()))
         .isEqualTo(new CommitOutcome(true, result.revision()));
+  }
+
+  @Test
+  void keysOnlyPagesDoNotHideTheValuesFromLaterReads() {
+    client.write(
+        txn -> {
+          Query<Device> query = BY_OWNER.select("acme").limit(1);
+          KeyPage first = txn.findKeyPage(query);
+          assertThat(first.keys()).containsExactly("b");
+          assertThat(txn.findKeys(query.after(first.nextCursor().orElseThrow())))
+              .containsExactly("d");
+          assertThat(txn.get(DEVICES, "b")).contains(ACME_DEVICE);
+        });
+  }
+
+  @Test
+  void bodyReadsAtTheMinimumRevision() {
+    for (int index = 0; index < 20; index++) {
+      long revision = writer.put(TEXT, "key", "value").revision();
+      var options = TransactionOptions.DEFAULT.withMinRevision(revision);
+      assertThat(client.transact(options, Transaction::getRevision).value()).isEqualTo(revision);
+    }
+  }
+
+  @Test
+  void timeoutEndsTheWaitForAnUnreachableMinimumRevision() {
+    var options =
+        TransactionOptions.DEFAULT.withMinRevision(1L << 40).withTimeout(Duration.ofMillis(50));
+    var result =
+        client
+            .transactAsync(options, Transaction::getRevision)
+            .orTimeout(ClientFixture.TIMEOUT.toSeconds() / 2, SECONDS);
+    assertThatThrownBy(result::join)
+        .cause()
+        .hasFieldOrPropertyWithValue(
+            "code", kind == ClientKind.MIRROR ? ErrorCode.STALE : ErrorCode.FUTURE_REVISION);
+  }
+
+  @Test
+  void transactionPastItsOwnTimeoutIsNotSent() {
+    var options = TransactionOptions.DEFAULT.withTimeout(Duration.ofNanos(1));
+    client.put(TEXT, "key", "old");
+    assertFailsWith(
+        ErrorCode.TIMEOUT, () -> client.write(options, txn -> txn.put(TEXT, "key", "new")));
+    assertThat(ClientFixture.readText(writer, "key")).contains("old");
   }
 
   @Test

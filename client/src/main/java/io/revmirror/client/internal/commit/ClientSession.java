@@ -81,7 +81,8 @@ final class ClientSession {
         payload.guards(),
         payload.writes(),
         grantToken,
-        allowsDelayedReply);
+        allowsDelayedReply,
+        payload.timing());
   }
 
   /** Records that the store has replicated the unresolved sequences of {@code request}. */

@@ -2,6 +2,7 @@ package io.revmirror.client.internal.commit;
 
 import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.ReadRange;
+import io.revmirror.protocol.commit.RetryTiming;
 import io.revmirror.protocol.commit.Write;
 import java.util.List;
 
@@ -17,4 +18,5 @@ public record CommitPayload(
     List<ReadRange> readRanges,
     List<Guard> guards,
     List<Write> writes,
-    int byteCount) {}
+    int byteCount,
+    RetryTiming timing) {}

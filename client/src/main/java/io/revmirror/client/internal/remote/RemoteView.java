@@ -107,10 +107,17 @@ final class RemoteView implements SourceView {
 
   @Override
   public void scanMembers(
-      int space, KeyRange range, boolean reverse, long limit, IndexMemberVisitor visitor) {
+      int space,
+      KeyRange range,
+      boolean reverse,
+      long limit,
+      boolean keysOnly,
+      IndexMemberVisitor visitor) {
     ScanReply page =
         sendRequest(
-            createPageRequest(space, range, reverse, limit), ScanReply.class, ScanReply::revision);
+            createPageRequest(space, range, reverse, limit, keysOnly),
+            ScanReply.class,
+            ScanReply::revision);
     long remainingCount = limit - page.rows().size();
     while (page.hasMore() && remainingCount > 0) {
       ScannedRow last = page.rows().getLast();
@@ -120,15 +127,15 @@ final class RemoteView implements SourceView {
       CompletableFuture<ScanReply> nextPage =
           router.continueView(
               requireNonNull(connection),
-              createPageRequest(space, remainingRange, reverse, remainingCount),
+              createPageRequest(space, remainingRange, reverse, remainingCount, keysOnly),
               ScanReply.class);
-      if (!visitPage(page, visitor)) {
+      if (!visitPage(page, keysOnly, visitor)) {
         return;
       }
       page = waitForReply(nextPage, ScanReply::revision);
       remainingCount -= page.rows().size();
     }
-    visitPage(page, visitor);
+    visitPage(page, keysOnly, visitor);
   }
 
   @Override
@@ -178,13 +185,17 @@ final class RemoteView implements SourceView {
     return reply;
   }
 
-  private ScanRequest createPageRequest(int space, KeyRange range, boolean reverse, long limit) {
-    return new ScanRequest(viewId, space, range, reverse, (int) Math.min(limit, MAX_PAGE_ROWS));
+  private ScanRequest createPageRequest(
+      int space, KeyRange range, boolean reverse, long limit, boolean keysOnly) {
+    return new ScanRequest(
+        viewId, space, range, reverse, (int) Math.min(limit, MAX_PAGE_ROWS), keysOnly);
   }
 
-  private boolean visitPage(ScanReply page, IndexMemberVisitor visitor) {
+  private boolean visitPage(ScanReply page, boolean keysOnly, IndexMemberVisitor visitor) {
     for (ScannedRow member : page.rows()) {
-      cacheRow(member.row());
+      if (!keysOnly) {
+        cacheRow(member.row());
+      }
       if (!visitor.visitMember(member.indexKey(), member.row())) {
         return false;
       }

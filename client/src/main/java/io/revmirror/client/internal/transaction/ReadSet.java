@@ -6,38 +6,42 @@ import io.revmirror.protocol.commit.ReadRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /** The keys and ranges that an attempt has read, without duplicates or overlapping ranges. */
 final class ReadSet {
-  private final NavigableSet<byte[]> keys = new TreeSet<>(Keys.ORDER);
+  /**
+   * Up to this many rows from indexes are listed by key. A new leader validates keys at once,
+   * whereas it must scan an update space, and a retry locks less.
+   */
+  private static final int MAX_LISTED_ROW_COUNT = 32;
 
-  /** For each space, disjoint ranges by their lower bound. */
-  private final Map<Integer, NavigableMap<byte[], KeyRange>> rangesBySpace = new TreeMap<>();
+  private final NavigableSet<byte[]> keys = new TreeSet<>(Keys.ORDER);
+  private final Map<Integer, RangeUnion> rangesBySpace = new TreeMap<>();
+  private int listedRowCount;
 
   void addKey(byte[] key) {
     keys.add(key.clone());
   }
 
   void addRange(int space, KeyRange range) {
-    if (range.isEmpty()) {
+    rangesBySpace.computeIfAbsent(space, _ -> new RangeUnion()).addRange(range);
+  }
+
+  /** Adds the unwritten rows of {@code members}, which are all stored rows at {@code positions}. */
+  void addIndexedRows(int indexId, List<SpaceOverlay.Member> members, List<KeyRange> positions) {
+    if (listedRowCount + members.size() > MAX_LISTED_ROW_COUNT) {
+      positions.forEach(range -> addRange(ReadRange.getUpdateSpace(indexId), range));
       return;
     }
-    NavigableMap<byte[], KeyRange> ranges =
-        rangesBySpace.computeIfAbsent(space, _ -> new TreeMap<>(Keys.ORDER));
-    KeyRange preceding = findRange(ranges, range.from());
-    KeyRange merged = preceding == null ? range : extendRange(preceding, range);
-    Map.Entry<byte[], KeyRange> next = ranges.ceilingEntry(merged.from());
-    while (next != null && merged.contains(next.getKey())) {
-      merged = extendRange(merged, next.getValue());
-      ranges.remove(next.getKey());
-      next = ranges.ceilingEntry(merged.from());
+    listedRowCount += members.size();
+    for (SpaceOverlay.Member member : members) {
+      if (member.row().modRevision() != 0) {
+        addKey(member.row().key());
+      }
     }
-    ranges.put(merged.from(), merged);
   }
 
   List<byte[]> getKeys() {
@@ -47,18 +51,8 @@ final class ReadSet {
   List<ReadRange> getRanges() {
     List<ReadRange> result = new ArrayList<>();
     rangesBySpace.forEach(
-        (space, ranges) ->
-            ranges.values().forEach(range -> result.add(new ReadRange(space, range))));
+        (space, union) ->
+            union.getRanges().forEach(range -> result.add(new ReadRange(space, range))));
     return result;
-  }
-
-  private static @Nullable KeyRange findRange(NavigableMap<byte[], KeyRange> ranges, byte[] key) {
-    Map.Entry<byte[], KeyRange> floor = ranges.floorEntry(key);
-    return floor != null && floor.getValue().contains(key) ? floor.getValue() : null;
-  }
-
-  /** Returns the union of two ranges, where {@code second} starts inside {@code first}. */
-  private static KeyRange extendRange(KeyRange first, KeyRange second) {
-    return first.encloses(second) ? first : new KeyRange(first.from(), second.toExclusive());
   }
 }

@@ -11,14 +11,15 @@ import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Queue;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,8 @@ final class SpaceOverlay {
     }
   }
 
+  private static final int MAX_FIRST_PAGE_SIZE = 256;
+
   private final int space;
   private final KeyRange coveredKeys;
   private final Function<StoredRow, List<byte[]>> indexKeyExtractor;
@@ -47,11 +50,17 @@ final class SpaceOverlay {
 
   private final Map<byte[], List<Member>> addedMembersByKey = new TreeMap<>(Keys.ORDER);
 
-  /** The positions that the written keys have in {@code base}. Only counts need them. */
-  private final NavigableSet<byte[]> hiddenPositions = new TreeSet<>(Keys.ORDER);
+  /** Scanned ranges in which every member of {@code base} belongs to a written row. */
+  private final RangeUnion hiddenRanges = new RangeUnion();
+
+  // Every position that a write has added to the space or removed from it.
+  private final PositionCounter additions = new PositionCounter();
+  private final PositionCounter removals = new PositionCounter();
+
+  /** The written keys whose positions in {@code base} are not in {@code removals} yet. */
+  private final Queue<byte[]> uncountedKeys = new ArrayDeque<>();
 
   private int addedLogIndex;
-  private int hiddenLogIndex;
 
   SpaceOverlay(int space, RowSource base, WrittenRows writtenRows) {
     this.space = space;
@@ -74,10 +83,15 @@ final class SpaceOverlay {
   }
 
   static List<Member> collectMembers(
-      RowSource source, int space, KeyRange range, boolean reverse, long limit) {
+      RowSource source, int space, KeyRange range, boolean reverse, long limit, boolean keysOnly) {
     List<Member> members = new ArrayList<>();
     source.scanMembers(
-        space, range, reverse, limit, (indexKey, row) -> members.add(new Member(indexKey, row)));
+        space,
+        range,
+        reverse,
+        limit,
+        keysOnly,
+        (indexKey, row) -> members.add(new Member(indexKey, row)));
     return members;
   }
 
@@ -87,39 +101,59 @@ final class SpaceOverlay {
   }
 
   /** Merges the members of unwritten rows in {@code base} with those of written rows. */
-  List<Member> findMembers(KeyRange range, boolean reverse, long limit) {
+  List<Member> findMembers(KeyRange range, boolean reverse, long limit, boolean keysOnly) {
     NavigableMap<byte[], Member> members =
         new TreeMap<>(reverse ? Keys.ORDER.reversed() : Keys.ORDER);
     copyAddedMembers(range, reverse, limit)
         .forEach(member -> members.put(member.getPosition(), member));
-    findUnwrittenMembers(range, reverse, limit)
+    findUnwrittenMembers(range, reverse, limit, keysOnly)
         .forEach(member -> members.put(member.getPosition(), member));
     return members.values().stream().limit(limit).toList();
   }
 
-  long countMembers(KeyRange range) {
-    updateAddedMembers();
-    for (; hiddenLogIndex < writtenRows.getLogSize(); hiddenLogIndex++) {
-      byte[] key = writtenRows.getLoggedKey(hiddenLogIndex);
-      if (coveredKeys.contains(key)) {
-        deriveMembers(base.getRow(key))
-            .forEach(member -> hiddenPositions.add(member.getPosition()));
-      }
-    }
-    return base.countMembers(space, range)
-        - WrittenRows.selectRange(hiddenPositions, range).size()
-        + WrittenRows.selectRange(addedMembers.navigableKeySet(), range).size();
+  /** Returns the parts of {@code scannedRange} in which no stored row is hidden by a write. */
+  List<KeyRange> excludeHiddenRows(KeyRange scannedRange) {
+    return hiddenRanges.subtractFrom(scannedRange);
   }
 
-  /** Scans in growing pages, since one written row can hide any number of members. */
-  private List<Member> findUnwrittenMembers(KeyRange range, boolean reverse, long limit) {
+  long countMembers(KeyRange range) {
+    updateAddedMembers();
+    for (; !uncountedKeys.isEmpty(); uncountedKeys.remove()) {
+      deriveMembers(base.getRow(uncountedKeys.element()))
+          .forEach(member -> removals.addPosition(member.getPosition()));
+    }
+    return base.countMembers(space, range)
+        + additions.countPositions(range)
+        - removals.countPositions(range);
+  }
+
+  /**
+   * Scans in growing pages, since one written row can hide any number of members, and skips the
+   * ranges that earlier scans found hidden.
+   */
+  private List<Member> findUnwrittenMembers(
+      KeyRange range, boolean reverse, long limit, boolean keysOnly) {
     List<Member> members = new ArrayList<>();
     KeyRange remainingRange = range;
-    for (long pageLimit = limit; members.size() < limit; pageLimit *= 2) {
-      List<Member> page = collectMembers(base, space, remainingRange, reverse, pageLimit);
-      page.stream()
-          .filter(member -> !writtenRows.containsKey(member.row().key()))
-          .forEach(members::add);
+    long pageLimit = 0;
+    while (members.size() < limit) {
+      KeyRange pageRange = hiddenRanges.skipLeadingPart(remainingRange, reverse);
+      pageLimit =
+          pageLimit > 0 && pageRange.equals(remainingRange)
+              ? 2 * pageLimit
+              : Math.min(limit, MAX_FIRST_PAGE_SIZE);
+      List<Member> page = collectMembers(base, space, pageRange, reverse, pageLimit, keysOnly);
+      for (Member member : page) {
+        if (writtenRows.containsKey(member.row().key())) {
+          KeyRange gap =
+              members.isEmpty()
+                  ? range
+                  : range.getRemainingRange(members.getLast().getPosition(), reverse);
+          hiddenRanges.addRange(gap.getConsumedRange(member.getPosition(), reverse));
+        } else {
+          members.add(member);
+        }
+      }
       if (page.size() < pageLimit) {
         break;
       }
@@ -146,9 +180,18 @@ final class SpaceOverlay {
       List<Member> members = deriveMembers(writtenRows.getRow(key));
       List<Member> previousMembers = addedMembersByKey.put(key, members);
       if (previousMembers != null) {
-        previousMembers.forEach(member -> addedMembers.remove(member.getPosition()));
+        for (Member member : previousMembers) {
+          addedMembers.remove(member.getPosition());
+          removals.addPosition(member.getPosition());
+        }
+      } else if (coveredKeys.contains(key)) {
+        uncountedKeys.add(key);
       }
-      members.forEach(member -> addedMembers.put(member.getPosition(), member));
+      for (Member member : members) {
+        byte[] position = member.getPosition();
+        addedMembers.put(position, member);
+        additions.addPosition(position);
+      }
     }
   }
 

@@ -13,13 +13,15 @@ import io.revmirror.engine.model.StoredRow;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.ReadRange;
+import io.revmirror.protocol.commit.RetryTiming;
 import io.revmirror.protocol.commit.Write;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -41,7 +43,7 @@ public final class TransactionBuffer implements SourceView {
   private final List<Guard> guards = new ArrayList<>();
 
   /** The rows that the body has received or guarded by revision, unlike those only counted. */
-  private final Set<byte[]> observedKeys = new TreeSet<>(Keys.ORDER);
+  private final Set<ByteBuffer> observedKeys = new HashSet<>();
 
   private final List<Write> writes = new ArrayList<>();
   private final RequestLimits limits = new RequestLimits();
@@ -72,7 +74,7 @@ public final class TransactionBuffer implements SourceView {
   @Override
   public @Nullable StoredRow getRow(byte[] key) {
     requireOpen();
-    observedKeys.add(key.clone());
+    observedKeys.add(ByteBuffer.wrap(key.clone()));
     writtenRows.applyIncrements(KeyRange.ofKey(key), this::readBaseRow);
     if (!writtenRows.containsKey(key)) {
       return readBaseRow(key);
@@ -83,21 +85,33 @@ public final class TransactionBuffer implements SourceView {
 
   @Override
   public void scanMembers(
-      int space, KeyRange range, boolean reverse, long limit, IndexMemberVisitor visitor) {
+      int space,
+      KeyRange range,
+      boolean reverse,
+      long limit,
+      boolean keysOnly,
+      IndexMemberVisitor visitor) {
     // Members are collected first, so that the visitor's writes cannot change the result.
+    SpaceOverlay overlay = writtenRows.isEmpty() ? null : getOverlay(space, range);
     List<SpaceOverlay.Member> members =
-        writtenRows.isEmpty()
-            ? SpaceOverlay.collectMembers(getBase(), space, range, reverse, limit)
-            : getOverlay(space, range).findMembers(range, reverse, limit);
-    boolean isLimitReached = members.size() == limit;
-    readSet.addRange(
-        space,
-        isLimitReached ? range.getConsumedRange(members.getLast().getPosition(), reverse) : range);
+        overlay == null
+            ? SpaceOverlay.collectMembers(getBase(), space, range, reverse, limit, keysOnly)
+            : overlay.findMembers(range, reverse, limit, keysOnly);
+    KeyRange consumed =
+        members.size() == limit
+            ? range.getConsumedRange(members.getLast().getPosition(), reverse)
+            : range;
+    readSet.addRange(space, consumed);
+    if (!keysOnly && space != Keys.ROW_SPACE) {
+      readSet.addIndexedRows(
+          space,
+          members,
+          overlay == null ? List.of(consumed) : overlay.excludeHiddenRows(consumed));
+    }
     for (SpaceOverlay.Member member : members) {
-      if (space != Keys.ROW_SPACE && member.row().modRevision() != 0) {
-        readSet.addKey(member.row().key());
+      if (!keysOnly) {
+        observedKeys.add(ByteBuffer.wrap(member.row().key().clone()));
       }
-      observedKeys.add(member.row().key().clone());
       if (!visitor.visitMember(member.indexKey(), member.row())) {
         return;
       }
@@ -114,7 +128,7 @@ public final class TransactionBuffer implements SourceView {
 
   /** Returns the current value at {@code key} if the body has observed that row, else null. */
   public byte @Nullable [] getObservedValue(byte[] key) {
-    StoredRow row = observedKeys.contains(key) ? getRow(key) : null;
+    StoredRow row = observedKeys.contains(ByteBuffer.wrap(key)) ? getRow(key) : null;
     return row == null ? null : row.value();
   }
 
@@ -150,7 +164,7 @@ public final class TransactionBuffer implements SourceView {
     limits.addItem(keyBytes);
     guards.add(guard);
     if (guard instanceof Guard.ModRevisionEquals revisionGuard) {
-      observedKeys.add(revisionGuard.key());
+      observedKeys.add(ByteBuffer.wrap(revisionGuard.key()));
     }
   }
 
@@ -176,7 +190,7 @@ public final class TransactionBuffer implements SourceView {
     return writes.isEmpty() && guards.isEmpty();
   }
 
-  CommitPayload buildPayload() {
+  CommitPayload buildPayload(RetryTiming timing) {
     if (writeValidationRevision > 0) {
       writes.forEach(this::addToReadSet);
     }
@@ -187,7 +201,7 @@ public final class TransactionBuffer implements SourceView {
     boolean hasReads = !readKeys.isEmpty() || !readRanges.isEmpty();
     long readRevision = hasReads && base != null ? base.getRevision() : writeValidationRevision;
     return new CommitPayload(
-        readRevision, readKeys, readRanges, guards, writes, limits.getByteCount());
+        readRevision, readKeys, readRanges, guards, writes, limits.getByteCount(), timing);
   }
 
   @Override

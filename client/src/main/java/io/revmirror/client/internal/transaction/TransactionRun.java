@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.revmirror.client.CommitResult;
 import io.revmirror.client.ConflictException;
 import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.UnavailableException;
+import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.commit.AttemptResult;
 import io.revmirror.client.internal.commit.CommitSubmission;
@@ -16,7 +18,9 @@ import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.commit.Conflict;
+import io.revmirror.protocol.commit.RetryTiming;
 import io.revmirror.protocol.trace.TraceStage;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -39,23 +43,36 @@ final class TransactionRun<T extends @Nullable Object> {
   private final Executor executor;
   private final long startNanos;
   private final long deadlineNanos;
+  private final long minRevision;
   private final TraceRecorder trace;
   private final TransactionFuture<CommitResult<T>> result = new TransactionFuture<>();
   private int attemptCount;
   private int expiredViewCount;
+  private long bodyNanos;
+  private long submissionNanos;
   private long grantToken = Conflict.NO_GRANT;
 
-  TransactionRun(TransactionRunner runner, Function<TransactionBuffer, T> body, Executor executor) {
+  TransactionRun(
+      TransactionRunner runner,
+      TransactionOptions options,
+      Function<TransactionBuffer, T> body,
+      Executor executor) {
     this.runner = runner;
     this.body = body;
     this.executor = executor;
     startNanos = runner.context.getNanoTime();
     trace = runner.backend.beginTrace(startNanos);
-    deadlineNanos = startNanos + runner.context.getConfig().commitTimeoutNanos();
+    deadlineNanos =
+        startNanos
+            + options
+                .getTimeout()
+                .map(Duration::toNanos)
+                .orElse(runner.context.getConfig().commitTimeoutNanos());
+    minRevision = options.getMinRevision();
   }
 
   CompletableFuture<CommitResult<T>> start(boolean mayRunInline) {
-    long floor = runner.backend.getRevisionFloor();
+    long floor = Math.max(minRevision, runner.backend.getRevisionFloor());
     if (mayRunInline && !runner.backend.isBehind(floor)) {
       runAttempt(floor);
     } else {
@@ -65,17 +82,30 @@ final class TransactionRun<T extends @Nullable Object> {
   }
 
   private void scheduleAttempt(long conflictRevision) {
-    long floor = runner.backend.getRevisionFloor();
-    runAfter(
-        runner.backend.waitForRevision(floor), () -> runAttempt(Math.max(floor, conflictRevision)));
+    long floor = Math.max(minRevision, runner.backend.getRevisionFloor());
+    runAfter(waitForRevision(floor), () -> runAttempt(Math.max(floor, conflictRevision)));
   }
 
-  private void runAttempt(long minRevision) {
+  /** Completes once {@code revision} is readable, at the read timeout or at the deadline. */
+  private CompletableFuture<?> waitForRevision(long revision) {
+    ClientContext context = runner.context;
+    CompletableFuture<?> readable = runner.backend.waitForRevision(revision);
+    long remainingNanos = Math.max(0, deadlineNanos - context.getNanoTime());
+    if (readable.isDone() || remainingNanos >= context.getConfig().readTimeoutNanos()) {
+      return readable;
+    }
+    return CompletableFuture.anyOf(
+        readable,
+        context.<@Nullable Void>callOnLoop(
+            timeout -> context.getLoop().schedule(remainingNanos, () -> timeout.complete(null))));
+  }
+
+  private void runAttempt(long minViewRevision) {
     attemptCount++;
     trace.endStage(TraceStage.CALLER_WAKE_UP);
     Runnable nextStep;
     try (TransactionBuffer buffer =
-        new TransactionBuffer(() -> runner.backend.openView(minRevision))) {
+        new TransactionBuffer(() -> runner.backend.openView(minViewRevision))) {
       nextStep = runBody(buffer);
     } catch (Throwable failure) {
       nextStep = () -> onBodyFailed(failure);
@@ -85,6 +115,7 @@ final class TransactionRun<T extends @Nullable Object> {
 
   /** Returns the step that follows once the view is closed. */
   private Runnable runBody(TransactionBuffer buffer) {
+    long bodyStartNanos = runner.context.getNanoTime();
     T value;
     try {
       value = body.apply(buffer);
@@ -98,10 +129,17 @@ final class TransactionRun<T extends @Nullable Object> {
       return () ->
           result.complete(new CommitResult<>(value, revision, TransactionId.NONE, attemptCount));
     }
+    submissionNanos = runner.context.getNanoTime();
+    bodyNanos = submissionNanos - bodyStartNanos;
+    RetryTiming timing =
+        RetryTiming.ofNanos(
+            bodyNanos,
+            runner.latencies.getMedianNanos(),
+            getRetryDeadlineNanos() - submissionNanos);
     Consumer<TransactionId> action = buffer.getBeforeCommitAction();
     CommitSubmission submission =
         new CommitSubmission(
-            buffer.buildPayload(),
+            buffer.buildPayload(timing),
             grantToken,
             deadlineNanos,
             result,
@@ -140,8 +178,10 @@ final class TransactionRun<T extends @Nullable Object> {
         trace.endAttempt(transactionId);
         runner.conflictCount.increment();
         grantToken = conflict.grantToken();
+        // There is no back-off, because the leader paces contending clients by delaying its
+        // replies.
         Futures.addCallback(
-            RetryPolicy.waitForRetry(runner.backend, conflict),
+            waitForRevision(conflict.revision()),
             (_, _) -> {
               trace.endStage(TraceStage.CATCH_UP);
               rerunUnlessExpired(conflict.revision(), () -> createConflictFailure(conflict));
@@ -150,9 +190,13 @@ final class TransactionRun<T extends @Nullable Object> {
     }
   }
 
-  /** Starts no attempt in the last tenth of the timeout, where it would likely end as unknown. */
+  /** No attempt is sent in the last tenth of the timeout, where it would likely end as unknown. */
+  private long getRetryDeadlineNanos() {
+    return deadlineNanos - (deadlineNanos - startNanos) / 10 - bodyNanos;
+  }
+
   private void rerunUnlessExpired(long conflictRevision, Supplier<RevmirrorException> failure) {
-    if (runner.context.hasPassed(deadlineNanos - (deadlineNanos - startNanos) / 10)) {
+    if (runner.context.hasPassed(getRetryDeadlineNanos())) {
       executor.execute(() -> failTransaction(failure.get()));
     } else {
       scheduleAttempt(conflictRevision);
@@ -166,7 +210,9 @@ final class TransactionRun<T extends @Nullable Object> {
   private void completeTransaction(T value, AttemptResult.Saved saved) {
     trace.endTransaction(saved.revision());
     runner.commitCount.increment();
-    runner.totalCommitNanos.add(runner.context.getNanoTime() - startNanos);
+    long nowNanos = runner.context.getNanoTime();
+    runner.totalCommitNanos.add(nowNanos - startNanos);
+    runner.latencies.recordLatency(nowNanos - submissionNanos);
     result.complete(
         new CommitResult<>(value, saved.revision(), saved.transactionId(), attemptCount));
   }

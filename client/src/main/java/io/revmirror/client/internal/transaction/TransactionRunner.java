@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.revmirror.client.CommitOutcome;
 import io.revmirror.client.CommitResult;
 import io.revmirror.client.CommitStatistics;
+import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.commit.CommitSender;
@@ -21,6 +22,7 @@ public final class TransactionRunner {
   final ClientContext context;
   final ReadBackend backend;
   final CommitSender sender;
+  final RecentLatencies latencies = new RecentLatencies();
   final LongAdder commitCount = new LongAdder();
   final LongAdder totalCommitNanos = new LongAdder();
   final LongAdder conflictCount = new LongAdder();
@@ -33,17 +35,17 @@ public final class TransactionRunner {
   }
 
   public <T extends @Nullable Object> CommitResult<T> runBlocking(
-      Function<TransactionBuffer, T> body) {
+      TransactionOptions options, Function<TransactionBuffer, T> body) {
     CallerExecutor executor = new CallerExecutor();
     CompletableFuture<CommitResult<T>> result =
-        new TransactionRun<>(this, body, executor).start(true);
+        new TransactionRun<>(this, options, body, executor).start(true);
     executor.runUntilDone(result);
     return Futures.joinFuture(result);
   }
 
   public <T extends @Nullable Object> CompletableFuture<CommitResult<T>> runAsync(
-      Function<TransactionBuffer, T> body) {
-    return new TransactionRun<>(this, body, context.getConfig().executor())
+      TransactionOptions options, Function<TransactionBuffer, T> body) {
+    return new TransactionRun<>(this, options, body, context.getConfig().executor())
         .start(!backend.hasBlockingViews());
   }
 

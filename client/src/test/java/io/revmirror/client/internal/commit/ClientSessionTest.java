@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Conflict;
+import io.revmirror.protocol.commit.RetryTiming;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -12,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class ClientSessionTest {
   private static final CommitPayload PAYLOAD =
-      new CommitPayload(0, List.of(), List.of(), List.of(), List.of(), 0);
+      new CommitPayload(0, List.of(), List.of(), List.of(), List.of(), 0, RetryTiming.UNKNOWN);
 
   private final ClientSession session = new ClientSession(7, new UUID(0, 1));
   private final TransactionId first = session.beginAttempt();

@@ -1,0 +1,33 @@
+package io.revmirror.protocol.commit;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
+
+/**
+ * What the leader needs to schedule the retry of an attempt that conflicts.
+ *
+ * @param bodyMicros how long the body of this attempt ran
+ * @param latencyMicros the sender's recent median commit latency, or 0 if it is unknown
+ * @param retryWindowMillis how long from now the sender would still start a retry
+ */
+public record RetryTiming(int bodyMicros, int latencyMicros, int retryWindowMillis) {
+  /** Assumed for a client of the previous version. */
+  public static final RetryTiming UNKNOWN = new RetryTiming(0, 0, Integer.MAX_VALUE);
+
+  public static RetryTiming ofNanos(long bodyNanos, long latencyNanos, long retryWindowNanos) {
+    return new RetryTiming(
+        Math.clamp(NANOSECONDS.toMicros(bodyNanos), 0, Integer.MAX_VALUE),
+        Math.clamp(NANOSECONDS.toMicros(latencyNanos), 0, Integer.MAX_VALUE),
+        Math.clamp(NANOSECONDS.toMillis(retryWindowNanos), 0, Integer.MAX_VALUE));
+  }
+
+  static RetryTiming readFrom(ByteReader reader) {
+    return new RetryTiming(reader.readVarInt(), reader.readVarInt(), reader.readVarInt());
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeVarInt(bodyMicros).writeVarInt(latencyMicros).writeVarInt(retryWindowMillis);
+  }
+}

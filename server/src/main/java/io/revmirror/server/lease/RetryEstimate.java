@@ -1,0 +1,44 @@
+package io.revmirror.server.lease;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.commit.Conflict;
+import io.revmirror.protocol.commit.RetryTiming;
+
+/**
+ * How long the retry of a request would take. Times are relative to the start of the term.
+ *
+ * @param arrivalNanos when the request began to wait
+ * @param delayNanos the time outside the body: network, stream and pauses of the client
+ * @param deadlineNanos after this time the client would not retry
+ */
+record RetryEstimate(long arrivalNanos, long bodyNanos, long delayNanos, long deadlineNanos) {
+  /** Covers the scheduling jitter of a healthy client. */
+  static final long MIN_LEASE_NANOS = MILLISECONDS.toNanos(10);
+
+  /** A deferred write must be answered well before the client's reply timeout of 4 s. */
+  static final long MAX_LEASE_NANOS = SECONDS.toNanos(2);
+
+  static RetryEstimate fromRequest(CommitRequest request, long nowNanos) {
+    RetryTiming timing = request.timing();
+    long bodyNanos = MICROSECONDS.toNanos(timing.bodyMicros());
+    long lastRetryNanos =
+        request.grantToken() > Conflict.NO_GRANT ? Math.max(0, nowNanos - request.grantToken()) : 0;
+    return new RetryEstimate(
+        nowNanos,
+        bodyNanos,
+        Math.max(MICROSECONDS.toNanos(timing.latencyMicros()), lastRetryNanos - bodyNanos),
+        nowNanos + MILLISECONDS.toNanos(timing.retryWindowMillis()));
+  }
+
+  long getRetryNanos() {
+    return bodyNanos + delayNanos;
+  }
+
+  long getLeaseNanos() {
+    return Math.clamp(2 * getRetryNanos(), MIN_LEASE_NANOS, MAX_LEASE_NANOS);
+  }
+}

@@ -1,0 +1,94 @@
+package io.revmirror.server.lease;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.List;
+
+/**
+ * Bounds what slow lease holders cost the others (journal/slow-lease-holders.md).
+ *
+ * <p>A retry is <em>slow</em> if it would outlast the lease of the median commit. A request is
+ * <em>delayed</em> if it waits for one holder longer than its own lease would last. Both are
+ * relative, so neither a slow network nor a key whose writers are all slow is limited.
+ */
+final class SlowHolderPolicy {
+  /** Slow holders delay the requests of one range for at most a quarter of the time. */
+  private static final int COOLDOWN_FACTOR = 3;
+
+  /**
+   * Slow clients may delay one commit in this many, which keeps them out of the 99th percentile.
+   */
+  private static final long COMMITS_PER_DELAYED_REQUEST = 256;
+
+  private static final long MAX_DEBT_COMMITS = 512 * COMMITS_PER_DELAYED_REQUEST;
+
+  /** Slow clients get one lease in this interval, however few commits there are. */
+  private static final long GUARANTEED_LEASE_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  private static final int MEDIAN_STEP_DIVISOR = 32;
+
+  private long medianLeaseNanos = RetryEstimate.MIN_LEASE_NANOS;
+
+  /** The revision at which the commits have made up for all requests that slow clients delayed. */
+  private long nextLeaseRevision;
+
+  private long nextLeaseNanos;
+
+  /** Moves the estimate of the median one step toward a valid request. */
+  void recordCommit(RetryEstimate estimate) {
+    long stepNanos = medianLeaseNanos / MEDIAN_STEP_DIVISOR;
+    medianLeaseNanos +=
+        Math.clamp(estimate.getLeaseNanos() - medianLeaseNanos, -stepNanos, stepNanos);
+  }
+
+  boolean isSlow(RetryEstimate estimate) {
+    return estimate.getRetryNanos() > medianLeaseNanos;
+  }
+
+  /**
+   * Returns false if the waiter must retry without a lease. That is cheap for a slow client, but
+   * not for a slow body, which therefore waits for its lease. A waiter that has queued for longer
+   * than its retry takes adds little to the wait of those behind it.
+   */
+  boolean tryAdmitWaiter(RetryEstimate estimate, long revision, long nowNanos) {
+    if (estimate.getRetryNanos() > RetryEstimate.MAX_LEASE_NANOS) {
+      return false;
+    }
+    if (!hasSlowClient(estimate) || nowNanos - estimate.arrivalNanos() > estimate.getLeaseNanos()) {
+      return true;
+    }
+    if (revision < nextLeaseRevision && nowNanos < nextLeaseNanos) {
+      return false;
+    }
+    nextLeaseNanos = nowNanos + GUARANTEED_LEASE_INTERVAL_NANOS;
+    return true;
+  }
+
+  /** Charges a lease for the {@code contenders} of one range, and returns the range's cooldown. */
+  long chargeLease(
+      RetryEstimate holder,
+      long startNanos,
+      long endNanos,
+      List<RetryEstimate> contenders,
+      long revision) {
+    long delayedCount = 0;
+    long maxExcessNanos = 0;
+    for (RetryEstimate contender : contenders) {
+      if (endNanos - Math.max(startNanos, contender.arrivalNanos()) > contender.getLeaseNanos()) {
+        delayedCount++;
+        maxExcessNanos =
+            Math.max(maxExcessNanos, endNanos - startNanos - contender.getLeaseNanos());
+      }
+    }
+    if (hasSlowClient(holder)) {
+      long debtCommits =
+          Math.max(0, nextLeaseRevision - revision) + COMMITS_PER_DELAYED_REQUEST * delayedCount;
+      nextLeaseRevision = revision + Math.min(debtCommits, MAX_DEBT_COMMITS);
+    }
+    return COOLDOWN_FACTOR * maxExcessNanos;
+  }
+
+  private boolean hasSlowClient(RetryEstimate estimate) {
+    return estimate.delayNanos() > Math.max(medianLeaseNanos, estimate.bodyNanos());
+  }
+}

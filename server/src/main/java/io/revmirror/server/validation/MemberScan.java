@@ -1,0 +1,77 @@
+package io.revmirror.server.validation;
+
+import io.revmirror.engine.EngineView;
+import io.revmirror.engine.IndexMemberVisitor;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.commit.ReadRange;
+import io.revmirror.server.state.RecentChange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Validates the update spaces of a request by reading their rows, on a worker. It serves read
+ * revisions that precede the {@link MemberUpdateWindow}, as after a leader change.
+ *
+ * <p>Safety: the scanned view is at or after the read revision. If its members differ from those
+ * that were read, the request conflicts in the index's own space.
+ */
+public final class MemberScan {
+  /** A larger read is rerun instead, at a revision that the window covers. */
+  private static final long MAX_MEMBER_COUNT = 1_000_000;
+
+  private final long revision;
+  private @Nullable RecentChange newestUpdate;
+
+  private MemberScan(long revision) {
+    this.revision = revision;
+  }
+
+  /** Returns null if {@code request} needs no scan, or if {@code snapshot} cannot validate it. */
+  public static @Nullable MemberScan scanIfNeeded(PendingState snapshot, CommitRequest request) {
+    long readRevision = request.readRevision();
+    List<ReadRange> reads =
+        request.readRanges().stream()
+            .filter(read -> ReadRange.isUpdateSpace(read.space()))
+            .toList();
+    EngineView view = snapshot.getView();
+    boolean isCovered = true;
+    long memberCount = 0;
+    for (ReadRange read : reads) {
+      int indexId = ReadRange.getIndexId(read.space());
+      isCovered &= snapshot.getUpdateWindow().coversRevision(indexId, readRevision);
+      memberCount += view.countIndex(indexId, read.range());
+    }
+    if (isCovered || view.getRevision() < readRevision || memberCount > MAX_MEMBER_COUNT) {
+      return null;
+    }
+    MemberScan scan = new MemberScan(snapshot.getRevision());
+    reads.forEach(read -> scan.scanRange(snapshot, read, readRevision));
+    return scan;
+  }
+
+  /** Returns the last revision whose updates the scan has seen. */
+  long getRevision() {
+    return revision;
+  }
+
+  @Nullable RecentChange getNewestUpdate() {
+    return newestUpdate;
+  }
+
+  private void scanRange(PendingState snapshot, ReadRange read, long readRevision) {
+    IndexMemberVisitor visitor =
+        (indexKey, row) -> {
+          snapshot.getMeter().chargeRowRead(row);
+          RecentChange pendingChange = snapshot.getChanges().findKeyChange(row.key(), readRevision);
+          long modRevision = pendingChange != null ? pendingChange.revision() : row.modRevision();
+          if (modRevision > readRevision) {
+            var update =
+                new RecentChange(read.space(), Keys.concat(indexKey, row.key()), modRevision);
+            newestUpdate = RecentChange.selectLater(newestUpdate, update);
+          }
+          return true;
+        };
+    snapshot.getView().scanIndex(ReadRange.getIndexId(read.space()), read.range(), false, visitor);
+  }
+}

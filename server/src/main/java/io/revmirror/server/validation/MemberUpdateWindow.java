@@ -1,0 +1,59 @@
+package io.revmirror.server.validation;
+
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.protocol.commit.ReadRange;
+import io.revmirror.server.index.MemberChange;
+import io.revmirror.server.state.ConflictWindow;
+import io.revmirror.server.state.RangeSet;
+import io.revmirror.server.state.RecentChange;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link MemberUpdates} of the latest commits that this leader has accepted, pending ones
+ * included. It answers for an {@linkplain ReadRange#getUpdateSpace update space} at the cost of
+ * what changed there. A {@link MemberScan} answers for the revisions that it does not cover.
+ *
+ * <p>Confined to the core loop, except for {@link #coversRevision}.
+ */
+final class MemberUpdateWindow {
+  private static final int CAPACITY_BYTES = 16 << 20;
+
+  private final ConflictWindow window;
+  private final Map<Integer, Long> floorRevisionsByIndexId = new ConcurrentHashMap<>();
+  private volatile long floorRevision;
+
+  MemberUpdateWindow(long floorRevision) {
+    this.window = new ConflictWindow(CAPACITY_BYTES, floorRevision);
+    this.floorRevision = floorRevision;
+  }
+
+  void recordCommit(ChangeSet commit) {
+    for (MemberChange update : commit.memberUpdates().getUpdates()) {
+      window.recordPosition(update.index(), update.buildPosition(), commit.revision());
+    }
+    for (int indexId : commit.memberUpdates().getIncompleteIndexIds()) {
+      floorRevisionsByIndexId.put(indexId, commit.revision());
+    }
+    if (window.getFloorRevision() > floorRevision) {
+      floorRevision = window.getFloorRevision();
+      floorRevisionsByIndexId.values().removeIf(revision -> revision <= floorRevision);
+    }
+  }
+
+  /** Returns whether the window holds every update of the index after {@code readRevision}. */
+  boolean coversRevision(int indexId, long readRevision) {
+    return readRevision >= floorRevisionsByIndexId.getOrDefault(indexId, 0L)
+        && readRevision >= floorRevision;
+  }
+
+  /** Returns the newest update after {@code readRevision}, which the window must cover. */
+  @Nullable RecentChange findUpdate(IndexDefinition index, RangeSet positions, long readRevision) {
+    RecentChange update = window.findMemberChange(index, positions, readRevision);
+    return update == null
+        ? null
+        : new RecentChange(
+            ReadRange.getUpdateSpace(index.id()), update.position(), update.revision());
+  }
+}

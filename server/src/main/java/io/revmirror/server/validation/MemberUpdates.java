@@ -1,0 +1,40 @@
+package io.revmirror.server.validation;
+
+import io.revmirror.server.index.MemberChange;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The index members whose rows one commit writes without moving them. They are not replicated, so
+ * the limit on a commit does not bound them, and those beyond {@code MAX_BYTES} are omitted.
+ */
+public final class MemberUpdates {
+  static final MemberUpdates NONE = new MemberUpdates();
+
+  private static final int MAX_BYTES = 1 << 20;
+  private static final int OVERHEAD_BYTES = 48;
+
+  private final List<MemberChange> updates = new ArrayList<>();
+  private final List<Integer> incompleteIndexIds = new ArrayList<>();
+  private int byteCount;
+
+  void addUpdate(MemberChange update, CostMeter meter) {
+    if (byteCount < MAX_BYTES) {
+      int updateBytes = OVERHEAD_BYTES + update.indexKey().length + update.key().length;
+      meter.chargeCopy(updateBytes);
+      byteCount += updateBytes;
+      updates.add(update);
+    } else if (!incompleteIndexIds.contains(update.index().id())) {
+      incompleteIndexIds.add(update.index().id());
+    }
+  }
+
+  List<MemberChange> getUpdates() {
+    return updates;
+  }
+
+  /** Returns the indexes of the omitted updates. */
+  List<Integer> getIncompleteIndexIds() {
+    return incompleteIndexIds;
+  }
+}
