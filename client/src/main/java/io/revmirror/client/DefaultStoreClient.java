@@ -9,7 +9,11 @@ import io.revmirror.client.internal.remote.RemoteBackend;
 final class DefaultStoreClient extends AbstractClient implements StoreClient {
 
   private DefaultStoreClient(ClientContext context, ClusterConnections cluster) {
-    super(context, cluster, new RemoteBackend(context, cluster), new StreamedOutcomes(_ -> false));
+    super(
+        context,
+        cluster,
+        new RemoteBackend(context, cluster),
+        new StreamedOutcomes(/* stream= */ null));
   }
 
   static StoreClient start(ClientContext context) {

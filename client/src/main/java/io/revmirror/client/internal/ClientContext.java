@@ -61,6 +61,16 @@ public final class ClientContext {
     return loop;
   }
 
+  /**
+   * Throws unless the caller runs on the loop. Loop-confined classes call it at their entry points.
+   */
+  public void checkLoopThread() {
+    if (!loop.isInEventLoop()) {
+      throw new IllegalStateException(
+          "state of the client's event loop is accessed from " + Thread.currentThread());
+    }
+  }
+
   public long getNanoTime() {
     return environment.nanoTime();
   }

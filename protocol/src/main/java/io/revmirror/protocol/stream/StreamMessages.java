@@ -11,7 +11,9 @@ public final class StreamMessages {
           new MessageType<>(81, Subscribed.class, reader -> new Subscribed()),
           new MessageType<>(82, BatchFrame.class, BatchFrame::readFrom),
           new MessageType<>(83, StreamDemand.class, StreamDemand::readFrom),
-          new MessageType<>(84, CompressedBatchFrame.class, CompressedBatchFrame::readFrom));
+          new MessageType<>(84, CompressedBatchFrame.class, CompressedBatchFrame::readFrom),
+          new MessageType<>(90, FetchRequest.class, FetchRequest::readFrom),
+          new MessageType<>(91, FetchReply.class, FetchReply::readFrom));
 
   private StreamMessages() {}
 }

@@ -18,11 +18,13 @@ import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.protocol.commit.ResolveRequest;
 import io.revmirror.protocol.commit.Write;
 import io.revmirror.protocol.read.CloseView;
+import io.revmirror.protocol.read.DelayProbe;
 import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.read.ViewRequest;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;
 import io.revmirror.protocol.snapshot.SnapshotRequest;
+import io.revmirror.protocol.stream.FetchRequest;
 import io.revmirror.protocol.stream.StreamDemand;
 import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.protocol.trace.TraceRequest;
@@ -68,11 +70,12 @@ final class AccessPolicy {
     return switch (request) {
       case CommitRequest commit -> checkCommit(commit);
       case OpenSession _, ResolveRequest _, TraceRequest _ -> checkRole(identity, Role.WRITER);
-      case ViewRequest _, CloseView _ -> null;
+      case ViewRequest _, CloseView _, DelayProbe _ -> null;
       case Probe _,
           MirrorProgress _,
           Subscribe _,
           StreamDemand _,
+          FetchRequest _,
           SnapshotRequest _,
           StatusRequest _ ->
           identity.canReadAll() ? null : createPrefixDenial(identity);

@@ -12,12 +12,15 @@ import io.revmirror.protocol.commit.MirrorProgress;
 import io.revmirror.protocol.commit.OpenSession;
 import io.revmirror.protocol.commit.ResolveRequest;
 import io.revmirror.protocol.read.CloseView;
+import io.revmirror.protocol.read.DelayProbe;
 import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.read.ProbeReply;
 import io.revmirror.protocol.read.ViewRequest;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.security.Role;
 import io.revmirror.protocol.snapshot.SnapshotRequest;
+import io.revmirror.protocol.stream.FetchReply;
+import io.revmirror.protocol.stream.FetchRequest;
 import io.revmirror.protocol.stream.StreamDemand;
 import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.protocol.trace.TraceRequest;
@@ -82,12 +85,14 @@ final class ClientConnection {
           new TraceResponder(driver, connection.getEventLoop(), timeline)
               .answerRequest(trace, inFlight.beginRequest(requestId, 0, true));
       case Probe probe -> answerProbe(probe, inFlight.beginRequest(requestId, 0));
+      case DelayProbe probe -> answerDelayProbe(probe, inFlight.beginRequest(requestId, 0));
       case ViewRequest read ->
           views.handleRequest(
               read, inFlight.beginRequest(requestId, ViewReader.estimateBytes(read)));
       case CloseView close -> views.closeView(close.viewId());
       case Subscribe subscribe -> startStream(requestId, subscribe);
       case StreamDemand demand -> addStreamDemand(demand);
+      case FetchRequest fetch -> sendRecentBatches(requestId, fetch);
       case SnapshotRequest snapshot -> serveSnapshot(requestId, snapshot);
       case AdminRequest admin ->
           store
@@ -169,6 +174,19 @@ final class ClientConnection {
               connection.getEventLoop().execute(() -> sendProbeReply(reply, receiver));
             },
             receiver::accept);
+  }
+
+  private void answerDelayProbe(DelayProbe probe, Consumer<Message> receiver) {
+    driver.getReadBarrier().waitUntilCurrent(() -> receiver.accept(probe), receiver::accept);
+  }
+
+  /**
+   * A client that does not read its replies gets no batches, which bounds what is queued for it.
+   */
+  private void sendRecentBatches(long requestId, FetchRequest fetch) {
+    int maxBytes = driver.isVerified() && connection.isWritable() ? FetchReply.MAX_BYTES : 0;
+    connection.send(
+        requestId, new FetchReply(store.getFeed().listRecentBatches(fetch.revision(), maxBytes)));
   }
 
   private ProbeReply createProbeReply() {

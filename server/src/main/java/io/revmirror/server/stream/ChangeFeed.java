@@ -10,6 +10,7 @@ import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.protocol.stream.Subscribed;
 import io.revmirror.server.log.DurableLog;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -140,6 +141,19 @@ public final class ChangeFeed implements History {
   /** Returns the lowest revision after which the log still holds the history. */
   public long getStoredRevision() {
     return storedRevision;
+  }
+
+  /** Returns the batches in memory after {@code afterRevision}, up to {@code maxBytes} in all. */
+  public List<ChangeBatch> listRecentBatches(long afterRevision, int maxBytes) {
+    List<ChangeBatch> batches = new ArrayList<>();
+    int remainingBytes = maxBytes;
+    ChangeBatch batch = findRecentBatch(afterRevision);
+    while (batch != null && batch.getBytes().length <= remainingBytes) {
+      batches.add(batch);
+      remainingBytes -= batch.getBytes().length;
+      batch = findRecentBatch(batch.getRevision());
+    }
+    return batches;
   }
 
   void renewLease(long revision) {

@@ -113,11 +113,13 @@ public final class ClusterConnections {
   }
 
   public @Nullable RpcConnection getLeader() {
+    context.checkLoopThread();
     return leader != null && leader.isOpen() ? leader : null;
   }
 
   /** Returns whether answers on {@code connection} come from the cluster's current history. */
   public boolean isCurrent(RpcConnection connection) {
+    context.checkLoopThread();
     return connection.getWelcome().clusterId().equals(clusterId)
         && streamLinks()
             .anyMatch(
@@ -128,6 +130,7 @@ public final class ClusterConnections {
 
   /** Records the revision of a probe's answer, which every later leader must have. */
   public void recordProbe(long revision) {
+    context.checkLoopThread();
     fence.recordProbe(revision);
   }
 
@@ -143,13 +146,10 @@ public final class ClusterConnections {
 
   /** Returns the connected nodes, the best source for a client with {@code seed} first. */
   public List<NodeLink> rankNodes(long seed) {
+    context.checkLoopThread();
     return connectedLinks.stream()
         .sorted(NodeRanking.createOrder(seed, context.getNanoTime()))
         .toList();
-  }
-
-  public boolean isHealthyFollower(NodeLink link) {
-    return leader != null && NodeRanking.isHealthyFollower(link, context.getNanoTime());
   }
 
   /** Returns whether all nodes have had time to answer, so that a choice among them is even. */
@@ -236,6 +236,7 @@ public final class ClusterConnections {
   }
 
   private void onLinkChanged() {
+    context.checkLoopThread();
     if (context.isClosed()) {
       onClose();
       return;

@@ -31,6 +31,7 @@ public final class NodeLink implements RpcListener {
   private final Endpoint endpoint;
   private final Runnable changeHandler;
   private final Consumer<StreamDemand> demandHandler;
+  private final DelayScore delayScore = new DelayScore();
 
   private @Nullable RpcConnection connection;
   private @Nullable RpcException lastFailure;
@@ -40,7 +41,6 @@ public final class NodeLink implements RpcListener {
   private boolean isClosed;
   private long backoffNanos;
   private long nextDialNanos;
-  private long connectedNanos;
   private OptionalLong suspectedNanos = OptionalLong.empty();
 
   NodeLink(
@@ -57,6 +57,7 @@ public final class NodeLink implements RpcListener {
 
   /** Returns the connection of a link that {@link ClusterConnections} has just returned. */
   public RpcConnection getConnection() {
+    context.checkLoopThread();
     return requireNonNull(connection);
   }
 
@@ -69,12 +70,9 @@ public final class NodeLink implements RpcListener {
     return nodeId;
   }
 
-  public long getConnectedNanos() {
-    return connectedNanos;
-  }
-
   /** Records that the node was silent, lagging or failing, so that other nodes are preferred. */
   public void markSuspected() {
+    context.checkLoopThread();
     suspectedNanos = OptionalLong.of(context.getNanoTime());
   }
 
@@ -122,6 +120,10 @@ public final class NodeLink implements RpcListener {
     return topology;
   }
 
+  DelayScore getDelayScore() {
+    return delayScore;
+  }
+
   OptionalLong getSuspectedNanos() {
     return suspectedNanos;
   }
@@ -150,6 +152,7 @@ public final class NodeLink implements RpcListener {
   }
 
   private void onConnected(RpcConnection opened) {
+    context.checkLoopThread();
     isDialing = false;
     if (isClosed) {
       opened.close();
@@ -160,11 +163,11 @@ public final class NodeLink implements RpcListener {
     topology = opened.getWelcome().topology();
     lastFailure = null;
     backoffNanos = 0;
-    connectedNanos = context.getNanoTime();
     changeHandler.run();
   }
 
   private void onDialFailed(RpcException failure) {
+    context.checkLoopThread();
     isDialing = false;
     lastFailure = failure;
     backoffNanos = Math.clamp(2 * backoffNanos, ClientContext.TICK_NANOS, MAX_BACKOFF_NANOS);

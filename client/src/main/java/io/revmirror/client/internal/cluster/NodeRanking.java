@@ -7,7 +7,7 @@ import java.util.SplittableRandom;
 
 /**
  * Orders nodes as sources of reads and streams: healthy followers, followers that failed a while
- * ago, the leader, and last the nodes that have just failed or know no leader.
+ * ago, slow followers, the leader, and last the nodes that have just failed or know no leader.
  */
 final class NodeRanking {
   private static final long RECENT_SUSPICION_NANOS = SECONDS.toNanos(2);
@@ -16,6 +16,7 @@ final class NodeRanking {
   private enum Tier {
     HEALTHY_FOLLOWER,
     SUSPECTED_FOLLOWER,
+    SLOW_FOLLOWER,
     LEADER,
     FAILING
   }
@@ -32,8 +33,8 @@ final class NodeRanking {
         .thenComparingLong(link -> new SplittableRandom(seed + link.getNodeId()).nextLong());
   }
 
-  static boolean isHealthyFollower(NodeLink link, long nowNanos) {
-    return getTier(link, nowNanos) == Tier.HEALTHY_FOLLOWER;
+  static boolean isUsableFollower(NodeLink link, long nowNanos) {
+    return getTier(link, nowNanos).compareTo(Tier.LEADER) < 0;
   }
 
   private static Tier getTier(NodeLink link, long nowNanos) {
@@ -44,6 +45,9 @@ final class NodeRanking {
     }
     if (leaderId == link.getNodeId()) {
       return Tier.LEADER;
+    }
+    if (link.getDelayScore().isSlow()) {
+      return Tier.SLOW_FOLLOWER;
     }
     return suspicionAgeNanos < MAX_SUSPICION_NANOS
         ? Tier.SUSPECTED_FOLLOWER

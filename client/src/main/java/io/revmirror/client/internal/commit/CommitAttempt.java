@@ -17,7 +17,6 @@ import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.ResolveRequest;
 import io.revmirror.protocol.commit.Resolved;
-import io.revmirror.protocol.commit.Write;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.runtime.EventLoop;
@@ -46,6 +45,7 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
   private final @Nullable Function<TransactionId, CompletableFuture<?>> idAnnouncer;
   private final TransactionFuture<?> callResult;
   private @Nullable Registration registration;
+  private @Nullable CommitRequest sentRequest;
   private boolean isAnnouncing;
   private boolean mayCommit;
 
@@ -140,27 +140,24 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
       abort(Failures.fromCode(ErrorCode.CLOSED, "the future was cancelled or has timed out"));
       return;
     }
-    // A commit that changes nothing is not streamed, and only a put or increment surely changes a
-    // row.
     boolean isStreamed =
-        payload.writes().stream()
-                .anyMatch(write -> write instanceof Write.Put || write instanceof Write.Increment)
-            && streamedOutcomes.subscribeSession(transactionId.sessionId());
+        streamedOutcomes.tryExpectCommit(
+            transactionId,
+            payload.writes(),
+            revision -> onCommitReply(session, new Committed(revision)));
     CommitRequest request = session.createRequest(transactionId, payload, grantToken, isStreamed);
-    if (isStreamed) {
-      streamedOutcomes.addHandler(
-          transactionId, revision -> onCommitReply(session, request, new Committed(revision)));
-    }
+    sentRequest = request;
     mayCommit = true;
     sendRequest(
         leader,
         request,
         Message.class,
-        reply -> onCommitReply(session, request, reply),
+        reply -> onCommitReply(session, reply),
         failure -> onCommitFailure(session, failure));
   }
 
-  private void onCommitReply(ClientSession session, CommitRequest request, Message reply) {
+  private void onCommitReply(ClientSession session, Message reply) {
+    CommitRequest request = requireNonNull(sentRequest);
     if (reply instanceof Committed committed) {
       session.onCommitted(request);
       finishAttempt(new AttemptResult.Saved(request.transactionId(), committed.revision()));
@@ -245,7 +242,7 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
     if (registration == null) {
       return;
     }
-    streamedOutcomes.removeHandler(registration.transactionId());
+    streamedOutcomes.cancelExpectation(registration.transactionId());
     if (idAnnouncer != null && !mayCommit) {
       registration.session().endAnnouncedAttempt(registration.transactionId(), callResult);
     } else {

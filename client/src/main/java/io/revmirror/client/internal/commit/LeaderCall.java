@@ -105,6 +105,7 @@ abstract class LeaderCall<T> {
 
   /** Makes what progress is possible now. Called at each tick and change of the cluster. */
   final void advance() {
+    context.checkLoopThread();
     if (future.isDone()) {
       return;
     }

@@ -3,48 +3,113 @@ package io.revmirror.client.internal.commit;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.commit.Write;
+import io.revmirror.protocol.stream.StreamDemand;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
-import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a mirror's own commits in its stream, which carries only committed batches. The caller has
- * to wait for that batch anyway (P6), so the leader can delay its reply and send many in one
- * packet. The reply still arrives, and ends the attempt if the stream has not. Loop-confined.
+ * Completes a mirror's commits from its stream, which carries only committed batches. It decides
+ * which commits to expect there, tells the source which batches callers wait for, and finds the
+ * commits in the applied batches. Loop-confined.
+ *
+ * <p>The caller has to wait for its batch anyway (P6), so the leader can delay its reply to an
+ * expected commit and send many in one packet. The reply still arrives, and ends the attempt if the
+ * stream has not.
  */
 public final class StreamedOutcomes {
-  private final LongPredicate sessionSubscriber;
-  private final Map<TransactionId, LongConsumer> handlers = new HashMap<>();
+  /** The stream of a mirror. */
+  public interface Stream {
+    /** Returns whether there is a source, and the copy is current. */
+    boolean isServing();
 
-  /**
-   * {@code sessionSubscriber} asks for the batches of a session at once, or returns false if there
-   * is no current stream.
-   */
-  public StreamedOutcomes(LongPredicate sessionSubscriber) {
-    this.sessionSubscriber = sessionSubscriber;
+    /** Sends {@code demand} to the source, if there is one. */
+    void sendDemand(StreamDemand demand);
+
+    /** Receives a future that completes with whether the commit was found in a batch. */
+    void onCommitExpected(CompletableFuture<Boolean> arrival);
   }
 
+  private record ExpectedCommit(LongConsumer onCommitted, CompletableFuture<Boolean> arrival) {}
+
+  private final @Nullable Stream stream;
+  private final Map<TransactionId, ExpectedCommit> expectedCommits = new HashMap<>();
+  private long demandedSessionId;
+  private long demandedRevision;
+
+  /** {@code stream} is null for a client without a mirror. */
+  public StreamedOutcomes(@Nullable Stream stream) {
+    this.stream = stream;
+  }
+
+  /** Passes {@code demand} to the source, unless earlier demands cover it. */
+  public void addDemand(StreamDemand demand) {
+    boolean isOwnCommit = demand.sessionId() != 0;
+    boolean isCovered =
+        isOwnCommit
+            ? demand.sessionId() == demandedSessionId
+            : demand.revision() <= demandedRevision;
+    if (stream != null && !isCovered) {
+      demandedRevision = Math.max(demandedRevision, demand.revision());
+      demandedSessionId = isOwnCommit ? demand.sessionId() : demandedSessionId;
+      stream.sendDemand(demand);
+    }
+  }
+
+  /** Returns the sum of all demands, with which each new subscription starts. */
+  public StreamDemand getDemand() {
+    return new StreamDemand(demandedRevision, demandedSessionId);
+  }
+
+  /** Called when the copy is discarded, because the next history may have lower revisions. */
+  public void clearDemandedRevision() {
+    demandedRevision = 0;
+  }
+
+  /** Completes the commits of {@code batch}, which must already be visible to readers. */
   public void onBatchApplied(ChangeBatch batch) {
     ChangeCursor cursor = batch.openCursor();
-    while (!handlers.isEmpty() && cursor.nextCommit()) {
-      LongConsumer handler = handlers.remove(cursor.getTransactionId());
-      if (handler != null) {
-        handler.accept(cursor.getRevision());
+    while (!expectedCommits.isEmpty() && cursor.nextCommit()) {
+      ExpectedCommit expected = expectedCommits.remove(cursor.getTransactionId());
+      if (expected != null) {
+        expected.onCommitted().accept(cursor.getRevision());
+        expected.arrival().complete(true);
       }
     }
   }
 
-  /** Returns whether the commits of {@code sessionId} can be expected in the stream. */
-  boolean subscribeSession(long sessionId) {
-    return sessionSubscriber.test(sessionId);
+  /**
+   * Returns whether the stream will carry the commit if it succeeds. If so, {@code onCommitted}
+   * receives its revision at most once, until {@link #cancelExpectation} is called.
+   */
+  boolean tryExpectCommit(
+      TransactionId transactionId, List<Write> writes, LongConsumer onCommitted) {
+    cancelExpectation(transactionId);
+    // A commit that changes nothing is not streamed, and only a put or increment surely changes a
+    // row.
+    if (stream == null
+        || writes.stream()
+            .noneMatch(write -> write instanceof Write.Put || write instanceof Write.Increment)) {
+      return false;
+    }
+    addDemand(new StreamDemand(0, transactionId.sessionId()));
+    if (!stream.isServing()) {
+      return false;
+    }
+    ExpectedCommit expected = new ExpectedCommit(onCommitted, new CompletableFuture<>());
+    expectedCommits.put(transactionId, expected);
+    stream.onCommitExpected(expected.arrival());
+    return true;
   }
 
-  void addHandler(TransactionId transactionId, LongConsumer onCommitted) {
-    handlers.put(transactionId, onCommitted);
-  }
-
-  void removeHandler(TransactionId transactionId) {
-    handlers.remove(transactionId);
+  void cancelExpectation(TransactionId transactionId) {
+    ExpectedCommit expected = expectedCommits.remove(transactionId);
+    if (expected != null) {
+      expected.arrival().complete(false);
+    }
   }
 }

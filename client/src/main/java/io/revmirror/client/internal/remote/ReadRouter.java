@@ -6,6 +6,7 @@ import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.cluster.ClusterConnections;
+import io.revmirror.client.internal.cluster.DelayMonitor;
 import io.revmirror.client.internal.cluster.NodeLink;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
@@ -35,11 +36,15 @@ final class ReadRouter {
   private final Set<ViewOpening<?>> openings = new LinkedHashSet<>();
   private final Set<CompletableFuture<?>> pendingReplies = new LinkedHashSet<>();
   private final long seed;
+  private final DelayMonitor delayMonitor;
 
   ReadRouter(ClientContext context, ClusterConnections cluster) {
     this.context = context;
     this.cluster = cluster;
     seed = context.getEnvironment().getRandom().nextLong();
+    delayMonitor =
+        new DelayMonitor(
+            context, cluster, seed, () -> cluster.rankNodes(seed).stream().findFirst());
     context.addComponent(this::advanceOpenings, this::failPendingReplies);
     cluster.addChangeHandler(this::advanceOpenings);
   }
@@ -146,6 +151,7 @@ final class ReadRouter {
           connection.call(request, replyType, context.getConfig().readTimeoutNanos()),
           reply -> {
             pendingLinks.remove(link);
+            delayMonitor.recordRead(context.getNanoTime() - sentNanos);
             if (!cluster.isCurrent(connection)
                 || !future.complete(new OpenedView<>(connection, reply, sentNanos))) {
               connection.push(new CloseView(viewId));

@@ -8,7 +8,6 @@ import io.revmirror.client.internal.read.StalenessBound;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.read.ProbeReply;
-import io.revmirror.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -42,7 +41,7 @@ public final class Replica {
     void onDiverged(ProbeReply expected, ProbeReply actual);
   }
 
-  private final EventLoop loop;
+  private final ClientContext context;
   private final Observer observer;
   private final DigestHistory digestHistory = new DigestHistory();
   private final Deque<AnsweredProbe> pendingProbes = new ArrayDeque<>();
@@ -53,7 +52,7 @@ public final class Replica {
   private @Nullable Engine retiredEngine;
 
   public Replica(ClientContext context, Observer observer) {
-    this.loop = context.getLoop();
+    this.context = context;
     this.observer = observer;
     this.confirmedNanos = context.getNanoTime();
   }
@@ -92,12 +91,14 @@ public final class Replica {
   }
 
   public void installEngine(Engine loaded) {
+    context.checkLoopThread();
     digestHistory.recordState(loaded.getWriterView());
     engine = loaded;
   }
 
   /** Applies consecutive batches and publishes them together. */
   public void applyBatches(List<ChangeBatch> batches) {
+    context.checkLoopThread();
     Engine current = requireNonNull(engine);
     current.applyBatches(batches, digestHistory::recordState);
     current.publish();
@@ -109,6 +110,7 @@ public final class Replica {
 
   /** Adds a probe whose sequence is above that of all earlier ones. */
   public void addProbe(AnsweredProbe probe) {
+    context.checkLoopThread();
     Engine current = engine;
     if (current != null) {
       if (pendingProbes.size() == MAX_PENDING_PROBES) {
@@ -127,12 +129,13 @@ public final class Replica {
     }
     retiredEngine = retired;
     CompletableFuture<Void> freed = retired.closeAfterViews();
-    loop.schedule(VIEW_GRACE_NANOS, retired::close);
+    context.getLoop().schedule(VIEW_GRACE_NANOS, retired::close);
     return freed;
   }
 
   /** Refuses new views for good, but keeps the engine. */
   public void stopServing() {
+    context.checkLoopThread();
     confirmation = null;
     pendingProbes.clear();
   }
@@ -143,6 +146,7 @@ public final class Replica {
   }
 
   private @Nullable Engine detachEngine() {
+    context.checkLoopThread();
     Engine detached = engine;
     confirmation = null;
     engine = null;

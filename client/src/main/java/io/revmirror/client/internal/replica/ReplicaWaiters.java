@@ -14,7 +14,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -34,23 +34,26 @@ public final class ReplicaWaiters {
   private final ClusterConnections cluster;
   private final Replica replica;
   private final LongSupplier probeRequester;
-  private final Consumer<StreamDemand> demandSender;
+  private final BiConsumer<StreamDemand, CompletableFuture<?>> waitObserver;
   private final Queue<Waiter> revisionWaiters =
       new PriorityQueue<>(Comparator.comparingLong(Waiter::target));
   private final Queue<Waiter> freshnessWaiters = new ArrayDeque<>();
 
-  /** {@code probeRequester} returns the sequence of a probe that has yet to be sent. */
+  /**
+   * {@code probeRequester} returns the sequence of a probe that has yet to be sent. {@code
+   * waitObserver} receives each wait for a revision.
+   */
   public ReplicaWaiters(
       ClientContext context,
       ClusterConnections cluster,
       Replica replica,
       LongSupplier probeRequester,
-      Consumer<StreamDemand> demandSender) {
+      BiConsumer<StreamDemand, CompletableFuture<?>> waitObserver) {
     this.context = context;
     this.cluster = cluster;
     this.replica = replica;
     this.probeRequester = probeRequester;
-    this.demandSender = demandSender;
+    this.waitObserver = waitObserver;
     context.addComponent(this::expireWaiters, this::expireWaiters);
   }
 
@@ -64,11 +67,13 @@ public final class ReplicaWaiters {
 
   /** Called on the loop when the revision has risen. */
   public void releaseRevisionWaiters() {
+    context.checkLoopThread();
     releaseWaiters(revisionWaiters, replica.getRevision());
   }
 
   /** Called on the loop when a probe is satisfied. */
   public void releaseFreshnessWaiters() {
+    context.checkLoopThread();
     Confirmation confirmation = replica.getConfirmation();
     if (confirmation != null && confirmation.isFreshAt(context.getNanoTime())) {
       releaseWaiters(freshnessWaiters, confirmation.probeSequence());
@@ -77,6 +82,7 @@ public final class ReplicaWaiters {
 
   /** Called on the loop when the store denies this mirror access. */
   public void failFreshnessWaiters(Supplier<RevmirrorException> failure) {
+    context.checkLoopThread();
     removeWaiters(freshnessWaiters, _ -> true)
         .forEach(waiter -> waiter.future().completeExceptionally(failure.get()));
   }
@@ -98,7 +104,7 @@ public final class ReplicaWaiters {
         .<@Nullable Void>callOnLoop(
             future -> {
               revisionWaiters.add(new Waiter(revision, deadlineNanos, future));
-              demandSender.accept(demand);
+              waitObserver.accept(demand, future);
               releaseRevisionWaiters();
             })
         .exceptionally(_ -> null);

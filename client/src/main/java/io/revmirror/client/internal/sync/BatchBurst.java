@@ -5,26 +5,34 @@ import io.revmirror.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Collects the batches of one socket read, so that the engine can overlap their cache misses and
- * publish once. Loop-confined.
+ * publish once. It drops those that another node has already delivered. Loop-confined.
  */
 final class BatchBurst {
   /** Publishing frees replaced rows, whose memory is then reused while it is still cached. */
   private static final int MAX_BYTES = 8 << 10;
 
   private final EventLoop loop;
+  private final LongSupplier appliedRevision;
   private final Consumer<List<ChangeBatch>> consumer;
   private List<ChangeBatch> batches = new ArrayList<>();
   private int sizeBytes;
 
-  BatchBurst(EventLoop loop, Consumer<List<ChangeBatch>> consumer) {
+  BatchBurst(EventLoop loop, LongSupplier appliedRevision, Consumer<List<ChangeBatch>> consumer) {
     this.loop = loop;
+    this.appliedRevision = appliedRevision;
     this.consumer = consumer;
   }
 
   void addBatch(ChangeBatch batch) {
+    long receivedRevision =
+        batches.isEmpty() ? appliedRevision.getAsLong() : batches.getLast().getRevision();
+    if (batch.getRevision() <= receivedRevision) {
+      return;
+    }
     batches.add(batch);
     sizeBytes += batch.getBytes().length;
     if (sizeBytes >= MAX_BYTES) {
@@ -40,7 +48,7 @@ final class BatchBurst {
     sizeBytes = 0;
   }
 
-  private void flushBatches() {
+  void flushBatches() {
     List<ChangeBatch> collected = batches;
     if (!collected.isEmpty()) {
       discardBatches();

@@ -42,7 +42,8 @@ import org.slf4j.LoggerFactory;
  *      history compacted, content diverged, or cluster replaced
  * </pre>
  */
-public final class MirrorSync implements Replica.Observer, StreamFollower.Observer {
+public final class MirrorSync
+    implements Replica.Observer, StreamFollower.Observer, StreamedOutcomes.Stream {
   private static final long LOAD_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
   private static final Logger LOGGER = LoggerFactory.getLogger(MirrorSync.class);
 
@@ -50,12 +51,13 @@ public final class MirrorSync implements Replica.Observer, StreamFollower.Observ
   private final ClusterConnections cluster;
   private final Replica replica;
   private final StreamFollower follower;
+  private final StreamHedger hedger;
   private final Prober prober;
   private final ProgressReporter progressReporter;
   private final ReplicaWaiters waiters;
   private final EngineLoader loader;
   private final TransactionTracer tracer;
-  private final StreamedOutcomes streamedOutcomes = new StreamedOutcomes(this::subscribeSession);
+  private final StreamedOutcomes streamedOutcomes = new StreamedOutcomes(this);
   private final List<BatchSubscriber> subscribers = new CopyOnWriteArrayList<>();
   private final AtomicLong reloadCount = new AtomicLong();
   private final AtomicLong digestMismatchCount = new AtomicLong();
@@ -75,14 +77,21 @@ public final class MirrorSync implements Replica.Observer, StreamFollower.Observ
     replica = new Replica(context, this);
     loader = new EngineLoader(context, cluster, options);
     follower = new StreamFollower(context, cluster, replica, this);
+    hedger =
+        new StreamHedger(
+            context.getLoop(),
+            context::getNanoTime,
+            follower::fetchBatches,
+            follower.getDelayMonitor()::requestRound);
     prober = new Prober(context, cluster, follower, this::createProbe, this::onProbeAnswered);
     this.progressReporter = new ProgressReporter(context, cluster);
     waiters =
-        new ReplicaWaiters(context, cluster, replica, prober::requestProbe, follower::sendDemand);
+        new ReplicaWaiters(
+            context, cluster, replica, prober::requestProbe, this::onRevisionAwaited);
     tracer = new TransactionTracer(context, cluster::getLeader, follower::getConnection);
     context.addComponent(this::onTick, this::onClose);
     cluster.addChangeHandler(this::reconcileCopy);
-    cluster.setDemandHandler(follower::sendDemand);
+    cluster.setDemandHandler(streamedOutcomes::addDemand);
   }
 
   public StreamedOutcomes getStreamedOutcomes() {
@@ -133,6 +142,28 @@ public final class MirrorSync implements Replica.Observer, StreamFollower.Observ
     long startNanos = context.getNanoTime();
     long startRevision = Math.max(replica.getRevision(), Engine.INITIAL_REVISION);
     return () -> replica.getRevision() > startRevision || loader.hasProgressSince(startNanos);
+  }
+
+  @Override
+  public boolean isServing() {
+    return follower.getConnection() != null
+        && replica.getState(context.getNanoTime()) == MirrorState.READY;
+  }
+
+  @Override
+  public void sendDemand(StreamDemand demand) {
+    follower.sendDemand(demand);
+  }
+
+  @Override
+  public void onCommitExpected(CompletableFuture<Boolean> arrival) {
+    context.checkLoopThread();
+    hedger.watchCommit(arrival);
+  }
+
+  @Override
+  public StreamDemand getDemand() {
+    return streamedOutcomes.getDemand();
   }
 
   @Override
@@ -195,10 +226,9 @@ public final class MirrorSync implements Replica.Observer, StreamFollower.Observ
     discardCopy();
   }
 
-  private boolean subscribeSession(long sessionId) {
-    follower.sendDemand(new StreamDemand(0, sessionId));
-    return follower.getConnection() != null
-        && replica.getState(context.getNanoTime()) == MirrorState.READY;
+  private void onRevisionAwaited(StreamDemand demand, CompletableFuture<?> arrival) {
+    streamedOutcomes.addDemand(demand);
+    hedger.watchRevision(arrival);
   }
 
   private Probe createProbe() {
@@ -235,6 +265,7 @@ public final class MirrorSync implements Replica.Observer, StreamFollower.Observ
 
   /** Discards the copy of a replaced history, and starts a load if there is no copy. */
   private void reconcileCopy() {
+    context.checkLoopThread();
     UUID clusterId = cluster.getClusterId();
     if (clusterId == null || context.isClosed()) {
       return;
@@ -269,6 +300,7 @@ public final class MirrorSync implements Replica.Observer, StreamFollower.Observ
   }
 
   private void onLoadFailed(RpcException failure) {
+    context.checkLoopThread();
     nextLoadNanos = context.getNanoTime() + LOAD_RETRY_DELAY_NANOS;
     if (Failures.isAccessDenied(failure.getCode())) {
       onAccessDenied(failure);
@@ -283,6 +315,7 @@ public final class MirrorSync implements Replica.Observer, StreamFollower.Observ
       reloadCount.incrementAndGet();
     }
     follower.disconnect();
+    streamedOutcomes.clearDemandedRevision();
     previousStep = replica.retireEngine();
   }
 }

@@ -52,6 +52,7 @@ final class Prober {
 
   /** Returns the sequence of a probe that all requests of this loop iteration share. */
   long requestProbe() {
+    context.checkLoopThread();
     if (!isProbeRequested) {
       isProbeRequested = true;
       context.getLoop().execute(this::sendProbe);
@@ -98,11 +99,13 @@ final class Prober {
   }
 
   private void onAnswered(RpcConnection connection, AnsweredProbe probe) {
+    context.checkLoopThread();
     cluster.recordProbe(probe.reply().revision());
     boolean isFromSource = connection.equals(follower.getConnection());
     boolean isNewest = probe.sequence() > lastAnsweredSequence;
     if (isFromSource) {
       lastSourceAnswerTick = tickCount;
+      follower.getDelayMonitor().recordRead(context.getNanoTime() - probe.sentNanos());
     }
     if (isFromSource || isNewest) {
       follower.onProbeAnswered(probe.reply().revision(), isFromSource);

@@ -12,13 +12,20 @@ final class SourceMonitor {
   /** A mirror that is not serving may be reading history from the disk of a busy node. */
   private static final int CATCH_UP_TIMEOUT_FACTOR = 8;
 
+  private long streamedRevision;
   private long storeRevision;
   private long targetRevision;
   private boolean isProbeOverdue;
   private int silentTicks;
   private int lagTicks;
 
-  void onFrame() {
+  SourceMonitor(long subscribedRevision) {
+    streamedRevision = subscribedRevision;
+  }
+
+  /** Only the source's own batches count, so that fetches from other nodes do not hide its lag. */
+  void onBatch(long revision) {
+    streamedRevision = revision;
     silentTicks = 0;
   }
 
@@ -28,8 +35,8 @@ final class SourceMonitor {
   }
 
   /** Counts one tick, and returns whether the source has failed. */
-  boolean countTick(long appliedRevision, boolean isServing) {
-    if (appliedRevision >= targetRevision) {
+  boolean countTick(boolean isServing) {
+    if (streamedRevision >= targetRevision) {
       targetRevision = storeRevision;
       lagTicks = 0;
     } else {

@@ -8,6 +8,7 @@ import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.cluster.ClusterConnections;
+import io.revmirror.client.internal.cluster.DelayMonitor;
 import io.revmirror.client.internal.cluster.NodeLink;
 import io.revmirror.client.internal.replica.Replica;
 import io.revmirror.engine.Engine;
@@ -20,6 +21,8 @@ import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.rpc.RpcListener;
 import io.revmirror.protocol.stream.BatchFrame;
 import io.revmirror.protocol.stream.CompressedBatchFrame;
+import io.revmirror.protocol.stream.FetchReply;
+import io.revmirror.protocol.stream.FetchRequest;
 import io.revmirror.protocol.stream.StreamDemand;
 import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.protocol.stream.Subscribed;
@@ -28,6 +31,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +41,10 @@ import org.slf4j.LoggerFactory;
  * Holds the subscription that feeds a replica, and moves it when its node fails or a better one is
  * available. The stream has its own connection, so commit replies never queue behind it and closing
  * it ends the subscription. Loop-confined.
+ *
+ * <p>A move leaves no gap: the source keeps streaming until its successor has accepted the
+ * subscription. Batches may thus come from several nodes. Those of known revisions are dropped, and
+ * the engine checks that each other one continues its history.
  */
 final class StreamFollower implements RpcListener {
   private static final long SUBSCRIBE_TIMEOUT_NANOS = SECONDS.toNanos(3);
@@ -43,13 +52,15 @@ final class StreamFollower implements RpcListener {
   /** How long a dial may take before another node is tried as well. */
   private static final long DIAL_HEDGE_NANOS = MILLISECONDS.toNanos(300);
 
-  /** How long a node must have been up, and the stream in place, before a voluntary move. */
-  private static final long REBALANCE_DELAY_NANOS = SECONDS.toNanos(5);
+  private static final long FETCH_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(StreamFollower.class);
 
   /** Receives the events of the stream. */
   interface Observer {
+    /** Returns what callers wait for, which a new source has to know. */
+    StreamDemand getDemand();
+
     void onSubscribed();
 
     /** Receives consecutive batches that arrived together. */
@@ -69,6 +80,7 @@ final class StreamFollower implements RpcListener {
   private final Observer observer;
   private final BatchBurst burst;
   private final long seed;
+  private final DelayMonitor delayMonitor;
   private final List<NodeLink> dialedLinks = new ArrayList<>();
 
   /** The nodes dialed since the stream last worked. */
@@ -76,13 +88,9 @@ final class StreamFollower implements RpcListener {
 
   private volatile int sourceNodeId;
   private @Nullable Source source;
+  private @Nullable Source successor;
   private @Nullable RpcException historyRefusal;
   private long lastDialNanos;
-
-  /** The client session whose commits the source already sends without coalescing, or 0. */
-  private long demandedSessionId;
-
-  private long demandedRevision;
 
   StreamFollower(
       ClientContext context, ClusterConnections cluster, Replica replica, Observer observer) {
@@ -90,8 +98,11 @@ final class StreamFollower implements RpcListener {
     this.cluster = cluster;
     this.replica = replica;
     this.observer = observer;
-    this.burst = new BatchBurst(context.getLoop(), observer::onBatches);
+    this.burst = new BatchBurst(context.getLoop(), replica::getRevision, observer::onBatches);
     this.seed = context.getEnvironment().getRandom().nextLong();
+    delayMonitor =
+        new DelayMonitor(
+            context, cluster, seed, () -> Optional.ofNullable(source).map(Source::link));
     context.addComponent(this::onTick, this::disconnect);
   }
 
@@ -109,6 +120,10 @@ final class StreamFollower implements RpcListener {
     return seed;
   }
 
+  DelayMonitor getDelayMonitor() {
+    return delayMonitor;
+  }
+
   void onProbeAnswered(long revision, boolean isFromSource) {
     if (source != null) {
       source.monitor().onProbeAnswered(revision, isFromSource);
@@ -116,22 +131,34 @@ final class StreamFollower implements RpcListener {
   }
 
   void sendDemand(StreamDemand demand) {
-    boolean isOwnCommit = demand.sessionId() != 0;
-    boolean isRedundant =
-        isOwnCommit
-            ? demand.sessionId() == demandedSessionId
-            : demand.revision() <= demandedRevision;
-    if (source == null || isRedundant) {
-      return;
+    context.checkLoopThread();
+    streamSubscriptions().forEach(target -> target.connection().push(demand));
+  }
+
+  /** Applies the next batches that a follower other than the source has. */
+  CompletableFuture<?> fetchBatches() {
+    Engine engine = replica.getEngine();
+    Optional<NodeLink> alternative = delayMonitor.findAlternative();
+    if (engine == null || alternative.isEmpty()) {
+      return CompletableFuture.allOf();
     }
-    demandedRevision = Math.max(demandedRevision, demand.revision());
-    source.connection().push(demand);
-    if (isOwnCommit) {
-      demandedSessionId = demand.sessionId();
-    }
+    RpcConnection connection = alternative.get().getConnection();
+    return connection
+        .call(new FetchRequest(engine.getRevision()), FetchReply.class, FETCH_TIMEOUT_NANOS)
+        .thenAccept(
+            reply -> {
+              if (cluster.isCurrent(connection)) {
+                // A batch that cannot be applied discards the engine.
+                reply.batches().stream()
+                    .takeWhile(_ -> engine.equals(replica.getEngine()))
+                    .forEach(burst::addBatch);
+                burst.flushBatches();
+              }
+            });
   }
 
   void connectIfNeeded() {
+    context.checkLoopThread();
     if (source != null
         || replica.getEngine() == null
         || !cluster.isDiscoveryComplete()
@@ -145,12 +172,13 @@ final class StreamFollower implements RpcListener {
   }
 
   void disconnect() {
+    context.checkLoopThread();
     burst.discardBatches();
-    if (source != null) {
-      source.connection().close();
-      source = null;
-      sourceNodeId = 0;
-    }
+    List<Source> subscriptions = streamSubscriptions().toList();
+    source = null;
+    successor = null;
+    sourceNodeId = 0;
+    subscriptions.forEach(closed -> closed.connection().close());
   }
 
   @Override
@@ -178,12 +206,16 @@ final class StreamFollower implements RpcListener {
     }
   }
 
+  private Stream<Source> streamSubscriptions() {
+    return Stream.concat(Stream.ofNullable(source), Stream.ofNullable(successor));
+  }
+
   private void receiveBatch(RpcConnection connection, ChangeBatch batch) {
     // An earlier batch of the same frame may have ended the subscription.
     if (source == null || !source.connection().equals(connection)) {
       return;
     }
-    source.monitor().onFrame();
+    source.monitor().onBatch(batch.getRevision());
     resetTriedNodes();
     burst.addBatch(batch);
   }
@@ -194,18 +226,10 @@ final class StreamFollower implements RpcListener {
       if (isServing && context.hasPassed(lastDialNanos + SUBSCRIBE_TIMEOUT_NANOS)) {
         resetTriedNodes();
       }
-      if (source.monitor().countTick(replica.getRevision(), isServing)) {
+      if (source.monitor().countTick(isServing)) {
         abandonSource(source, "it is silent or lagging");
-      } else if (isServing
-          && dialedLinks.isEmpty()
-          && context.hasPassed(lastDialNanos + REBALANCE_DELAY_NANOS)) {
-        findUntriedNode()
-            .filter(
-                best ->
-                    best.getNodeId() != sourceNodeId
-                        && context.hasPassed(best.getConnectedNanos() + REBALANCE_DELAY_NANOS)
-                        && cluster.isHealthyFollower(best))
-            .ifPresent(this::dialNode);
+      } else if (isServing && successor == null && dialedLinks.isEmpty()) {
+        delayMonitor.findReplacement().ifPresent(this::dialNode);
       }
     }
     connectIfNeeded();
@@ -217,7 +241,6 @@ final class StreamFollower implements RpcListener {
         .findFirst();
   }
 
-  /** The current source, if any, is kept until the new connection is open. */
   private void dialNode(NodeLink link) {
     Source replaced = source;
     dialedLinks.add(link);
@@ -240,16 +263,17 @@ final class StreamFollower implements RpcListener {
   }
 
   private void subscribe(NodeLink link, RpcConnection connection) {
+    context.checkLoopThread();
     Engine engine = replica.getEngine();
     if (engine == null || context.isClosed() || !cluster.isCurrent(connection)) {
       connection.close();
       return;
     }
-    disconnect();
-    source = new Source(link, connection, new SourceMonitor());
-    sourceNodeId = link.getNodeId();
-    demandedSessionId = 0;
-    demandedRevision = 0;
+    Source subscribed = new Source(link, connection, new SourceMonitor(engine.getRevision()));
+    successor = subscribed;
+    if (source == null) {
+      promoteSuccessor(subscribed);
+    }
     // On loopback, receiving a byte costs less than decompressing it.
     Subscribe.Mode mode =
         connection.isLoopback() ? Subscribe.Mode.REPLICA : Subscribe.Mode.COMPRESSED_REPLICA;
@@ -257,11 +281,35 @@ final class StreamFollower implements RpcListener {
         new Subscribe(engine.getRevision(), engine.getWriterView().getHistoryHash(), mode);
     Futures.handleReply(
         connection.call(request, Subscribed.class, SUBSCRIBE_TIMEOUT_NANOS),
-        _ -> observer.onSubscribed(),
+        _ -> {
+          promoteSuccessor(subscribed);
+          observer.onSubscribed();
+        },
         failure -> onStreamFailed(connection, failure));
+    connection.push(observer.getDemand());
+  }
+
+  private void promoteSuccessor(Source subscribed) {
+    if (!subscribed.equals(successor)) {
+      return;
+    }
+    Source replaced = source;
+    source = subscribed;
+    successor = null;
+    sourceNodeId = subscribed.link().getNodeId();
+    if (replaced != null) {
+      LOGGER.debug(
+          "Moved the stream from node {} to node {}", replaced.link().getNodeId(), sourceNodeId);
+      replaced.connection().close();
+    }
   }
 
   private void onStreamFailed(RpcConnection connection, RpcException failure) {
+    if (successor != null && successor.connection().equals(connection)) {
+      successor.link().markSuspected();
+      successor = null;
+      connection.close();
+    }
     if (source == null || !source.connection().equals(connection)) {
       return;
     }
@@ -278,7 +326,6 @@ final class StreamFollower implements RpcListener {
 
   /** Another node may retain more history, which is worth asking for if there is data to keep. */
   private void onHistoryRefused(RpcException failure) {
-
     disconnect();
     historyRefusal = failure;
     if (replica.getRevision() > Engine.INITIAL_REVISION) {

@@ -9,18 +9,18 @@ class SourceMonitorTest {
   /** Half of the staleness bound, which leaves the other half for the move to another node. */
   private static final int TICKS_PER_SECOND = 20;
 
-  private final SourceMonitor monitor = new SourceMonitor();
+  private final SourceMonitor monitor = new SourceMonitor(5);
 
   @Test
   void silenceAloneIsNotAFailure() {
     monitor.onProbeAnswered(5, true);
-    assertThat(IntStream.range(0, 1000)).noneMatch(_ -> monitor.countTick(5, true));
+    assertThat(IntStream.range(0, 1000)).noneMatch(_ -> monitor.countTick(true));
   }
 
   @Test
   void sourceFailsIfOnlyOtherNodesAnswer() {
     monitor.onProbeAnswered(5, false);
-    assertThat(IntStream.range(0, TICKS_PER_SECOND)).anyMatch(_ -> monitor.countTick(5, true));
+    assertThat(IntStream.range(0, TICKS_PER_SECOND)).anyMatch(_ -> monitor.countTick(true));
   }
 
   @Test
@@ -29,8 +29,8 @@ class SourceMonitorTest {
     assertThat(IntStream.range(0, TICKS_PER_SECOND))
         .anyMatch(
             tick -> {
-              monitor.onFrame();
-              return monitor.countTick(tick, true);
+              monitor.onBatch(6 + tick);
+              return monitor.countTick(true);
             });
   }
 }

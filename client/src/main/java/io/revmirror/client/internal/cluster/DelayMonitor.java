@@ -1,0 +1,219 @@
+package io.revmirror.client.internal.cluster;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.Futures;
+import io.revmirror.protocol.read.DelayProbe;
+import io.revmirror.protocol.runtime.Cancellable;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares the node that a client reads from with another follower, by sending a {@link DelayProbe}
+ * to both at once. The results feed each link's {@link DelayScore}, and through it {@link
+ * NodeRanking}. Loop-confined.
+ *
+ * <p>A round starts every second while the client reads, and in every slot of 100 ms while there is
+ * doubt. Neither probe uses the connection of a stream, whose backlog may be the client's own
+ * fault.
+ */
+public final class DelayMonitor {
+  private static final int TICKS_PER_SLOT = 2;
+  private static final int ROUTINE_INTERVAL_SLOTS = 10;
+  private static final int RECOVERY_INTERVAL_SLOTS = 5;
+  private static final int IDLE_TIMEOUT_SLOTS = 20;
+
+  /** These span more than a second, and so reveal a node that stalls once a second. */
+  private static final int TRIAL_ROUND_COUNT = 12;
+
+  private static final int NOISE_FACTOR = 2;
+  private static final long PROBE_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+  private final ClientContext context;
+  private final ClusterConnections cluster;
+  private final long seed;
+  private final Supplier<Optional<NodeLink>> currentNode;
+
+  /** The shorter round trip of each round. */
+  private final RecentLatencies roundTrips = new RecentLatencies(15);
+
+  private long tickCount;
+  private long idleSlots = IDLE_TIMEOUT_SLOTS;
+  private long slotsSinceRound;
+  private boolean isRoundRequested;
+  private @Nullable NodeLink trialNode;
+  private int trialRoundCount;
+
+  /**
+   * {@code seed} selects the client's order of nodes, and {@code currentNode} returns the one in
+   * use.
+   */
+  public DelayMonitor(
+      ClientContext context,
+      ClusterConnections cluster,
+      long seed,
+      Supplier<Optional<NodeLink>> currentNode) {
+    this.context = context;
+    this.cluster = cluster;
+    this.seed = seed;
+    this.currentNode = currentNode;
+    context.addComponent(this::onTick, () -> {});
+  }
+
+  /** Records a read or probe that the current node answered. A slow one causes a round. */
+  public void recordRead(long latencyNanos) {
+    context.checkLoopThread();
+    idleSlots = 0;
+    isRoundRequested |= latencyNanos > getNoiseNanos();
+  }
+
+  public void requestRound() {
+    context.checkLoopThread();
+    isRoundRequested = true;
+  }
+
+  /** Returns the best follower other than the current node. */
+  public Optional<NodeLink> findAlternative() {
+    return streamAlternatives().findFirst();
+  }
+
+  /**
+   * Returns the node to move to: any better one if the current node is slow, and otherwise a better
+   * one that has passed its trial rounds.
+   */
+  public Optional<NodeLink> findReplacement() {
+    boolean isCurrentSlow =
+        currentNode.get().filter(link -> link.getDelayScore().isSlow()).isPresent();
+    if (!isCurrentSlow && trialRoundCount < TRIAL_ROUND_COUNT) {
+      return Optional.empty();
+    }
+    return findBetterNode()
+        .filter(
+            link ->
+                isCurrentSlow || (link.equals(trialNode) && !link.getDelayScore().isUndecided()));
+  }
+
+  private Optional<NodeLink> findBetterNode() {
+    return cluster.rankNodes(seed).stream()
+        .findFirst()
+        .filter(link -> isAlternative(link) && !link.getDelayScore().isSlow());
+  }
+
+  private Stream<NodeLink> streamAlternatives() {
+    return cluster.rankNodes(seed).stream().filter(this::isAlternative);
+  }
+
+  private boolean isAlternative(NodeLink link) {
+    return NodeRanking.isUsableFollower(link, context.getNanoTime())
+        && link.getNodeId() != currentNode.get().map(NodeLink::getNodeId).orElse(0);
+  }
+
+  private long getNoiseNanos() {
+    return NOISE_FACTOR * roundTrips.getMedianNanos();
+  }
+
+  private void onTick() {
+    if (++tickCount % TICKS_PER_SLOT == 0
+        && idleSlots++ < IDLE_TIMEOUT_SLOTS
+        && cluster.getLeader() != null) {
+      currentNode
+          .get()
+          .ifPresent(
+              current -> selectPeer(current).ifPresent(peer -> scheduleRound(current, peer)));
+    }
+  }
+
+  /** Returns the node to compare {@code current} with in this slot, if a round is due. */
+  private Optional<NodeLink> selectPeer(NodeLink current) {
+    NodeLink betterNode = findBetterNode().orElse(null);
+    if (!Objects.equals(betterNode, trialNode)) {
+      trialNode = betterNode;
+      trialRoundCount = 0;
+    }
+    slotsSinceRound++;
+    long slot = tickCount / TICKS_PER_SLOT;
+    if (slot % RECOVERY_INTERVAL_SLOTS == 0) {
+      List<NodeLink> slowNodes =
+          streamAlternatives().filter(link -> link.getDelayScore().isSlow()).toList();
+      if (!slowNodes.isEmpty()) {
+        return Optional.of(
+            slowNodes.get(Math.floorMod(slot / RECOVERY_INTERVAL_SLOTS, slowNodes.size())));
+      }
+    }
+    boolean isDue =
+        isRoundRequested
+            || trialNode != null
+            || slotsSinceRound >= ROUTINE_INTERVAL_SLOTS
+            || current.getDelayScore().isUndecided();
+    Optional<NodeLink> peer =
+        findAlternative().filter(link -> isDue || link.getDelayScore().isUndecided());
+    if (peer.isPresent()) {
+      isRoundRequested = false;
+      slotsSinceRound = 0;
+    }
+    return peer;
+  }
+
+  /** The random delay keeps rounds out of phase with a node that stalls periodically. */
+  private void scheduleRound(NodeLink current, NodeLink peer) {
+    long delayNanos =
+        context.getEnvironment().getRandom().nextLong(TICKS_PER_SLOT * ClientContext.TICK_NANOS);
+    context
+        .getLoop()
+        .schedule(
+            delayNanos,
+            () -> {
+              if (cluster.rankNodes(seed).containsAll(List.of(current, peer))) {
+                Round round = new Round();
+                round.sendProbe(current, peer);
+                round.sendProbe(peer, current);
+              }
+            });
+  }
+
+  /** One comparison. A failure counts as no answer, and a round without any answer is dropped. */
+  private final class Round {
+    private final long startNanos = context.getNanoTime();
+    private @Nullable Cancellable cutoffTimer;
+    private long winnerNanos;
+    private boolean isFinished;
+
+    void sendProbe(NodeLink target, NodeLink other) {
+      Futures.handleReply(
+          target.getConnection().call(new DelayProbe(), DelayProbe.class, PROBE_TIMEOUT_NANOS),
+          _ -> onAnswered(target, other),
+          _ -> {});
+    }
+
+    private void onAnswered(NodeLink target, NodeLink other) {
+      if (cutoffTimer != null) {
+        cutoffTimer.cancel();
+        finishRound(other, target);
+        return;
+      }
+      winnerNanos = context.getNanoTime() - startNanos;
+      roundTrips.addSample(winnerNanos);
+      long remainingNanos = DelayScore.getCutoffNanos(winnerNanos, getNoiseNanos()) - winnerNanos;
+      cutoffTimer = context.getLoop().schedule(remainingNanos, () -> finishRound(target, other));
+    }
+
+    private void finishRound(NodeLink winner, NodeLink loser) {
+      if (isFinished) {
+        return;
+      }
+      isFinished = true;
+      long nowNanos = context.getNanoTime();
+      long loserNanos = nowNanos - startNanos;
+      winner.getDelayScore().addComparison(winnerNanos, loserNanos, getNoiseNanos(), nowNanos);
+      loser.getDelayScore().addComparison(loserNanos, winnerNanos, getNoiseNanos(), nowNanos);
+      if (winner.equals(trialNode) || loser.equals(trialNode)) {
+        trialRoundCount++;
+      }
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package io.revmirror.client.internal.sync;
+
+import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.cluster.RecentLatencies;
+import io.revmirror.protocol.runtime.Cancellable;
+import io.revmirror.protocol.runtime.EventLoop;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Asks a second node for the next batches when a caller has waited for the stream unusually long.
+ * That hides a lost packet or a short stall of the source, and a slow source until the mirror has
+ * left it. Loop-confined.
+ *
+ * <p>Delays are multiples of the median latency of this mirror's commits, so hedging becomes rare
+ * again when everything is slow. At most one fetch is outstanding, and at most one starts per
+ * median.
+ */
+final class StreamHedger {
+  private static final int COMMIT_DELAY_FACTOR = 2;
+
+  private final EventLoop loop;
+  private final LongSupplier clock;
+  private final Supplier<CompletableFuture<?>> fetcher;
+  private final Runnable onSourceOvertaken;
+  private final RecentLatencies commitLatencies = new RecentLatencies(256);
+
+  private boolean isFetching;
+  private long nextFetchNanos;
+
+  /**
+   * {@code fetcher} completes once it has applied what a second node had. {@code onSourceOvertaken}
+   * runs if the wait that caused the fetch has ended by then.
+   */
+  StreamHedger(
+      EventLoop loop,
+      LongSupplier clock,
+      Supplier<CompletableFuture<?>> fetcher,
+      Runnable onSourceOvertaken) {
+    this.loop = loop;
+    this.clock = clock;
+    this.fetcher = fetcher;
+    this.onSourceOvertaken = onSourceOvertaken;
+    nextFetchNanos = clock.getAsLong();
+  }
+
+  /** Watches a commit that has just been sent. {@code arrival} yields whether a batch had it. */
+  void watchCommit(CompletableFuture<Boolean> arrival) {
+    long startNanos = clock.getAsLong();
+    scheduleFetch(arrival, COMMIT_DELAY_FACTOR * commitLatencies.getMedianNanos(), startNanos);
+    Futures.addCallback(
+        arrival,
+        (hasArrived, _) -> {
+          if (Boolean.TRUE.equals(hasArrived)) {
+            commitLatencies.addSample(clock.getAsLong() - startNanos);
+          }
+        });
+  }
+
+  /** Watches a wait for a revision that the leader has already assigned. */
+  void watchRevision(CompletableFuture<?> arrival) {
+    scheduleFetch(arrival, commitLatencies.getMedianNanos(), clock.getAsLong());
+  }
+
+  private void scheduleFetch(CompletableFuture<?> arrival, long delayNanos, long startNanos) {
+    if (delayNanos > 0 && !arrival.isDone()) {
+      Cancellable timer = loop.schedule(delayNanos, () -> onOverdue(arrival, startNanos));
+      Futures.addCallback(arrival, (_, _) -> timer.cancel());
+    }
+  }
+
+  private void onOverdue(CompletableFuture<?> arrival, long startNanos) {
+    long nowNanos = clock.getAsLong();
+    if (!isFetching && nowNanos - nextFetchNanos >= 0) {
+      isFetching = true;
+      nextFetchNanos = nowNanos + commitLatencies.getMedianNanos();
+      Futures.addCallback(
+          fetcher.get(),
+          (_, _) -> {
+            isFetching = false;
+            if (arrival.isDone()) {
+              onSourceOvertaken.run();
+            }
+          });
+    }
+    // The commit may be queued at the leader, so the checks back off exponentially.
+    scheduleFetch(arrival, (nowNanos - startNanos) / 2, startNanos);
+  }
+}
