@@ -16,10 +16,15 @@ The options were compared by case analysis; `ClusterSelectorTest` holds the case
 | All endpoints that answer agree | Production is down and only the foreign endpoint answers |
 | Count the endpoints that one answering node lists as members | A node reports members at the addresses of its own configuration. A staging disk under production's configuration claimed three of five production endpoints |
 | Most of the cluster's voters are among the endpoints | A foreign single-node cluster |
-| Chosen: count an unreachable endpoint if a majority of the voters list it; accept half if nobody disagrees | Two endpoints, one foreign and the other down |
+| Count an unreachable endpoint if a majority of the voters list it; accept half if nobody disagrees | Two endpoints, one foreign and the other down |
+| Chosen: the same, but half must be at least two | Half of four or more are foreign, and all the others are down |
 
-The remaining case looks exactly like a list of two of which one was retired, which worked in 0.2.0 and must keep working. The
-expected cluster id covers it.
+The fifth option was built first, because a list of two with one retired host worked in 0.2.0. It let one wrong endpoint and one
+outage lose writes, so such a list is now refused. The remaining case looks exactly like a list of former and current hosts during
+a move. The expected cluster id covers it.
+
+`status` shows a remainder without a quorum even if it is not selected. Operations first shared that exception, so `vouch` reached
+a foreign node while production was down.
 
 ## Fencing superseded hosts
 

@@ -95,7 +95,7 @@ public final class AdminClient implements AutoCloseable {
 
   /** Reports every member. If no node that answers knows the members, it reports the endpoints. */
   public CompletableFuture<ClusterStatus> getStatus() {
-    return statusQuery.queryCluster();
+    return statusQuery.queryAnyCluster();
   }
 
   /** Waits until a node accepts commits. */
@@ -113,7 +113,7 @@ public final class AdminClient implements AutoCloseable {
                 caller.retryUntil(
                     deadlineNanos,
                     () ->
-                        getStatus()
+                        statusQuery.querySelectedCluster()
                             .thenApply(status -> StatusChecks.requireReady(status, revision))));
   }
 
@@ -166,7 +166,7 @@ public final class AdminClient implements AutoCloseable {
   /** Adds {@code newMember}, then removes the current member {@code oldNodeId}. */
   public CompletableFuture<Success> replaceMember(
       int oldNodeId, Member newMember, Duration timeout) {
-    return getStatus()
+    return statusQuery.querySelectedCluster()
         .thenCompose(
             status -> {
               if (oldNodeId == newMember.id()
@@ -189,7 +189,7 @@ public final class AdminClient implements AutoCloseable {
       return caller
           .retryUntil(
               caller.getDeadlineNanos(timeout),
-              () -> getStatus().thenApply(StatusChecks::selectSuccessor))
+              () -> statusQuery.querySelectedCluster().thenApply(StatusChecks::selectSuccessor))
           .thenCompose(successorId -> transferLeadership(successorId, timeout));
     }
     return callLeader(
@@ -222,7 +222,7 @@ public final class AdminClient implements AutoCloseable {
    * every commit; if they do not, commits are lost.
    */
   public CompletableFuture<List<Integer>> vouch(List<Integer> absentIds) {
-    return getStatus()
+    return statusQuery.querySelectedCluster()
         .thenCompose(
             status -> {
               List<Integer> reachableIds =
@@ -249,7 +249,7 @@ public final class AdminClient implements AutoCloseable {
 
   /** Makes every member recompute its digest and indexes. It fails unless all members do. */
   public CompletableFuture<List<VerifyReply>> verify(Duration timeout) {
-    return getStatus()
+    return statusQuery.querySelectedCluster()
         .thenCompose(
             status ->
                 callNodes(
@@ -278,7 +278,7 @@ public final class AdminClient implements AutoCloseable {
   }
 
   private CompletableFuture<NodeReport> findLeader() {
-    return getStatus().thenApply(StatusChecks::requireLeader);
+    return statusQuery.querySelectedCluster().thenApply(StatusChecks::requireLeader);
   }
 
   /**
@@ -335,7 +335,7 @@ public final class AdminClient implements AutoCloseable {
         revision ->
             caller.retryUntil(
                 deadlineNanos,
-                () -> getStatus().thenCompose(status -> step.apply(status, revision))));
+                () -> statusQuery.querySelectedCluster().thenCompose(status -> step.apply(status, revision))));
   }
 
   private <T extends Message> CompletableFuture<List<T>> callNodes(

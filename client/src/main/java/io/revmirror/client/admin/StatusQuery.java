@@ -44,14 +44,27 @@ final class StatusQuery {
     this.selector = selector;
   }
 
-  CompletableFuture<ClusterStatus> queryCluster() {
+  /**
+   * For display only: if no cluster is selected, it reports the remainder of one without a quorum,
+   * which an operator must inspect but which may be foreign.
+   */
+  CompletableFuture<ClusterStatus> queryAnyCluster() {
+    return queryCluster(/* acceptsRemainder= */ true);
+  }
+
+  /** Reports only nodes to which an operation may be sent as reachable. */
+  CompletableFuture<ClusterStatus> querySelectedCluster() {
+    return queryCluster(/* acceptsRemainder= */ false);
+  }
+
+  private CompletableFuture<ClusterStatus> queryCluster(boolean acceptsRemainder) {
     Map<Endpoint, CompletableFuture<NodeReport>> queries = new ConcurrentHashMap<>();
     Function<Endpoint, CompletableFuture<NodeReport>> queryOnce =
         endpoint -> queries.computeIfAbsent(endpoint, this::queryNode);
     CompletableFuture<Map<Endpoint, Welcome>> answers =
         selector.collectAnswers(queryOnce.andThen(query -> query.thenApply(StatusQuery::toAnswer)));
     return NodeCaller.collectResults(selector.endpoints().stream().map(queryOnce).toList())
-        .thenCompose(reports -> answers.thenCompose(collected -> queryMembers(reports, collected)))
+        .thenCompose(reports -> answers.thenCompose(collected -> queryMembers(reports, collected, acceptsRemainder)))
         .thenApply(ClusterStatus::new);
   }
 
@@ -61,12 +74,8 @@ final class StatusQuery {
     return new Welcome(status.clusterId(), status.nodeId(), status.topology());
   }
 
-  /**
-   * Keeps an earlier selection while the endpoints are ambiguous. Without one, it accepts the
-   * remainder of a cluster, which can commit nothing and which an operator must inspect and vouch
-   * for.
-   */
-  private Optional<UUID> selectCluster(Map<Endpoint, Welcome> answers) {
+  /** Keeps an earlier selection while the endpoints are ambiguous. */
+  private Optional<UUID> selectCluster(Map<Endpoint, Welcome> answers, boolean acceptsRemainder) {
     List<UUID> reportedIds = selector.listClusterIds(answers);
     selector.selectCluster(answers).ifPresent(id -> selectedId = id);
     if (selectedId == null && reportedIds.size() > 1) {
@@ -76,7 +85,7 @@ final class StatusQuery {
         .or(
             () ->
                 reportedIds.stream()
-                    .filter(id -> !ClusterSelector.hasQuorum(answers.values(), id))
+                    .filter(id -> acceptsRemainder && !ClusterSelector.hasQuorum(answers.values(), id))
                     .findFirst());
   }
 
@@ -88,11 +97,11 @@ final class StatusQuery {
   }
 
   private CompletableFuture<List<NodeReport>> queryMembers(
-      List<NodeReport> reports, Map<Endpoint, Welcome> answers) {
+      List<NodeReport> reports, Map<Endpoint, Welcome> answers, boolean acceptsRemainder) {
     if (answers.isEmpty()) {
       return CompletableFuture.completedFuture(reports);
     }
-    UUID clusterId = selectCluster(answers).orElse(null);
+    UUID clusterId = selectCluster(answers, acceptsRemainder).orElse(null);
     if (clusterId == null) {
       String cause = selector.describeAmbiguity(answers);
       return CompletableFuture.completedFuture(

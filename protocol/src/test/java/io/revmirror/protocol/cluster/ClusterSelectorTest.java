@@ -23,7 +23,10 @@ class ClusterSelectorTest {
   @CsvSource({
     "AAA, 1, A",
     "aAAAA, 2, A",
-    "-A, 2, A",
+    "-A, 2,",
+    "aBAA, 2,",
+    "aBBBAA, 2,",
+    "--AA, 4, A",
     "BAAABB, 2,",
     "aaAAA, 3, A",
     "BaAAA, 3, A",

@@ -76,6 +76,28 @@ class ClientIdentityTest {
     }
   }
 
+  @Test
+  void operationsSkipAForeignNodeWithoutAQuorum() throws IOException {
+    try (ClientFixture production = new ClientFixture(directory.resolve("production"), 1);
+        ClientFixture staging = new ClientFixture(directory.resolve("staging"), 3)) {
+      List<Endpoint> endpoints = new ArrayList<>(production.cluster.getEndpoints());
+      endpoints.add(staging.cluster.getEndpoints().getFirst());
+      production.cluster.stopNode(1);
+      List.of(1, 2, 3).forEach(staging.cluster::stopNode);
+      staging.cluster.startNode(1).getService().join();
+      UUID stagingId = staging.cluster.getNode(1).getStatus().join().clusterId();
+
+      try (AdminClient admin = AdminClient.create(endpoints, null)) {
+        assertThat(admin.getStatus().join().getReachableNodes()).hasSize(1);
+        assertThatThrownBy(admin.vouch(List.of(3))::join)
+            .hasMessageContaining("no cluster has a majority");
+      }
+      try (AdminClient admin = AdminClient.create(endpoints, null, stagingId)) {
+        assertThat(admin.vouch(List.of(3)).join()).containsExactly(1);
+      }
+    }
+  }
+
   /** The restarted node appears with a lower term, or with a higher term and a lower revision. */
   @ParameterizedTest
   @CsvSource({"MIRROR, true", "MIRROR, false", "STORE_CLIENT, true", "STORE_CLIENT, false"})
