@@ -54,6 +54,6 @@ of one version cannot run in the other.
 
 | Option | Problem |
 |---|---|
-| An instant field type that the store parses | Right for every writer, but a 0.2.0 mirror cannot decode such an index definition, and the first upgraded application would create it |
 | Override the format of the application's mapper | Equality and unique indexes would miss the rows that the same program wrote with 0.2.0 |
-| **Nine fraction digits in the default mapper, which could not write instants before; detect any other mapper's format and refuse the bounds that it cannot answer exactly** | Spring Boot's default format supports only whole-second bounds, and writers must agree on a format |
+| Nine fraction digits in the default mapper; detect any other mapper's format and refuse the bounds that it cannot answer exactly (built first, 4bdb4e7) | A row imported with other fraction digits was silently missed. Spring Boot's default format supported only whole-second bounds. |
+| **An instant field type that the store parses** | A 0.2.0 mirror cannot decode a new type, so the definition says string and marks the field in bytes that such a mirror only stores |

@@ -27,8 +27,8 @@ public final class Index<T> {
    *
    * @param values zero or more of: a {@code String} for a string field, a {@code Long}, {@code
    *     Integer}, {@code Short} or {@code Byte} for an integer field, a {@code Boolean} for a
-   *     boolean field, or an enum, {@code UUID} or {@code Instant}, which the table's mapper
-   *     converts
+   *     boolean field, an {@code Instant} for an instant field. The table's mapper converts an
+   *     enum, a {@code UUID}, and an {@code Instant} for an integer field.
    */
   public Query<T> select(Object... values) {
     return Query.ofIndex(table, name, values.clone());

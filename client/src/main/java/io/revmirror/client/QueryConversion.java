@@ -1,6 +1,7 @@
 package io.revmirror.client;
 
 import io.revmirror.client.internal.codec.QueryValues;
+import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexField;
 import java.time.Instant;
 import java.util.List;
@@ -15,7 +16,7 @@ final class QueryConversion {
   static Object[] convertValues(Table<?> table, List<IndexField> fields, Object[] values) {
     Object[] converted = values;
     for (int index = 0; index < Math.min(values.length, fields.size()); index++) {
-      if (needsConversion(values[index])) {
+      if (needsConversion(values[index], fields.get(index))) {
         converted = converted.clone();
         converted[index] = convertValue(table, fields.get(index), values[index]);
       }
@@ -36,7 +37,7 @@ final class QueryConversion {
 
   private static Query.@Nullable Bound convertBound(
       Table<?> table, IndexField field, Query.@Nullable Bound bound, boolean isLower) {
-    if (bound == null || !needsConversion(bound.value())) {
+    if (bound == null || !needsConversion(bound.value(), field)) {
       return bound;
     }
     QueryValues queryValues = table.getQueryValues();
@@ -59,7 +60,10 @@ final class QueryConversion {
     return value instanceof UUID ? value.toString() : value;
   }
 
-  private static boolean needsConversion(@Nullable Object value) {
-    return value instanceof Enum || value instanceof UUID || value instanceof Instant;
+  /** One instant has many texts, so a string field cannot be queried with it. */
+  private static boolean needsConversion(@Nullable Object value, IndexField field) {
+    return value instanceof Enum
+        || value instanceof UUID
+        || (value instanceof Instant && field.type() == FieldType.INTEGER);
   }
 }

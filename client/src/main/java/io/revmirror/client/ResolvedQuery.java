@@ -11,6 +11,7 @@ import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.NullEncoding;
 import io.revmirror.protocol.ErrorCode;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -155,11 +156,18 @@ record ResolvedQuery(int space, KeyRange range) {
       builder.appendInteger(number.longValue());
     } else if (type == FieldType.BOOLEAN && value instanceof Boolean flag) {
       builder.appendBoolean(flag);
+    } else if (type == FieldType.INSTANT && value instanceof Instant instant) {
+      builder.appendInstant(instant);
     } else {
       String actualType = value == null ? "null" : value.getClass().getSimpleName();
       throw new IllegalArgumentException(
-          "field %d of index %s has type %s, but the query gives %s"
-              .formatted(fieldIndex, spec.name(), type, actualType));
+          "field %d of index %s has type %s, but the query gives %s%s"
+              .formatted(
+                  fieldIndex,
+                  spec.name(),
+                  type,
+                  actualType,
+                  value instanceof Instant ? "; index instants with FieldType.INSTANT" : ""));
     }
   }
 

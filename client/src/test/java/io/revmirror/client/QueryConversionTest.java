@@ -45,8 +45,7 @@ class QueryConversionTest {
       @JsonFormat(
               shape = JsonFormat.Shape.NUMBER,
               without = JsonFormat.Feature.WRITE_DATE_TIMESTAMPS_AS_NANOSECONDS)
-          Instant millis,
-      @JsonFormat(pattern = "uuuu-MM-dd HH:mm:ss", timezone = "Europe/London") Instant local) {}
+          Instant millis) {}
 
   private static final byte[] KEY = {1};
   private static final Instant NOON = Instant.parse("2030-05-06T12:00:00Z");
@@ -89,57 +88,22 @@ class QueryConversionTest {
   }
 
   @Test
-  void defaultMapperSupportsEveryBound() throws IOException {
-    Table<Event> table = Table.ofJson("", Event.class);
-    for (Instant instant : INSTANTS) {
-      assertBoundsAreExact(table, "/at", getStoredValue(table, new Event(instant), "/at"), instant);
-    }
-  }
-
-  @Test
   void boundsAreExactForAMemberThatTruncates() throws IOException {
     for (Object mapper : ISO_MAPPERS) {
       Table<FormattedEvent> table = Table.ofJson("", FormattedEvent.class, mapper);
       for (Instant instant : INSTANTS) {
-        for (String pointer : List.of("/text", "/millis")) {
-          Object stored =
-              getStoredValue(table, new FormattedEvent(instant, instant, null), pointer);
-          assertBoundsAreExact(table, pointer, stored, instant.truncatedTo(ChronoUnit.MILLIS));
-        }
-      }
-    }
-  }
-
-  @Test
-  void variableFractionDigitsAllowOnlyWholeSecondBounds() throws IOException {
-    for (Object mapper : ISO_MAPPERS) {
-      Table<Event> table = Table.ofJson("", Event.class, mapper);
-      Query<Event> all = table.getIndex("index").select();
-      for (Instant instant : INSTANTS) {
-        assertThat(
-                isSelected(
-                    all.atLeast(NOON).lessThan(NOON.plusSeconds(1)),
-                    "/at",
-                    getStoredValue(table, new Event(instant), "/at")))
-            .isEqualTo(instant.getEpochSecond() == NOON.getEpochSecond());
-      }
-      for (Query<?> query :
-          List.of(all.atMost(NOON), all.greaterThan(NOON), all.atLeast(NOON.plusMillis(1)))) {
-        assertThatThrownBy(() -> isSelected(query, "/at", ""))
-            .hasMessageContaining("whole seconds");
+        Object stored = getStoredValue(table, new FormattedEvent(instant, instant), "/millis");
+        assertBoundsAreExact(table, "/millis", stored, instant.truncatedTo(ChronoUnit.MILLIS));
       }
     }
   }
 
   @Test
   void refusesFormatsThatAnIndexCannotOrder() {
-    Query<?> local =
-        Table.ofJson("", FormattedEvent.class, new JsonMapper()).getIndex("index").select();
-    assertThatThrownBy(() -> isSelected(local.atLeast(NOON), "/local", ""))
-        .hasMessageContaining("does not sort in time order");
     Table<Event> decimal =
         Table.ofJson("", Event.class, new ObjectMapper().registerModule(new JavaTimeModule()));
-    assertThatThrownBy(() -> convertValue(decimal, IndexField.ofJson("/at"), NOON))
+    assertThatThrownBy(
+            () -> convertValue(decimal, IndexField.ofJson("/at", FieldType.INTEGER), NOON))
         .hasMessageContaining("as 1904299200.000000000");
     assertThatThrownBy(
             () -> Table.ofJson("", Event.class).encodeValue(KEY, null, new Event(Instant.MAX)))
@@ -152,7 +116,7 @@ class QueryConversionTest {
     assertThatThrownBy(
             () ->
                 Table.ofJson("", FormattedEvent.class)
-                    .encodeValue(KEY, null, new FormattedEvent(NOON, NOON, NOON)))
+                    .encodeValue(KEY, null, new FormattedEvent(NOON, NOON)))
         .isInstanceOf(RejectedException.class)
         .hasMessageContaining("@JsonFormat");
   }
@@ -196,7 +160,8 @@ class QueryConversionTest {
 
   private static boolean isSelected(Query<?> query, String pointer, Object stored) {
     Query<?> converted =
-        QueryConversion.convertBounds(query, List.of(IndexField.ofJson(pointer)), 0);
+        QueryConversion.convertBounds(
+            query, List.of(IndexField.ofJson(pointer, FieldType.INTEGER)), 0);
     return satisfiesBound(stored, converted.lowerBound, 1)
         && satisfiesBound(stored, converted.upperBound, -1);
   }
@@ -205,10 +170,7 @@ class QueryConversionTest {
     if (bound == null) {
       return true;
     }
-    int order =
-        stored instanceof String text
-            ? text.compareTo((String) bound.value())
-            : Long.compare((Long) stored, (Long) bound.value());
+    int order = Long.compare((Long) stored, (Long) bound.value());
     return order == 0 ? bound.inclusive() : Integer.signum(order) == expectedSign;
   }
 

@@ -51,7 +51,7 @@ final class IndexCommand {
         paramLabel = "FIELD",
         description =
             "A JSON Pointer (/owner) or a key segment after the prefix (key:0), optionally followed"
-                + " by :string, :integer or :boolean. Repeat it for a compound index.")
+                + " by :string, :integer, :boolean or :instant. Repeat it for a compound index.")
     List<String> fields;
 
     @Option(names = "--unique", description = "Allow at most one row in each entry.")

@@ -2,6 +2,8 @@ package io.revmirror.cli.data;
 
 import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexField;
+import java.time.DateTimeException;
+import java.time.Instant;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -29,9 +31,10 @@ final class IndexFieldSyntax {
           case "string" -> FieldType.STRING;
           case "integer" -> FieldType.INTEGER;
           case "boolean" -> FieldType.BOOLEAN;
+          case "instant" -> FieldType.INSTANT;
           default ->
               throw new IllegalArgumentException(
-                  "field '" + text + "' must end in :string, :integer or :boolean");
+                  "field '" + text + "' must end in :string, :integer, :boolean or :instant");
         };
     String pointer = matcher.group("pointer");
     return pointer != null
@@ -58,10 +61,10 @@ final class IndexFieldSyntax {
         }
         yield Boolean.valueOf(text);
       }
-      case INTEGER -> {
+      case INTEGER, INSTANT -> {
         try {
-          yield Long.valueOf(text);
-        } catch (NumberFormatException e) {
+          yield field.type() == FieldType.INSTANT ? Instant.parse(text) : Long.valueOf(text);
+        } catch (NumberFormatException | DateTimeException e) {
           throw new IllegalArgumentException(message, e);
         }
       }

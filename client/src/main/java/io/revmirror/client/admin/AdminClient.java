@@ -113,7 +113,8 @@ public final class AdminClient implements AutoCloseable {
                 caller.retryUntil(
                     deadlineNanos,
                     () ->
-                        statusQuery.querySelectedCluster()
+                        statusQuery
+                            .querySelectedCluster()
                             .thenApply(status -> StatusChecks.requireReady(status, revision))));
   }
 
@@ -166,7 +167,8 @@ public final class AdminClient implements AutoCloseable {
   /** Adds {@code newMember}, then removes the current member {@code oldNodeId}. */
   public CompletableFuture<Success> replaceMember(
       int oldNodeId, Member newMember, Duration timeout) {
-    return statusQuery.querySelectedCluster()
+    return statusQuery
+        .querySelectedCluster()
         .thenCompose(
             status -> {
               if (oldNodeId == newMember.id()
@@ -222,7 +224,8 @@ public final class AdminClient implements AutoCloseable {
    * every commit; if they do not, commits are lost.
    */
   public CompletableFuture<List<Integer>> vouch(List<Integer> absentIds) {
-    return statusQuery.querySelectedCluster()
+    return statusQuery
+        .querySelectedCluster()
         .thenCompose(
             status -> {
               List<Integer> reachableIds =
@@ -249,7 +252,8 @@ public final class AdminClient implements AutoCloseable {
 
   /** Makes every member recompute its digest and indexes. It fails unless all members do. */
   public CompletableFuture<List<VerifyReply>> verify(Duration timeout) {
-    return statusQuery.querySelectedCluster()
+    return statusQuery
+        .querySelectedCluster()
         .thenCompose(
             status ->
                 callNodes(
@@ -335,7 +339,10 @@ public final class AdminClient implements AutoCloseable {
         revision ->
             caller.retryUntil(
                 deadlineNanos,
-                () -> statusQuery.querySelectedCluster().thenCompose(status -> step.apply(status, revision))));
+                () ->
+                    statusQuery
+                        .querySelectedCluster()
+                        .thenCompose(status -> step.apply(status, revision))));
   }
 
   private <T extends Message> CompletableFuture<List<T>> callNodes(

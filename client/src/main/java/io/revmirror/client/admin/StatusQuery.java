@@ -64,7 +64,10 @@ final class StatusQuery {
     CompletableFuture<Map<Endpoint, Welcome>> answers =
         selector.collectAnswers(queryOnce.andThen(query -> query.thenApply(StatusQuery::toAnswer)));
     return NodeCaller.collectResults(selector.endpoints().stream().map(queryOnce).toList())
-        .thenCompose(reports -> answers.thenCompose(collected -> queryMembers(reports, collected, acceptsRemainder)))
+        .thenCompose(
+            reports ->
+                answers.thenCompose(
+                    collected -> queryMembers(reports, collected, acceptsRemainder)))
         .thenApply(ClusterStatus::new);
   }
 
@@ -85,7 +88,8 @@ final class StatusQuery {
         .or(
             () ->
                 reportedIds.stream()
-                    .filter(id -> acceptsRemainder && !ClusterSelector.hasQuorum(answers.values(), id))
+                    .filter(
+                        id -> acceptsRemainder && !ClusterSelector.hasQuorum(answers.values(), id))
                     .findFirst());
   }
 

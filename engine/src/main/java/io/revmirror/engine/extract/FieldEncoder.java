@@ -7,13 +7,21 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexKeyBuilder;
+import io.revmirror.engine.model.InstantFormat;
 import io.revmirror.engine.model.Keys;
+import java.math.BigDecimal;
+import java.time.DateTimeException;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a key segment or a JSON scalar to its encoding in an index key. */
 final class FieldEncoder {
+  /** Bounds the quadratic cost of parsing a decimal. */
+  private static final int MAX_SECONDS_LENGTH = 64;
+
   private FieldEncoder() {}
 
   /** Returns null if {@code key} has no such segment after its first {@code prefixLength} bytes. */
@@ -28,6 +36,10 @@ final class FieldEncoder {
       case STRING -> builder.appendUtf8(segment, 0, segment.length).build();
       case INTEGER -> builder.appendInteger(parseInteger(segment, field)).build();
       case BOOLEAN -> builder.appendBoolean(parseBoolean(segment, field)).build();
+      case INSTANT ->
+          encodeInstant(
+              () -> Instant.parse(new String(segment, US_ASCII)),
+              "key segment " + field.segmentIndex());
     };
   }
 
@@ -42,6 +54,10 @@ final class FieldEncoder {
     }
     if (field.type() == FieldType.BOOLEAN && value.token.isBoolean()) {
       return new IndexKeyBuilder().appendBoolean(value.token == JsonToken.VALUE_TRUE).build();
+    }
+    if (field.type() == FieldType.INSTANT
+        && (value.token == JsonToken.VALUE_STRING || value.token == JsonToken.VALUE_NUMBER_FLOAT)) {
+      return encodeInstant(() -> readInstant(document, value), field.pointer());
     }
     String expected = field.type().name().toLowerCase(Locale.ROOT);
     throw StrictJson.createTypeError(field.pointer(), value.token, expected);
@@ -59,13 +75,41 @@ final class FieldEncoder {
     return new IndexKeyBuilder().appendString(requireWellFormed(text, field)).build();
   }
 
-  private static long readInteger(byte[] document, int start, IndexField.Json field) {
+  private static byte[] encodeInstant(Supplier<Instant> parser, String fieldName) {
+    try {
+      return new IndexKeyBuilder().appendInstant(parser.get()).build();
+    } catch (DateTimeException | IllegalArgumentException e) {
+      throw new InvalidValueException(
+          fieldName + " is not an instant in the years 0000 to 9999, such as 2030-05-06T12:00:00Z",
+          e);
+    }
+  }
+
+  private static Instant readInstant(byte[] document, JsonValue value) {
+    if (value.token == JsonToken.VALUE_STRING) {
+      return Instant.parse(StrictJson.parseFragment(document, value.offset, JsonParser::getText));
+    }
+    String seconds = readNumberText(document, value.offset);
+    if (seconds.length() > MAX_SECONDS_LENGTH) {
+      throw new DateTimeException("epoch seconds have " + seconds.length() + " characters");
+    }
+    return InstantFormat.convertSeconds(new BigDecimal(seconds));
+  }
+
+  private static String readNumberText(byte[] document, int start) {
     int end = start + 1;
-    while (document[end] >= '0' && document[end] <= '9') {
+    while (document[end] > ' '
+        && document[end] != ','
+        && document[end] != ']'
+        && document[end] != '}') {
       end++;
     }
+    return new String(document, start, end - start, US_ASCII);
+  }
+
+  private static long readInteger(byte[] document, int start, IndexField.Json field) {
     try {
-      return Long.parseLong(new String(document, start, end - start, US_ASCII));
+      return Long.parseLong(readNumberText(document, start));
     } catch (NumberFormatException e) {
       throw new InvalidValueException(field.pointer() + " is out of range for a 64-bit integer", e);
     }

@@ -7,5 +7,10 @@ public enum FieldType {
   /** A signed 64-bit integer. */
   INTEGER,
   /** False sorts before true. */
-  BOOLEAN
+  BOOLEAN,
+  /**
+   * An instant in the years 0000 to 9999, written as ISO 8601 text with any offset and fraction
+   * digits, or as epoch seconds with a decimal point. Ordered and compared by time.
+   */
+  INSTANT
 }

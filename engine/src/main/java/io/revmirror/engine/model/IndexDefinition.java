@@ -54,17 +54,29 @@ public record IndexDefinition(
     }
     ByteReader progress = new ByteReader(cursorField);
     IndexUpgrade upgrade = IndexUpgrade.readFrom(progress);
-    return new IndexDefinition(id, spec, state, progress.readBytes(), "", upgrade);
+    byte[] cursor = progress.readBytes();
+    if (progress.hasRemaining()) {
+      spec = spec.withFieldTypes(progress.readVarInt(), FieldType.INSTANT);
+    }
+    return new IndexDefinition(id, spec, state, cursor, "", upgrade);
   }
 
-  /** Nests {@code upgrade} in the cursor field, which a 0.2.0 mirror stores without reading it. */
+  /**
+   * Nests {@code upgrade} in the cursor field, which a 0.2.0 mirror stores without reading it. That
+   * mirror sees instant fields as strings, so their mask is nested there too.
+   */
   public void writeTo(ByteWriter writer) {
-    spec.writeTo(writer.writeVarInt(id));
+    int instantMask = spec.computeInstantMask();
+    spec.withFieldTypes(instantMask, FieldType.STRING).writeTo(writer.writeVarInt(id));
     writer.writeEnum(state);
     if (upgrade.phase() == IndexUpgrade.Phase.PENDING) {
       writer.writeBytes(backfillCursor).writeString(failure);
     } else {
-      writer.writeBytes(upgrade.writeTo(new ByteWriter()).writeBytes(backfillCursor).toByteArray());
+      ByteWriter progress = upgrade.writeTo(new ByteWriter()).writeBytes(backfillCursor);
+      if (instantMask != 0) {
+        progress.writeVarInt(instantMask);
+      }
+      writer.writeBytes(progress.toByteArray());
       writer.writeString(isReady() ? "" : BUILD_MARKER);
     }
   }

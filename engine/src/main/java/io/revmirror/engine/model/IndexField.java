@@ -8,6 +8,13 @@ import java.util.regex.Pattern;
 public sealed interface IndexField {
   FieldType type();
 
+  default IndexField withType(FieldType newType) {
+    return switch (this) {
+      case Json field -> new Json(field.pointer(), newType);
+      case KeySegment field -> new KeySegment(field.segmentIndex(), newType);
+    };
+  }
+
   /** Returns a string field at a JSON Pointer into the value. */
   static IndexField ofJson(String pointer) {
     return ofJson(pointer, FieldType.STRING);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>String: UTF-8 with each 0x00 written as 0x00 0xFF, then the terminator 0x00 0x01.
  *   <li>Integer: eight big-endian bytes with the sign bit inverted.
  *   <li>Boolean: 0x00 or 0x01.
+ *   <li>Instant: the string of {@link InstantFormat}.
  *   <li>Null: see {@link NullEncoding}.
  * </ul>
  */
@@ -56,6 +58,10 @@ public final class IndexKeyBuilder {
     return this;
   }
 
+  public IndexKeyBuilder appendInstant(Instant value) {
+    return appendString(InstantFormat.formatInstant(value));
+  }
+
   public byte[] build() {
     return writer.toByteArray();
   }
@@ -83,7 +89,7 @@ public final class IndexKeyBuilder {
       }
       values.add(
           switch (field.type()) {
-            case STRING -> readString(reader);
+            case STRING, INSTANT -> readString(reader);
             case INTEGER -> reader.readLong() ^ Long.MIN_VALUE;
             case BOOLEAN -> reader.readBoolean();
           });

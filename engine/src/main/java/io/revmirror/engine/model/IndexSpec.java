@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * What an index covers and how it is keyed.
@@ -59,6 +60,26 @@ public record IndexSpec(String name, byte[] keyPrefix, List<IndexField> fields, 
 
   public IndexSpec asUnique() {
     return new IndexSpec(name, keyPrefix, fields, true);
+  }
+
+  /** Returns a mask with bit i set if field i is an instant. */
+  int computeInstantMask() {
+    return IntStream.range(0, fields.size())
+        .filter(index -> fields.get(index).type() == FieldType.INSTANT)
+        .map(index -> 1 << index)
+        .sum();
+  }
+
+  IndexSpec withFieldTypes(int fieldMask, FieldType type) {
+    List<IndexField> newFields =
+        IntStream.range(0, fields.size())
+            .mapToObj(
+                index ->
+                    (fieldMask & (1 << index)) == 0
+                        ? fields.get(index)
+                        : fields.get(index).withType(type))
+            .toList();
+    return new IndexSpec(name, keyPrefix, newFields, unique);
   }
 
   public boolean coversKey(byte[] key) {

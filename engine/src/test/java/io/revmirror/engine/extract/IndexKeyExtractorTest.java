@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_16BE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexField;
@@ -23,6 +25,12 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class IndexKeyExtractorTest {
+  private static final IndexSpec BY_INSTANT =
+      IndexSpec.of(
+          "by_time",
+          "d/",
+          IndexField.ofJson("/at", FieldType.INSTANT),
+          IndexField.ofKeySegment(0, FieldType.INSTANT));
   private static final IndexSpec BY_OWNER =
       IndexSpec.of("by_owner", "d/", IndexField.ofJson("/owner"));
 
@@ -181,6 +189,50 @@ class IndexKeyExtractorTest {
     assertThatThrownBy(() -> extractValues(createIntegerSpec(pointers), "d/1", value))
         .isInstanceOf(InvalidValueException.class)
         .hasMessageContaining(expectedCause);
+  }
+
+  @Test
+  void everySpellingOfAnInstantHasOneEntry() {
+    String value =
+        "{'at':['2030-05-06T12:00:00.5Z','2030-05-06T14:00:00.500+02:00',1904299200.5 ,1.9042992005e+9]}";
+    assertThat(extractValues(BY_INSTANT, "d/2030-05-06T12:00:00Z", value.replace('\'', '"')))
+        .hasToString("[[2030-05-06T12:00:00.500000000Z, 2030-05-06T12:00:00.000000000Z]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'noon'",
+        "'2030-05-06T12:00:00'",
+        "'+10000-01-01T00:00:00Z'",
+        "1904299200",
+        "1e999999999",
+        "1e99999999999",
+        "0.0000000001"
+      })
+  void rejectsWhatIsNoInstant(String json) {
+    assertThatThrownBy(
+            () ->
+                extractValues(
+                    BY_INSTANT,
+                    "d/2030-05-06T12:00:00Z",
+                    ("{'at':" + json + "}").replace('\'', '"')))
+        .isInstanceOf(InvalidValueException.class)
+        .hasMessageContainingAll("/at", "instant");
+  }
+
+  @Test
+  void instantFieldsAreStringsInTheSpecificationThatPreviousMirrorsRead() {
+    IndexDefinition index = IndexDefinition.ofReady(1, BY_INSTANT);
+    ByteWriter writer = new ByteWriter();
+    index.writeTo(writer);
+    assertThat(IndexDefinition.readFrom(new ByteReader(writer.toByteArray()))).isEqualTo(index);
+
+    ByteReader reader = new ByteReader(writer.toByteArray());
+    assertThat(reader.readVarInt()).isEqualTo(index.id());
+    assertThat(IndexSpec.readFrom(reader).fields())
+        .extracting(IndexField::type)
+        .containsOnly(FieldType.STRING);
   }
 
   @Test

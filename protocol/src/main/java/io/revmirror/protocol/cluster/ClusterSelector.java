@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>The same with exactly half, if those are at least two and no endpoint reports another id.
  * </ol>
  *
- * <p>So a cluster that has a minority of the endpoints, or one of two, is never selected, whatever is down.
+ * <p>So a cluster that has a minority of the endpoints, or one of two, is never selected, whatever
+ * is down.
  */
 public record ClusterSelector(List<Endpoint> endpoints, @Nullable UUID expectedClusterId) {
   /** The default of the command line. A local cluster of n nodes uses only the first n. */

@@ -138,7 +138,7 @@ public final class ConflictWindow {
     return switch (index.spec().fields().getFirst().type()) {
       case BOOLEAN -> 1;
       case INTEGER -> Long.BYTES;
-      case STRING -> {
+      case STRING, INSTANT -> {
         int end = start + 2;
         while (end <= buffer.length && !(buffer[end - 2] == 0 && buffer[end - 1] == 1)) {
           end++;

@@ -1,6 +1,7 @@
 package io.revmirror.server.validation;
 
 import io.revmirror.engine.batch.ChangeBatchBuilder;
+import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexSpec;
@@ -36,6 +37,12 @@ public record CatalogChange(@Nullable IndexDefinition dropped, @Nullable IndexDe
           ErrorCode.LIMIT_EXCEEDED,
           "cannot create index %s: the limit is %d indexes"
               .formatted(spec.name(), Limits.MAX_INDEX_COUNT));
+    }
+    if (!isClusterUpgraded
+        && spec.fields().stream().anyMatch(field -> field.type() == FieldType.INSTANT)) {
+      throw new CommitException(
+          ErrorCode.PRECONDITION_FAILED,
+          "index " + spec.name() + " has an instant field, which needs every node to be upgraded");
     }
     IndexDefinition created =
         IndexDefinition.ofBuilding(catalog.nextIndexId(), spec, spec.keyPrefix());

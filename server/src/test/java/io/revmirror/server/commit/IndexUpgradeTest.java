@@ -83,6 +83,20 @@ class IndexUpgradeTest {
   }
 
   @Test
+  void instantFieldNeedsAnUpgradedCluster() {
+    IndexSpec spec = IndexSpec.of("by_time", "d/", IndexField.ofJson("/at", FieldType.INSTANT));
+    try (TestLeader leader = new TestLeader(TestLeader.CONFIG)) {
+      TestSession session = createLegacyIndexes(leader);
+      session
+          .beginTransaction()
+          .addWrite(new Write.CreateIndex(spec))
+          .expectFailure(ErrorCode.PRECONDITION_FAILED);
+      leader.getPipeline().setClusterUpgraded(true);
+      assertThat(session.createIndex(spec).spec()).isEqualTo(spec);
+    }
+  }
+
+  @Test
   void everyViolatingRowIsNamedUntilItIsCorrected() {
     try (TestLeader leader = new TestLeader(TestLeader.CONFIG)) {
       TestSession session = createLegacyIndexes(leader, BY_ADDRESS.asUnique());

@@ -2,12 +2,14 @@ package io.revmirror.systemtests.client;
 
 import static io.revmirror.systemtests.client.ClientFixture.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.revmirror.client.Client;
 import io.revmirror.client.Query;
 import io.revmirror.client.Row;
 import io.revmirror.client.Table;
+import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.protocol.ErrorCode;
@@ -42,10 +44,13 @@ class TypedQueryTest {
               "grants/",
               IndexField.ofJson("/user"),
               IndexField.ofJson("/role"),
-              IndexField.ofJson("/expiresAt")));
+              IndexField.ofJson("/expiresAt", FieldType.INSTANT)));
       Client writer = fixture.connectStoreClient();
       writer.put(GRANTS, "a", new Grant(USER, Role.READER, NOON.plusMillis(500)));
-      writer.put(GRANTS, "b", new Grant(USER, Role.READER, NOON));
+      writer.put(
+          ClientFixture.TEXT,
+          "grants/b",
+          "{\"user\":\"%s\",\"role\":\"read-only\",\"expiresAt\":\"%s\"}".formatted(USER, NOON));
       writer.put(GRANTS, "c", new Grant(USER, Role.READER, NOON.plusNanos(500_000_001)));
       writer.put(GRANTS, "d", new Grant(USER, Role.ADMIN, NOON));
       Query<Grant> expired =
@@ -55,6 +60,14 @@ class TypedQueryTest {
         assertThat(client.readFresh(view -> view.find(expired)).value())
             .map(Row::key)
             .containsExactly("b", "a");
+        assertThat(
+                client
+                    .read(view -> view.find(GRANTS.getIndex("grants"), USER, Role.READER, NOON))
+                    .value())
+            .map(Row::key)
+            .containsExactly("b");
+        assertThatThrownBy(() -> client.read(view -> view.find(ClientFixture.BY_OWNER, NOON)))
+            .hasMessageContaining("FieldType.INSTANT");
         assertFailsWith(
             ErrorCode.GUARD_FAILED, () -> client.write(txn -> txn.requireCountAtMost(expired, 1)));
       }

@@ -6,12 +6,8 @@ import io.revmirror.client.internal.codec.ClassDescription.Property;
 import io.revmirror.client.internal.codec.JsonTree.Scalar;
 import java.io.IOException;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -19,20 +15,8 @@ import java.util.stream.Stream;
 /** Converts the values of an index query to the JSON scalars that a table's mapper stores. */
 public final class QueryValues {
   private static final Pattern INTEGER = Pattern.compile("-?\\d+");
-  private static final List<Instant> SAMPLE_INSTANTS =
-      List.of(
-          Instant.parse("2031-01-02T03:04:05Z"), Instant.parse("2031-07-28T19:46:57.987654321Z"));
 
   private record Member(Class<?> owner, Property property) {}
-
-  /** How the JSON of a member's instants sorts. */
-  private enum InstantOrder {
-    CHRONOLOGICAL,
-
-    /** {@link Instant#toString} omits trailing zeros, and "00Z" sorts after "00.500Z". */
-    BY_SECOND,
-    UNORDERED
-  }
 
   /**
    * A bound of an index range, whose value is a {@code String}, {@code Long} or {@code Boolean}.
@@ -43,7 +27,6 @@ public final class QueryValues {
   private final JsonBinding<?> binding;
   private final ClassCatalog catalog;
   private final Map<String, Optional<Member>> membersByPointer = new ConcurrentHashMap<>();
-  private final Map<String, InstantOrder> ordersByPointer = new ConcurrentHashMap<>();
 
   QueryValues(Class<?> rootClass, JsonBinding<?> binding, ClassCatalog catalog) {
     this.rootClass = rootClass;
@@ -72,54 +55,13 @@ public final class QueryValues {
     }
   }
 
-  /** Returns the bound that selects exactly the stored instants on one side of {@code instant}. */
+  /** Returns the bound that selects exactly the epoch integers on one side of {@code instant}. */
   public StoredBound convertBound(
       String pointer, Instant instant, boolean isLower, boolean inclusive) {
-    InstantOrder order = ordersByPointer.computeIfAbsent(pointer, this::detectOrder);
-    if (order == InstantOrder.CHRONOLOGICAL) {
-      Object value = convertValue(pointer, instant);
-      if (value instanceof String) {
-        InstantFormat.requireFourDigitYear(instant);
-      }
-      // If the mapper truncates the instant, rows with the truncated value are earlier than it.
-      boolean isTruncated = value.equals(convertValue(pointer, instant.minusNanos(1)));
-      return new StoredBound(value, isTruncated ? !isLower : inclusive);
-    }
-    if (order == InstantOrder.BY_SECOND
-        && instant.equals(instant.truncatedTo(ChronoUnit.SECONDS))
-        && isLower == inclusive) {
-      // With nine zeros, a whole second sorts before every other text of that second.
-      return new StoredBound(InstantFormat.formatInstant(instant), inclusive);
-    }
-    throw new IllegalArgumentException(
-        "the mapper writes instants at %s as text that does not sort in time order, such as %s; %sstore them in UTC with a fixed number of fraction digits"
-            .formatted(
-                pointer,
-                convertValue(pointer, SAMPLE_INSTANTS.getFirst()),
-                order == InstantOrder.BY_SECOND
-                    ? "use atLeast and lessThan with whole seconds, or "
-                    : ""));
-  }
-
-  private InstantOrder detectOrder(String pointer) {
-    boolean isDefaultText = true;
-    boolean hasUtcDigits = true;
-    Set<String> layouts = new HashSet<>();
-    for (Instant sample : SAMPLE_INSTANTS) {
-      if (!(convertValue(pointer, sample) instanceof String text)) {
-        return InstantOrder.CHRONOLOGICAL;
-      }
-      isDefaultText &= text.equals(sample.toString());
-      hasUtcDigits &=
-          InstantFormat.formatInstant(sample)
-              .replaceAll("\\D", "")
-              .startsWith(text.replaceAll("\\D", ""));
-      layouts.add(text.replaceAll("\\d", "0"));
-    }
-    if (hasUtcDigits && layouts.size() == 1) {
-      return InstantOrder.CHRONOLOGICAL;
-    }
-    return isDefaultText ? InstantOrder.BY_SECOND : InstantOrder.UNORDERED;
+    Object value = convertValue(pointer, instant);
+    // If the mapper truncates the instant, rows with the truncated value are earlier than it.
+    boolean isTruncated = value.equals(convertValue(pointer, instant.minusNanos(1)));
+    return new StoredBound(value, isTruncated ? !isLower : inclusive);
   }
 
   private byte[] writeMember(String pointer, Object value) throws IOException {

@@ -13,7 +13,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.ContextualSerializer;
-import io.revmirror.client.internal.codec.InstantFormat;
+import io.revmirror.engine.model.InstantFormat;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.Instant;

@@ -1,4 +1,4 @@
-package io.revmirror.client.internal.codec;
+package io.revmirror.engine.model;
 
 import java.math.BigDecimal;
 import java.time.DateTimeException;
@@ -8,7 +8,8 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.util.Locale;
 
 /**
- * The default JSON form of an instant: ISO 8601 of fixed width, so that text order is time order.
+ * An instant in an index key and in the default mapper's JSON: ISO 8601 of fixed width, so that
+ * text order is time order.
  */
 public final class InstantFormat {
   private static final int FRACTION_DIGITS = 9;
@@ -36,7 +37,7 @@ public final class InstantFormat {
   }
 
   /** Any other year is written with a sign, so {@code Instant.MAX} would sort first. */
-  static void requireFourDigitYear(Instant instant) {
+  private static void requireFourDigitYear(Instant instant) {
     if (instant.isBefore(MIN_INSTANT) || instant.isAfter(MAX_INSTANT)) {
       throw new IllegalArgumentException(
           "instant "
