@@ -27,11 +27,15 @@ final class Follower implements Role {
   private final RaftLog log;
   private final SyncNotices notices;
   private int leaderId = Member.NONE;
-  private int lastLeaderId = Member.NONE;
+
+  /** The last leader or outdated candidate, whose campaign this node does not wait for. */
+  private int unrankedId = Member.NONE;
+
   private long contactNanos;
   private long leaderDeadlineNanos;
   private long lateMessageDeadlineNanos;
   private long receivedIndex;
+  private long leaderCommitIndex;
   private long acknowledgedIndex;
   private long round;
   private AppendRequest.@Nullable Admission admission;
@@ -54,6 +58,19 @@ final class Follower implements Role {
     leaderId = Member.NONE;
     leaderDeadlineNanos = context.getNowNanos();
     lateMessageDeadlineNanos = context.timeouts().getLateMessageDeadline();
+  }
+
+  /** Stops waiting for a candidate that has deposed the leader, but whose log may not win. */
+  void onOutdatedCandidate(int candidateId) {
+    if (leaderId == Member.NONE && !context.state().hasVoted()) {
+      unrankedId = candidateId;
+      leaderDeadlineNanos = Math.min(leaderDeadlineNanos, context.getNowNanos());
+    }
+  }
+
+  /** Returns whether the leader has committed entries that it has not yet sent to this node. */
+  boolean isCatchingUp() {
+    return receivedIndex < leaderCommitIndex;
   }
 
   @Override
@@ -91,7 +108,8 @@ final class Follower implements Role {
   private void onAppendRequest(int senderId, AppendRequest request) {
     context.onLeaderFound();
     leaderId = senderId;
-    lastLeaderId = senderId;
+    unrankedId = senderId;
+    leaderCommitIndex = request.commitIndex();
     if (context.getNowNanos() >= lateMessageDeadlineNanos) {
       contactNanos = context.getNowNanos();
       restartTimeout();
@@ -203,11 +221,7 @@ final class Follower implements Role {
       return false;
     }
     Membership membership = context.getMembership();
-    int rank =
-        (int)
-            membership.members().stream()
-                .filter(member -> member.id() < context.getNodeId() && member.id() != lastLeaderId)
-                .count();
+    int rank = context.campaignOrder().getRank(membership, context.getNodeId(), unrankedId);
     if (log.getDeliveredIndex() < log.getCommitIndex()) {
       // As leader, this node would accept nothing until it had applied its backlog.
       rank += membership.members().size();

@@ -27,8 +27,8 @@ final class LeadershipTransfer {
   }
 
   /**
-   * Starts a transfer to {@code requestedId}, or to the most current voter for {@link Member#NONE}.
-   * Returns false if there is no such healthy voter.
+   * Starts a transfer to {@code requestedId}, or to the most current fast voter for {@link
+   * Member#NONE}. Returns false if there is no such healthy voter.
    */
   boolean tryStart(int requestedId) {
     Optional<RaftStatus.FollowerStatus> target =
@@ -36,13 +36,19 @@ final class LeadershipTransfer {
             .filter(status -> requestedId == Member.NONE || status.id() == requestedId)
             .filter(status -> context.getMembership().isVoter(status.id()))
             .filter(status -> followers.isHealthy(status.id()))
-            .max(Comparator.comparingLong(RaftStatus.FollowerStatus::matchIndex));
+            .max(
+                Comparator.comparing(this::isFast)
+                    .thenComparingLong(RaftStatus.FollowerStatus::matchIndex));
     if (target.isPresent()) {
       targetId = target.get().id();
       startNanos = context.getNowNanos();
       timeoutNowSent = false;
     }
     return target.isPresent();
+  }
+
+  private boolean isFast(RaftStatus.FollowerStatus follower) {
+    return !context.campaignOrder().isSlow(follower.id());
   }
 
   void flush() {

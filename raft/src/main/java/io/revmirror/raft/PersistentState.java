@@ -111,6 +111,10 @@ final class PersistentState {
     hardState = hardState.withVote(term, Member.NONE);
   }
 
+  boolean hasVoted() {
+    return hardState.votedFor() != Member.NONE;
+  }
+
   /** Votes for {@code candidateId} unless another node has this term's vote. */
   boolean tryVote(int candidateId) {
     if (hardState.votedFor() == Member.NONE) {

@@ -17,7 +17,8 @@ record RaftContext(
     Outbox outbox,
     LocalReads reads,
     ColdStartRule coldStart,
-    PossibleVoterRule possibleVoters) {
+    PossibleVoterRule possibleVoters,
+    CampaignOrder campaignOrder) {
 
   static RaftContext create(
       RaftConfig config, RecoveredState recovered, RandomGenerator random, long nowNanos) {
@@ -34,7 +35,8 @@ record RaftContext(
         new Outbox(),
         new LocalReads(random.nextLong(), timeouts),
         new ColdStartRule(config.nodeId()),
-        new PossibleVoterRule());
+        new PossibleVoterRule(),
+        new CampaignOrder());
   }
 
   int getNodeId() {

@@ -3,6 +3,7 @@ package io.revmirror.raft;
 import io.revmirror.raft.log.RaftLog;
 import io.revmirror.raft.message.AppendRequest;
 import io.revmirror.raft.message.RaftMessage;
+import io.revmirror.raft.message.VoteKind;
 import io.revmirror.raft.message.VoteRequest;
 import io.revmirror.raft.model.EntryType;
 import io.revmirror.raft.model.LogEntry;
@@ -14,6 +15,7 @@ import io.revmirror.raft.model.Membership;
 import io.revmirror.raft.model.RecoveredState;
 import io.revmirror.raft.model.SnapshotMetadata;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 
@@ -228,7 +230,8 @@ public final class RaftNode {
   }
 
   /**
-   * Starts a transfer to {@code targetId}, or to the most current voter for {@link Member#NONE}.
+   * Starts a transfer to {@code targetId}, or to the most current fast voter for {@link
+   * Member#NONE}.
    *
    * @throws RefusedException if this node is not the leader or there is no such healthy voter
    */
@@ -239,6 +242,43 @@ public final class RaftNode {
           "no other reachable, verified voter"
               + (targetId == Member.NONE ? " exists" : " has id " + targetId));
     }
+  }
+
+  /** Names the members that campaign last, and that a transfer chooses only for lack of others. */
+  public void setSlowIds(Set<Integer> slowIds) {
+    context.campaignOrder().setSlowIds(slowIds);
+  }
+
+  /**
+   * Does this node's part in replacing the leader with {@code successorId}. The leader starts a
+   * transfer. The successor campaigns as if a transfer had reached it, without a pre-vote, so the
+   * caller must know that it reaches a majority.
+   *
+   * @return whether a transfer or an election has started
+   */
+  public boolean tryReplaceLeader(int successorId) {
+    if (role instanceof Leader leader) {
+      return !leader.getTransfer().isInProgress() && leader.getTransfer().tryStart(successorId);
+    }
+    if (successorId != context.getNodeId()
+        || getLeaderId() == Member.NONE
+        || !getMembership().isVoter(successorId)
+        || isCatchingUp()) {
+      return false;
+    }
+    role = new Candidate(context, VoteKind.MAJORITY, new Ballot());
+    return true;
+  }
+
+  /** Returns the age of the oldest unsynced write, or {@link Long#MAX_VALUE} during a catch-up. */
+  public long getLocalLagNanos() {
+    return isCatchingUp() || isDeliveryPaused || deliveryIncomplete
+        ? Long.MAX_VALUE
+        : context.state().getWriteDelayNanos(context.getNowNanos());
+  }
+
+  private boolean isCatchingUp() {
+    return !isVerified() || (role instanceof Follower follower && follower.isCatchingUp());
   }
 
   /**

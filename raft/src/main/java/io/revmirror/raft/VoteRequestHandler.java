@@ -11,9 +11,17 @@ final class VoteRequestHandler {
   /** Answers {@code request}, whose term is not later than this node's. */
   static void handleRequest(RaftContext context, Role role, int candidateId, VoteRequest request) {
     PersistentState state = context.state();
+    boolean isTermCurrent = request.term() == state.getTerm();
+    boolean isLogCurrent = request.lastPosition().compareTo(context.log().getLastPosition()) >= 0;
+    if (isTermCurrent
+        && !isLogCurrent
+        && request.kind() == VoteKind.MAJORITY
+        && role instanceof Follower follower) {
+      follower.onOutdatedCandidate(candidateId);
+    }
     boolean granted =
-        request.term() == state.getTerm()
-            && request.lastPosition().compareTo(context.log().getLastPosition()) >= 0
+        isTermCurrent
+            && isLogCurrent
             && switch (request.kind()) {
               case PRE_VOTE -> !role.hasActiveLeader();
               case MAJORITY -> state.isVerified() && state.tryVote(candidateId);

@@ -13,7 +13,9 @@ public final class ClusterMessages {
           new MessageType<>(13, RaftPayload.class, RaftPayload::readFrom),
           new MessageType<>(14, PeerHeartbeat.class, PeerHeartbeat::readFrom),
           new MessageType<>(15, ForwardedPayload.class, ForwardedPayload::readFrom),
-          new MessageType<>(16, PeerState.class, PeerState::readFrom));
+          new MessageType<>(16, PeerState.class, PeerState::readFrom),
+          new MessageType<>(18, PeerPing.class, PeerPing::readFrom),
+          new MessageType<>(19, PeerPong.class, _ -> new PeerPong()));
 
   private ClusterMessages() {}
 }

@@ -55,12 +55,19 @@ final class RandomRun {
             node -> cluster.getNetwork().dropPackets(drawPartition(node)),
             node -> cluster.getNetwork().holdPackets(drawPartition(node)),
             node -> runOnLeaders(raft -> raft.transferLeadership(Member.NONE)),
+            RandomRun::startTakeover,
             node -> runOnLeaders(raft -> changeMembership(raft, node)));
     for (Consumer<SimulatedNode> fault : faults) {
       enabledFaults.addAll(
           Collections.nCopies(random.nextBoolean() ? 0 : 1 << random.nextInt(4), fault));
     }
     enabledFaults.add(node -> cluster.getNetwork().isolateNode(node.getId()));
+  }
+
+  private static void startTakeover(SimulatedNode node) {
+    if (node.isResponsive()) {
+      node.getRaft().tryReplaceLeader(node.getId());
+    }
   }
 
   /** Also injects a fault within milliseconds of many votes, and restarts that node at once. */

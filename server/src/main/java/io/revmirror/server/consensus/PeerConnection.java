@@ -9,10 +9,13 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.cluster.PeerPing;
+import io.revmirror.protocol.cluster.PeerPong;
 import io.revmirror.protocol.cluster.PeerState;
 import io.revmirror.protocol.cluster.Welcome;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.runtime.ConnectionHandler;
+import io.revmirror.server.placement.DelayWindow;
 import java.net.ConnectException;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Both sides send heartbeats and close a silent connection. Otherwise TCP's retransmission
  * back-off would keep the link down long after a partition has healed. Silence is counted in ticks,
  * so a pause of this process closes nothing.
+ *
+ * <p>The dialing side measures the round trip, with one ping outstanding. Of a link's two
+ * connections, one carries the Raft messages, so its pings wait in the same queues. The other is
+ * otherwise silent, so a lost packet costs it a retransmission timeout, which makes loss
+ * measurable. Heartbeats accompany a ping or pong if they can, to preserve that silence.
  */
 final class PeerConnection implements ConnectionHandler {
   private static final long HEARTBEAT_TICKS = MILLISECONDS.toNanos(250) / RaftDriver.TICK_NANOS;
@@ -42,6 +50,7 @@ final class PeerConnection implements ConnectionHandler {
     void sendHeartbeat(PeerConnection connection);
   }
 
+  private final NodeContext context;
   private final int peerId;
   private final Listener listener;
   private @Nullable Connection connection;
@@ -52,9 +61,14 @@ final class PeerConnection implements ConnectionHandler {
   private boolean isConnectionRefused;
   private long ageTicks;
   private long silentTicks;
+  private long ticksSinceHeartbeat;
+  private boolean isPingOutstanding;
+  private long pingSentNanos;
+  private long roundTripNanos = DelayWindow.MAX_NANOS;
   private String closeCause = "the handshake did not complete";
 
-  private PeerConnection(int peerId, Listener listener, boolean isWelcomed) {
+  private PeerConnection(NodeContext context, int peerId, Listener listener, boolean isWelcomed) {
+    this.context = context;
     this.peerId = peerId;
     this.listener = listener;
     this.isWelcomed = isWelcomed;
@@ -66,7 +80,7 @@ final class PeerConnection implements ConnectionHandler {
       Endpoint endpoint,
       boolean usesPreviousVersion,
       Listener listener) {
-    PeerConnection handler = new PeerConnection(peerId, listener, false);
+    PeerConnection handler = new PeerConnection(context, peerId, listener, false);
     handler.connection =
         context
             .environment()
@@ -83,7 +97,7 @@ final class PeerConnection implements ConnectionHandler {
   /** Takes over a connection whose {@link Hello} has been accepted. */
   static void accept(NodeContext context, int peerId, Connection connection, Listener listener) {
     connection.moveTo(
-        context.coreLoop().getUnguardedLoop(), new PeerConnection(peerId, listener, true));
+        context.coreLoop().getUnguardedLoop(), new PeerConnection(context, peerId, listener, true));
   }
 
   int getPeerId() {
@@ -133,7 +147,31 @@ final class PeerConnection implements ConnectionHandler {
   void tick() {
     if (++silentTicks > SILENCE_TIMEOUT_TICKS) {
       close();
-    } else if (isEstablished && ++ageTicks % HEARTBEAT_TICKS == 0) {
+    } else if (isEstablished) {
+      ageTicks++;
+      ticksSinceHeartbeat++;
+      sendHeartbeatAfter(usesPreviousVersion() ? HEARTBEAT_TICKS : 2 * HEARTBEAT_TICKS);
+    }
+  }
+
+  /** Sends {@code ping}, unless one is outstanding or the peer could not answer it. */
+  void sendPing(PeerPing ping) {
+    if (isEstablished && !isPingOutstanding && !usesPreviousVersion()) {
+      isPingOutstanding = true;
+      pingSentNanos = context.getNanoTime();
+      sendMessage(ping);
+      sendHeartbeatAfter(HEARTBEAT_TICKS);
+    }
+  }
+
+  /** Returns the last round trip, or the age of the outstanding ping if that is greater. */
+  long getRoundTripNanos() {
+    return Math.max(roundTripNanos, isPingOutstanding ? context.getNanoTime() - pingSentNanos : 0);
+  }
+
+  private void sendHeartbeatAfter(long intervalTicks) {
+    if (ticksSinceHeartbeat >= intervalTicks) {
+      ticksSinceHeartbeat = 0;
       listener.sendHeartbeat(this);
     }
   }
@@ -154,7 +192,14 @@ final class PeerConnection implements ConnectionHandler {
   @Override
   public void onMessage(Connection source, long requestId, Message message) {
     silentTicks = 0;
-    if (isEstablished) {
+    if (isPingOutstanding && message instanceof PeerPong) {
+      isPingOutstanding = false;
+      roundTripNanos = context.getNanoTime() - pingSentNanos;
+    } else if (isEstablished) {
+      if (message instanceof PeerPing) {
+        sendMessage(new PeerPong());
+        sendHeartbeatAfter(HEARTBEAT_TICKS);
+      }
       listener.onMessage(peerId, message);
     } else if (isWelcomed
         && message instanceof PeerState state

@@ -1,6 +1,8 @@
 package io.revmirror.server.consensus;
 
 import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.cluster.PeerPing;
+import io.revmirror.server.placement.DelayWindow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -25,6 +27,7 @@ final class PeerLink {
   private final NodeContext context;
   private final int peerId;
   private final PeerConnection.Listener listener;
+  private final DelayWindow roundTrips;
 
   /** Accepted connections whose first {@code PeerState} has not arrived. */
   private final List<PeerConnection> pendingConnections = new ArrayList<>();
@@ -43,6 +46,7 @@ final class PeerLink {
     this.context = context;
     this.peerId = peerId;
     this.listener = listener;
+    roundTrips = new DelayWindow(peerId);
   }
 
   @Nullable Endpoint getEndpoint() {
@@ -128,6 +132,21 @@ final class PeerLink {
   boolean usesCurrentVersion() {
     PeerConnection connection = selectConnection();
     return connection != null && !connection.usesPreviousVersion();
+  }
+
+  /** Samples the round trip and returns its statistics. Call it once in each tick. */
+  PeerPing.Delay sampleDelay() {
+    return roundTrips.addSample(getRoundTripNanos());
+  }
+
+  long getRoundTripNanos() {
+    return dialed == null ? DelayWindow.MAX_NANOS : dialed.getRoundTripNanos();
+  }
+
+  void sendPing(PeerPing ping) {
+    if (dialed != null) {
+      dialed.sendPing(ping);
+    }
   }
 
   void tick(boolean isClusterUpgraded) {

@@ -7,6 +7,7 @@ import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.PeerHeartbeat;
+import io.revmirror.protocol.cluster.PeerPing;
 import io.revmirror.protocol.cluster.PeerState;
 import io.revmirror.protocol.cluster.RaftPayload;
 import io.revmirror.protocol.runtime.Connection;
@@ -29,6 +30,7 @@ final class PeerLinks implements PeerConnection.Listener {
   private final RaftNode raft;
   private final DigestMonitor digestMonitor;
   private final Runnable drainScheduler;
+  private final LeaderPlacement placement;
   private final long processId;
   private final Endpoint ownEndpoint;
   private final SortedMap<Integer, List<Integer>> configuredIdsByNode = new TreeMap<>();
@@ -41,6 +43,7 @@ final class PeerLinks implements PeerConnection.Listener {
     this.raft = raft;
     this.digestMonitor = digestMonitor;
     this.drainScheduler = drainScheduler;
+    placement = new LeaderPlacement(context.getNodeId(), raft, links);
     processId = context.environment().getRandom().nextLong();
     ownEndpoint = requireNonNull(context.config().members().get(context.getNodeId()));
     configuredIdsByNode.put(context.getNodeId(), context.config().raft().configuredIds());
@@ -108,6 +111,7 @@ final class PeerLinks implements PeerConnection.Listener {
   void tick() {
     links.values().forEach(link -> link.tick(raft.getMembership().isUpgraded()));
     links.values().removeIf(PeerLink::isUnused);
+    placement.tick();
     raft.upgradeCluster(this::usesCurrentVersion);
   }
 
@@ -149,6 +153,7 @@ final class PeerLinks implements PeerConnection.Listener {
             .runGuarded(() -> raft.checkLineage(lastPosition, state.recipientIncarnation()));
         drainScheduler.run();
       }
+      case PeerPing ping -> placement.onPing(peerId, ping);
       case PeerHeartbeat heartbeat -> digestMonitor.onHeartbeat(peerId, heartbeat);
       default ->
           throw new MalformedDataException(

@@ -168,8 +168,8 @@ public final class RaftDriver {
 
   private void tick() {
     context.coreLoop().schedule(TICK_NANOS, this::tick);
+    peers.tick(); // Before the core's clock advances, which ages even a new write by a whole tick.
     raft.tick(context.getNanoTime());
-    peers.tick();
     replica.tick();
     leadership.tick();
     readBarrier.tick();

@@ -1,0 +1,96 @@
+package io.revmirror.server.consensus;
+
+import io.revmirror.protocol.cluster.PeerPing;
+import io.revmirror.raft.RaftNode;
+import io.revmirror.server.placement.DelayMatrix;
+import io.revmirror.server.placement.DelayWindow;
+import io.revmirror.server.placement.ReplacementBackoff;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Exchanges delay measurements with the peers, and moves leadership away from a slow node. Confined
+ * to the core loop.
+ *
+ * <p>The leader acts first, because its transfer leaves no outcome unknown. If it is too slow for
+ * that, the successor starts the election by itself.
+ */
+final class LeaderPlacement {
+  private static final int TAKEOVER_DELAY_TICKS = 5;
+  private static final int RETRY_INTERVAL_TICKS = 500;
+  private static final int IDLE_TIMEOUT_TICKS = 100;
+  private static final int IDLE_PING_INTERVAL_TICKS = 5;
+  private static final Logger LOGGER = LoggerFactory.getLogger(LeaderPlacement.class);
+
+  private final int nodeId;
+  private final RaftNode raft;
+  private final Map<Integer, PeerLink> links;
+  private final DelayMatrix matrix = new DelayMatrix(RaftDriver.TICK_NANOS);
+  private final DelayWindow localLag;
+  private final ReplacementBackoff backoff = new ReplacementBackoff();
+  private long tickCount;
+  private long nextAttemptTick;
+  private long lastIndex;
+  private long idleTicks;
+
+  LeaderPlacement(int nodeId, RaftNode raft, Map<Integer, PeerLink> links) {
+    this.nodeId = nodeId;
+    this.raft = raft;
+    this.links = links;
+    localLag = new DelayWindow(nodeId);
+  }
+
+  void onPing(int peerId, PeerPing ping) {
+    matrix.setDelays(peerId, ping.delays());
+  }
+
+  void tick() {
+    if (!raft.getMembership().isUpgraded()) {
+      return; // A node of the previous version answers no ping, and would count as slow.
+    }
+    tickCount++;
+    List<PeerPing.Delay> delays = sampleDelays();
+    matrix.setDelays(nodeId, delays);
+    idleTicks = raft.getLastPosition().index() == lastIndex ? idleTicks + 1 : 0;
+    lastIndex = raft.getLastPosition().index();
+    if (idleTicks < IDLE_TIMEOUT_TICKS || tickCount % IDLE_PING_INTERVAL_TICKS == 0) {
+      PeerPing ping = new PeerPing(delays);
+      links.values().forEach(link -> link.sendPing(ping));
+    }
+
+    int leaderId = raft.getLeaderId();
+    DelayMatrix.Ranking ranking = matrix.rankVoters(raft.getMembership(), leaderId);
+    raft.setSlowIds(ranking.slowIds());
+    if (isActionDue(backoff.countTick(leaderId, ranking), ranking.successorId())
+        && tickCount >= nextAttemptTick
+        && raft.tryReplaceLeader(ranking.successorId())) {
+      nextAttemptTick = tickCount + RETRY_INTERVAL_TICKS;
+      LOGGER.warn(
+          "Node {} moves leadership from slow node {} to node {}",
+          nodeId,
+          leaderId,
+          ranking.successorId());
+    }
+  }
+
+  /** Over a slower link, a transfer would end after the takeover, and the reports are outdated. */
+  private boolean isActionDue(long overdueTicks, int successorId) {
+    if (!raft.isLeader()) {
+      return overdueTicks > TAKEOVER_DELAY_TICKS;
+    }
+    PeerLink link = links.get(successorId);
+    return overdueTicks > 0
+        && link != null
+        && link.getRoundTripNanos() < TAKEOVER_DELAY_TICKS * RaftDriver.TICK_NANOS;
+  }
+
+  private List<PeerPing.Delay> sampleDelays() {
+    List<PeerPing.Delay> delays = new ArrayList<>();
+    delays.add(localLag.addSample(raft.getLocalLagNanos()));
+    links.values().forEach(link -> delays.add(link.sampleDelay()));
+    return delays;
+  }
+}

@@ -1,0 +1,32 @@
+package io.revmirror.server.placement;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.revmirror.protocol.cluster.PeerPing;
+
+/**
+ * The recent samples of the delay to one node. With one sample in each tick, a stall weighs as much
+ * as it lasts, and a pause of the measuring process weighs one tick.
+ */
+public final class DelayWindow {
+  /** The greatest delay, which also stands for one that has not been measured. */
+  public static final long MAX_NANOS = SECONDS.toNanos(10);
+
+  static final int TICK_COUNT = 100;
+
+  private final int nodeId;
+  private final SlidingQuantile sustained =
+      new SlidingQuantile(TICK_COUNT, TICK_COUNT / 3, MAX_NANOS);
+  private final SlidingQuantile peak =
+      new SlidingQuantile(4 * TICK_COUNT, TICK_COUNT / 8, MAX_NANOS);
+
+  public DelayWindow(int nodeId) {
+    this.nodeId = nodeId;
+  }
+
+  /** Adds the sample of one tick, and returns the new statistics. */
+  public PeerPing.Delay addSample(long delayNanos) {
+    long sample = Math.min(delayNanos, MAX_NANOS);
+    return new PeerPing.Delay(nodeId, sustained.addSample(sample), peak.addSample(sample));
+  }
+}

@@ -1,0 +1,84 @@
+package io.revmirror.server.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.protocol.cluster.PeerPing;
+import io.revmirror.raft.model.Member;
+import io.revmirror.raft.model.Membership;
+import io.revmirror.server.placement.DelayMatrix.Ranking;
+import java.util.Set;
+import java.util.function.ToDoubleBiFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Node 1 leads. A node's report about itself is its local lag. */
+class DelayMatrixTest {
+  private static final Ranking NO_SLOW_NODE = new Ranking(Set.of(), Member.NONE);
+
+  @Test
+  void slowLeaderHasASuccessorEvenIfItMeasuresNoDelay() {
+    for (int voterCount : new int[] {3, 4, 5, 7}) {
+      assertThat(rankVoters(voterCount, (from, to) -> from != 1 && to == 1 ? 23 : 3))
+          .isEqualTo(new Ranking(Set.of(1), 2));
+    }
+  }
+
+  @Test
+  void slowFollowerDoesNotMakeTheLeaderSlow() {
+    for (int voterCount : new int[] {3, 4, 5}) {
+      assertThat(rankVoters(voterCount, (from, to) -> from == 2 || to == 2 ? 200 : 1))
+          .isEqualTo(new Ranking(Set.of(2), Member.NONE));
+    }
+  }
+
+  @Test
+  void slowNetworkAndBusyLeaderMakeNoNodeSlow() {
+    assertThat(rankVoters(5, (from, to) -> from == 1 || to == 1 ? 200 : 100))
+        .isEqualTo(NO_SLOW_NODE);
+    assertThat(rankVoters(5, (from, to) -> from == 1 || to == 1 ? 12 : 2)).isEqualTo(NO_SLOW_NODE);
+    assertThat(rankVoters(5, (from, to) -> from == 1 || to == 1 ? 8 : 0.2)).isEqualTo(NO_SLOW_NODE);
+  }
+
+  @Test
+  void oneSlowLinkMakesNoNodeSlow() {
+    assertThat(rankVoters(3, (from, to) -> from + to == 3 ? 200 : 1)).isEqualTo(NO_SLOW_NODE);
+    assertThat(rankVoters(2, (from, to) -> from + to == 3 ? 200 : 1)).isEqualTo(NO_SLOW_NODE);
+  }
+
+  @Test
+  void nodeWithASlowDiskIsNoSuccessorButMayRemainTheLeader() {
+    assertThat(rankVoters(5, (from, to) -> to == 1 || (from == 2 && to == 2) ? 50 : 1))
+        .isEqualTo(new Ranking(Set.of(1, 2), 3));
+    assertThat(rankVoters(5, (from, to) -> from == 1 && to == 1 ? 50 : 1))
+        .isEqualTo(new Ranking(Set.of(1), Member.NONE));
+  }
+
+  @Test
+  void noNodeIsSlowWithoutReports() {
+    assertThat(new DelayMatrix(1).rankVoters(createMembership(5), 1)).isEqualTo(NO_SLOW_NODE);
+  }
+
+  private static Ranking rankVoters(int voterCount, ToDoubleBiFunction<Integer, Integer> millis) {
+    DelayMatrix matrix = new DelayMatrix(10_000_000);
+    Membership membership = createMembership(voterCount);
+    for (Member reporter : membership.members()) {
+      matrix.setDelays(
+          reporter.id(),
+          IntStream.rangeClosed(1, voterCount)
+              .mapToObj(id -> createDelay(id, millis.applyAsDouble(reporter.id(), id)))
+              .toList());
+    }
+    return matrix.rankVoters(membership, 1);
+  }
+
+  private static PeerPing.Delay createDelay(int nodeId, double millis) {
+    return new PeerPing.Delay(nodeId, (long) (1e6 * millis), (long) (2e6 * millis));
+  }
+
+  private static Membership createMembership(int voterCount) {
+    return Membership.of(
+        IntStream.rangeClosed(1, voterCount)
+            .mapToObj(id -> new Member(id, "node-" + id, true))
+            .toList());
+  }
+}
