@@ -6,6 +6,10 @@ PROJECT_DIRECTORY=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
 TOOLCHAIN_DIRECTORY=$PROJECT_DIRECTORY/.toolchain
 BUILD_DIRECTORY=$PROJECT_DIRECTORY/.build
 MAVEN_VERSION=3.9.16
+MAVEN_CHECKSUM=sha512:831a8591fe20c8243b1dbe7d71e3244f31d1665b0804b2e825e38cbbe5ce0cafb8338851f90780735568773e0a6cd07bbec107cda0b896b008b861075358b6f6
+JDK_VERSION=25.0.5+8
+JDK_X64_CHECKSUM=sha256:68982529869257d0ee6b824ec5aa270ff8b118bb438670da0b97ebdab178d7fb
+JDK_AARCH64_CHECKSUM=sha256:bb5b2ded252f21c6090cf780b0a408ad0d83bbb557e702955643557f13231880
 
 # Prints the home directory of a JDK 25, or fails.
 find_jdk() {
@@ -24,10 +28,21 @@ find_jdk() {
 }
 
 # Unpacks the tar.gz archive at URL $1 as directory $2, which appears only when it is complete.
+# Fails unless the archive has checksum $3, given as ALGORITHM:HEX.
 download_archive() {
+  local algorithm=${3%%:*} digest
+  mkdir -p "$(dirname "$2")"
+  curl --fail --silent --show-error --location --output "$2.tar.gz" "$1" || return
+  digest=$("${algorithm}sum" <"$2.tar.gz")
+  if [[ $algorithm:${digest%% *} != "$3" ]]; then
+    rm "$2.tar.gz"
+    echo "$1 has checksum $algorithm:${digest%% *}, expected $3" >&2
+    return 1
+  fi
   rm -rf "$2.partial"
   mkdir -p "$2.partial"
-  curl --fail --silent --show-error --location "$1" | tar -xz -C "$2.partial" --strip-components=1
+  tar -xzf "$2.tar.gz" -C "$2.partial" --strip-components=1
+  rm "$2.tar.gz"
   mv "$2.partial" "$2"
 }
 
@@ -38,11 +53,18 @@ install_jdk() {
     micromamba create --yes --quiet --prefix "$TOOLCHAIN_DIRECTORY/jdk" --override-channels \
       --channel conda-forge 'openjdk=25' >&2
   else
-    local architecture
-    architecture=$(uname -m)
+    local architecture checksum
+    case $(uname -sm) in
+      "Linux x86_64") architecture=x64 checksum=$JDK_X64_CHECKSUM ;;
+      "Linux aarch64") architecture=aarch64 checksum=$JDK_AARCH64_CHECKSUM ;;
+      *)
+        echo "No JDK download is defined for $(uname -sm); set JAVA_HOME to a JDK 25" >&2
+        return 1
+        ;;
+    esac
     download_archive \
-      "https://api.adoptium.net/v3/binary/latest/25/ga/linux/${architecture/x86_64/x64}/jdk/hotspot/normal/eclipse" \
-      "$TOOLCHAIN_DIRECTORY/jdk"
+      "https://github.com/adoptium/temurin25-binaries/releases/download/jdk-${JDK_VERSION/+/%2B}/OpenJDK25U-jdk_${architecture}_linux_hotspot_${JDK_VERSION/+/_}.tar.gz" \
+      "$TOOLCHAIN_DIRECTORY/jdk" "$checksum"
   fi
 }
 
@@ -67,7 +89,7 @@ run_maven() {
     echo "No Maven found; installing it into $TOOLCHAIN_DIRECTORY/maven" >&2
     download_archive \
       "https://repo.maven.apache.org/maven2/org/apache/maven/apache-maven/$MAVEN_VERSION/apache-maven-$MAVEN_VERSION-bin.tar.gz" \
-      "$TOOLCHAIN_DIRECTORY/maven"
+      "$TOOLCHAIN_DIRECTORY/maven" "$MAVEN_CHECKSUM"
   fi
   (cd "$PROJECT_DIRECTORY" && "$maven" --batch-mode --no-transfer-progress "$@")
 }

@@ -9,6 +9,10 @@
         <exclude>bin/**</exclude>
       </excludes>
     </fileSet>
+    <fileSet>
+      <directory>../docs</directory>
+      <outputDirectory>docs</outputDirectory>
+    </fileSet>
   </fileSets>
   <files>
     <file>
@@ -23,10 +27,32 @@
     <file>
       <source>../LICENSE</source>
     </file>
+    <file>
+      <source>../README.md</source>
+    </file>
+    <file>
+      <source>../CHANGELOG.md</source>
+    </file>
   </files>
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
+    </dependencySet>
+    <dependencySet>
+      <outputDirectory>lib/native</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+      <includes>
+        <include>com.github.luben:zstd-jni</include>
+        <include>io.netty:netty-transport-native-epoll</include>
+      </includes>
+      <unpack>true</unpack>
+      <unpackOptions>
+        <includes>
+          <include>linux/amd64/*.so</include>
+          <include>linux/aarch64/*.so</include>
+          <include>META-INF/native/*.so</include>
+        </includes>
+      </unpackOptions>
     </dependencySet>
   </dependencySets>
 </assembly>

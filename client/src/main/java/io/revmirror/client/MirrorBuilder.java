@@ -1,5 +1,6 @@
 package io.revmirror.client;
 
+import io.revmirror.engine.snapshot.ZstdLibrary;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.internal.sync.LoadOptions;
@@ -48,8 +49,7 @@ public final class MirrorBuilder extends ClientBuilder<MirrorBuilder> {
    * @throws RejectedException if the store denies access
    */
   public Mirror connect() {
-    DefaultMirror mirror =
-        DefaultMirror.start(createContext(), new LoadOptions(cacheDirectory, peerEndpoint));
+    DefaultMirror mirror = startMirror();
     try {
       mirror.waitForFirstLoad(connectTimeoutNanos);
       return mirror;
@@ -64,6 +64,11 @@ public final class MirrorBuilder extends ClientBuilder<MirrorBuilder> {
    * NOT_READY} until it has loaded.
    */
   public Mirror start() {
+return startMirror();
+}
+
+private DefaultMirror startMirror() {
+ZstdLibrary.requireLoaded();
     return DefaultMirror.start(createContext(), new LoadOptions(cacheDirectory, peerEndpoint));
   }
 

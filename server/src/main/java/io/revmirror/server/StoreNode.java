@@ -1,5 +1,6 @@
 package io.revmirror.server;
 
+import io.revmirror.engine.snapshot.ZstdLibrary;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.engine.disk.Disk;
@@ -94,7 +95,8 @@ public final class StoreNode implements AutoCloseable {
    */
   public static long restore(NodeConfig config, Disk disk, UUID clusterId, Path backupFile)
       throws IOException {
-    long firstRevision;
+    ZstdLibrary.requireLoaded();
+long firstRevision;
     try (SnapshotFile backup = SnapshotFile.open(disk, backupFile)) {
       firstRevision = RestoredClusterId.getFirstRevision(clusterId, backup.getManifest());
     }
@@ -119,7 +121,8 @@ public final class StoreNode implements AutoCloseable {
    *     another node or cluster
    */
   public static StoreNode start(NodeConfig config, Environment environment) throws IOException {
-    StoreNode node = new StoreNode(config, environment);
+    ZstdLibrary.requireLoaded();
+StoreNode node = new StoreNode(config, environment);
     try {
       node.beginStart();
       return node;

@@ -16,7 +16,8 @@ public final class JavaProcess {
     command.add("--sun-misc-unsafe-memory-access=allow");
     command.add("-Dio.netty.jfr.enabled=false");
     command.add("-Dio.netty.leakDetection.level=disabled");
-    command.addAll(jvmOptions);
+    command.add("-Djava.library.path=" + System.getProperty("java.library.path"));
+command.addAll(jvmOptions);
     command.add(mainClass);
     command.addAll(arguments);
     ProcessBuilder builder = new ProcessBuilder(command);

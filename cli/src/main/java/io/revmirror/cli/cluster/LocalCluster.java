@@ -41,7 +41,7 @@ public final class LocalCluster implements AutoCloseable {
     this.layout = layout;
     this.processes =
         layout.getNodeIds().stream()
-            .map(id -> new NodeProcess(realDirectory.resolve("node-" + id)))
+            .map(id -> new NodeProcess(realDirectory.resolve("node-" + id), layout.nodeCount()))
             .toList();
   }
 

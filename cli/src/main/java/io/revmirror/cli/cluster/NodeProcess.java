@@ -22,12 +22,17 @@ import org.jspecify.annotations.Nullable;
 final class NodeProcess {
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(15);
 
-  private final Path directory;
+  /** The JVM's default for {@code MaxRAMPercentage}, which the nodes of one machine share. */
+private static final double TOTAL_HEAP_PERCENTAGE = 25;
+
+private final Path directory;
+private final int nodeCount;
 
   /** Set if this JVM started the process, whose command line is unreadable during its exec. */
   private volatile @Nullable Process child;
 
-  NodeProcess(Path directory) {
+  NodeProcess(Path directory, int nodeCount) {
+this.nodeCount = nodeCount;
     this.directory = directory;
   }
 
@@ -103,10 +108,10 @@ final class NodeProcess {
     }
   }
 
-  private static List<String> readJvmOptions() throws IOException {
+  private List<String> readJvmOptions() throws IOException {
     try (InputStream input =
         requireNonNull(NodeProcess.class.getResourceAsStream("server-jvm.options"))) {
-      String extraOptions = System.getenv().getOrDefault("REVMIRROR_SERVER_JAVA_OPTIONS", "");
+      String extraOptions = "-XX:MaxRAMPercentage=" + TOTAL_HEAP_PERCENTAGE / nodeCount + " " + System.getenv().getOrDefault("REVMIRROR_SERVER_JAVA_OPTIONS", "");
       return Stream.concat(
               new String(input.readAllBytes(), UTF_8).lines(),
               Stream.of(extraOptions.split("\\s+")))

@@ -1,5 +1,6 @@
 package io.revmirror.cli.monitoring;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -58,8 +59,7 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, HttpObject message)
-      throws SSLPeerUnverifiedException {
+  protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
     if (hasRequest || !(message instanceof HttpRequest request)) {
       return;
     }
@@ -88,7 +88,7 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<HttpObject> {
       Identity identity =
           tls == null
               ? Identity.LOOPBACK
-              : CertificateIdentity.fromSession(tls.engine().getSession());
+              : findIdentity(tls);
       DiskTasks.handleResult(
           routes
               .handleRequest(new QueryStringDecoder(request.uri()).rawPath(), identity)
@@ -98,7 +98,7 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<HttpObject> {
           failure ->
               sendReply(
                   context,
-                  HttpReply.ofText(HttpResponseStatus.SERVICE_UNAVAILABLE, failure.toString())));
+                  HttpReply.ofText(HttpResponseStatus.SERVICE_UNAVAILABLE, identity == null ? "unavailable" : failure.toString())));
     }
   }
 
@@ -108,7 +108,13 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<HttpObject> {
     var _ = context.close();
   }
 
-  private static void sendReply(ChannelHandlerContext context, HttpReply reply) {
+  /** Returns null unless the client presented a certificate with a valid identity. */
+private static @Nullable Identity findIdentity(SslHandler tls) {
+ try { return CertificateIdentity.fromSession(tls.engine().getSession()); }
+ catch (SSLPeerUnverifiedException e) { return null; }
+}
+
+private static void sendReply(ChannelHandlerContext context, HttpReply reply) {
     FullHttpResponse response =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1, reply.status(), Unpooled.copiedBuffer(reply.body(), UTF_8));

@@ -1,5 +1,7 @@
 package io.revmirror.cli.monitoring;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -21,7 +23,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Maps each path of the monitoring port to its reply. */
 final class MonitoringRoutes {
-  private final StoreNode node;
+  private static final long LIVENESS_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+private final StoreNode node;
   private final NodeMetrics metrics;
   private final AdminClient admin;
   private final CompletableFuture<StoreService> service;
@@ -34,21 +38,29 @@ final class MonitoringRoutes {
           "/status.css",
           loadResource("status.css", "text/css"));
 
-  MonitoringRoutes(StoreNode node, NodeMetrics metrics, AdminClient admin) {
+  private CompletableFuture<?> livenessCheck = completedFuture(true);
+private long livenessCheckNanos = System.nanoTime() - LIVENESS_INTERVAL_NANOS;
+
+MonitoringRoutes(StoreNode node, NodeMetrics metrics, AdminClient admin) {
     this.node = node;
     this.metrics = metrics;
     this.admin = admin;
     service = node.getService();
   }
 
-  /** Any identity may ask for health and readiness. The rest names keys, indexes and clients. */
-  CompletableFuture<HttpReply> handleRequest(String path, Identity identity) {
+  /**
+ * Anyone may ask for health and readiness, and any identity for the cause. The rest names keys, indexes and clients.
+ *
+ * @param identity null for a client without a certificate
+ */
+  CompletableFuture<HttpReply> handleRequest(String path, @Nullable Identity identity) {
     return switch (path) {
       case "/healthz" ->
-          findLocalStatus().thenApply(_ -> HttpReply.ofText(HttpResponseStatus.OK, "ok"));
-      case "/readyz" -> findLocalStatus().thenApply(MonitoringRoutes::createReadinessReply);
+          checkLiveness().thenApply(_ -> HttpReply.ofText(HttpResponseStatus.OK, "ok"));
+      case "/readyz" -> identity == null ? completedFuture(createReadinessReply(node.isReady(), "not ready"))
+ : findLocalStatus().thenApply(status -> createReadinessReply(status.filter(NodeStatus::ready).isPresent(), status.map(NodeStatus::detail).orElse("starting")));
       default ->
-          identity.canReadAll()
+          identity != null && identity.canReadAll()
               ? handleRestrictedRequest(path)
               : completedFuture(
                   HttpReply.ofText(
@@ -83,19 +95,26 @@ final class MonitoringRoutes {
     };
   }
 
-  /** Yields empty while the node starts, and otherwise waits for the core loop. */
+  /** Requests share a check, so that anonymous clients cannot load the core loop. */
+private synchronized CompletableFuture<?> checkLiveness() {
+ if (livenessCheck.isDone() && System.nanoTime() - livenessCheckNanos >= LIVENESS_INTERVAL_NANOS) {
+  livenessCheckNanos = System.nanoTime();
+  livenessCheck = findLocalStatus();
+ }
+ return livenessCheck;
+}
+
+/** Yields empty while the node starts, and otherwise waits for the core loop. */
   private CompletableFuture<Optional<NodeStatus>> findLocalStatus() {
     return service.isDone()
         ? node.getStatus().thenApply(Optional::of)
         : completedFuture(Optional.empty());
   }
 
-  private static HttpReply createReadinessReply(Optional<NodeStatus> status) {
-    return status.filter(NodeStatus::ready).isPresent()
+  private static HttpReply createReadinessReply(boolean isReady, String cause) { return isReady
         ? HttpReply.ofText(HttpResponseStatus.OK, "ready")
         : HttpReply.ofText(
-            HttpResponseStatus.SERVICE_UNAVAILABLE,
-            status.map(NodeStatus::detail).orElse("starting"));
+            HttpResponseStatus.SERVICE_UNAVAILABLE, cause);
   }
 
   private static HttpReply loadResource(String name, String contentType) {

@@ -1,5 +1,6 @@
 package io.revmirror.cli.monitoring;
 
+import io.netty.handler.ssl.ClientAuth;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.bootstrap.ServerBootstrap;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Serves {@link MonitoringRoutes} on a thread of its own, under the access rules of the main port:
- * mutual TLS, or loopback only.
+ * mutual TLS, or loopback only. Only the health checks need no client certificate.
  */
 public final class MonitoringServer implements AutoCloseable {
 
@@ -46,7 +47,7 @@ public final class MonitoringServer implements AutoCloseable {
 
   private MonitoringServer(StoreNode node, List<Endpoint> members, @Nullable TlsConfig tlsConfig)
       throws IOException {
-    sslContext = tlsConfig == null ? null : tlsConfig.createServerContextBuilder().build();
+    sslContext = tlsConfig == null ? null : tlsConfig.createServerContextBuilder().clientAuth(ClientAuth.OPTIONAL).build();
     admin = AdminClient.create(members, tlsConfig);
     metrics = new NodeMetrics(node);
     routes = new MonitoringRoutes(node, metrics, admin);

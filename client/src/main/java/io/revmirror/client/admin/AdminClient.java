@@ -1,5 +1,6 @@
 package io.revmirror.client.admin;
 
+import io.revmirror.engine.snapshot.ZstdLibrary;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.internal.Failures;
@@ -266,6 +267,7 @@ public final class AdminClient implements AutoCloseable {
    * replaced only once the new content is complete, verified and synced.
    */
   public CompletableFuture<SnapshotManifest> backup(Path backupFile, Duration timeout) {
+ZstdLibrary.requireLoaded();
     return runAfterCheckpoint(
         new CheckpointRequest(false),
         timeout,

@@ -1,5 +1,6 @@
 package io.revmirror.protocol.runtime;
 
+import org.slf4j.LoggerFactory;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SelectStrategy;
@@ -29,7 +30,15 @@ final class NettyTransport {
           ? EpollChannelOption.TCP_KEEPIDLE
           : NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE);
 
-  private NettyTransport() {}
+  static {
+ if (!HAS_EPOLL && System.getProperty("os.name").equals("Linux")) {
+   LoggerFactory.getLogger(NettyTransport.class).warn(
+     "Using NIO, which is slower, because epoll did not load. If java.io.tmpdir is noexec or read-only, set it to another directory. Cause: {}",
+     String.valueOf(Epoll.unavailabilityCause()));
+ }
+}
+
+private NettyTransport() {}
 
   static IoHandlerFactory createIoHandlerFactory(SelectStrategy strategy) {
     return HAS_EPOLL

@@ -1,5 +1,7 @@
 package io.revmirror.server.log;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.raft.model.LogEntry;
@@ -25,7 +27,10 @@ import java.util.function.LongConsumer;
  * persisted again: the state of the file is unknown until recovery has read it.
  */
 public final class DurableLog implements Closeable {
-  private final DataDirectory directory;
+  private static final Logger LOGGER = LoggerFactory.getLogger(DurableLog.class);
+
+private final DataDirectory directory;
+private final MarkerFile markerFile;
   private final BackgroundIo background;
   private final Executor writerThread;
   private final LongConsumer onPersisted;
@@ -53,6 +58,7 @@ public final class DurableLog implements Closeable {
       LongConsumer onPersisted,
       Consumer<Throwable> onFailure) {
     this.directory = directory;
+this.markerFile = markerFile;
     this.background = background;
     this.writerThread = writerThread;
     this.onPersisted = onPersisted;
@@ -90,7 +96,16 @@ public final class DurableLog implements Closeable {
     }
   }
 
-  /** Answers a read of the consensus core. Blocks. */
+  /** Recreates the marker if it was deleted, so that the next start does not pass for a reboot. */
+public void checkMarker() {
+ writerThread.execute(() -> {
+  try {
+   if (!closed && markerFile.recreateIfDeleted()) { LOGGER.warn("Recreated the marker, which another program had deleted"); }
+  } catch (IOException e) { LOGGER.warn("Could not recreate the marker: {}", e.toString()); }
+ });
+}
+
+/** Answers a read of the consensus core. Blocks. */
   public List<LogEntry> readEntries(LogRead request) throws IOException {
     try {
       return reader.readEntries(request);

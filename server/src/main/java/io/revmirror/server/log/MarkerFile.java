@@ -1,5 +1,6 @@
 package io.revmirror.server.log;
 
+import static java.util.Objects.requireNonNull;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.disk.Disk;
@@ -24,6 +25,9 @@ public final class MarkerFile implements Closeable {
   private final NodeIdentity identity;
   private @Nullable DiskFile file;
 
+/** What the file holds, unless another program has deleted it. */
+private @Nullable StateRecord content;
+
   /**
    * Names the marker by cluster and node alone, so that every copy of a data directory, wherever it
    * is mounted, is checked against the same file.
@@ -44,7 +48,8 @@ public final class MarkerFile implements Closeable {
     if (record == null || !record.identity().equals(identity)) {
       return null;
     }
-    ByteReader reader = new ByteReader(record.payload());
+    content = record;
+ByteReader reader = new ByteReader(record.payload());
     return new Marker(
         reader.readLong(),
         reader.readLong(),
@@ -62,11 +67,25 @@ public final class MarkerFile implements Closeable {
             .writeLong(marker.term())
             .writeInt(marker.votedFor());
     writer.writeLong(marker.lastPosition().index()).writeLong(marker.lastPosition().term());
-    file.write(0, new StateRecord(identity, writer.toByteArray()).encode());
-  }
+    content = new StateRecord(identity, writer.toByteArray());
+file.write(0, content.encode());
+}
+
+/** Writes the last marker again if its file was deleted, and returns whether it did. */
+boolean recreateIfDeleted() throws IOException {
+ StateRecord record = content;
+ if (record == null || disk.exists(path)) { return false; }
+ disk.createDirectories(requireNonNull(path.getParent()));
+ DiskFile recreated = disk.openForWriting(path);
+ close();
+ file = recreated;
+ recreated.write(0, record.encode());
+ return true;
+}
 
   public void deleteMarker() throws IOException {
-    close();
+    content = null;
+close();
     disk.delete(path);
   }
 

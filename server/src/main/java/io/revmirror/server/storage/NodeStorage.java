@@ -300,6 +300,7 @@ public final class NodeStorage {
           if (closeResult == null) {
             scheduleRetention();
             retention.deleteObsoleteFiles(listener::onCompactLog);
+log.checkMarker();
           }
         });
   }
