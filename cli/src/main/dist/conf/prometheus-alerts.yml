@@ -62,3 +62,36 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The build of index {{ $labels.index }} failed. `revmirror status` names the row."
+
+      - alert: RevmirrorQuotaExceeded
+        expr: max by (job) (revmirror_writes_restricted) == 1 or sum by (job) (increase(revmirror_commit_failures_total{code="QUOTA_EXCEEDED"}[5m])) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.job }} refuses growing writes. `revmirror status` names the quota."
+
+      - alert: RevmirrorMemoryNearQuota
+        expr: revmirror_memory_used_bytes / revmirror_memory_quota_bytes > 0.8
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its memory quota."
+
+      - alert: RevmirrorDiskNearQuota
+        expr: revmirror_disk_used_bytes / revmirror_disk_quota_bytes > 0.8
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its disk quota."
+
+      - alert: RevmirrorDiskSpaceLow
+        expr: revmirror_disk_space_low == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The file system of {{ $labels.instance }} has too little free space. The node exits once it is full."
+
+      - alert: RevmirrorCheckpointsFail
+        expr: revmirror_checkpoint_consecutive_failures >= 3
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot write checkpoints, so its log grows. Its output has the cause."

@@ -1,9 +1,9 @@
 package io.revmirror.client;
 
-import io.revmirror.engine.snapshot.ZstdLibrary;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.internal.sync.LoadOptions;
+import io.revmirror.engine.snapshot.ZstdLibrary;
 import io.revmirror.protocol.Endpoint;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -64,11 +64,11 @@ public final class MirrorBuilder extends ClientBuilder<MirrorBuilder> {
    * NOT_READY} until it has loaded.
    */
   public Mirror start() {
-return startMirror();
-}
+    return startMirror();
+  }
 
-private DefaultMirror startMirror() {
-ZstdLibrary.requireLoaded();
+  private DefaultMirror startMirror() {
+    ZstdLibrary.requireLoaded();
     return DefaultMirror.start(createContext(), new LoadOptions(cacheDirectory, peerEndpoint));
   }
 

@@ -58,8 +58,8 @@ public interface Engine extends AutoCloseable {
 
   /**
    * Bounds the memory that open views retain, and separately that of the row history. Past it, the
-   * oldest views expire and the history's floor rises. The default is half the size of all keys and
-   * values, and at least 256 MiB.
+   * oldest views expire and the history's floor rises. The bound never exceeds half the size of all
+   * keys and values, or 256 MiB if that is more. Any thread may call this.
    */
   void setMaxRetainedBytes(long maxRetainedBytes);
 
@@ -78,6 +78,12 @@ public interface Engine extends AutoCloseable {
 
   /** Returns the usage as of the last publication. */
   MemoryUsage getMemoryUsage();
+
+  /**
+   * Estimates the largest length of a key and value for which {@code totalBytes} of reserved memory
+   * are free. Rows never move, so deleting scattered small rows makes no room for large ones.
+   */
+  int estimateReusableRowBytes(long totalBytes);
 
   /** Refuses new views; completes once the open views have ended and the memory is freed. */
   CompletableFuture<Void> closeAfterViews();

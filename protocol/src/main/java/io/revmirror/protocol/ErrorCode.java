@@ -87,5 +87,7 @@ public enum ErrorCode {
   /** A disk read, write or sync failed. */
   STORAGE_FAILURE,
   /** An administrative operation is not allowed in the current state of the cluster. */
-  PRECONDITION_FAILED
+  PRECONDITION_FAILED,
+  /** The write needs room, and the store has reached its memory or disk quota. */
+  QUOTA_EXCEEDED
 }

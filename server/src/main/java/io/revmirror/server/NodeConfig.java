@@ -3,6 +3,7 @@ package io.revmirror.server;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.raft.RaftConfig;
 import io.revmirror.server.commit.CommitConfig;
+import io.revmirror.server.quota.QuotaSource;
 import io.revmirror.server.storage.StorageConfig;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -32,7 +33,8 @@ public record NodeConfig(
     CommitConfig commit,
     RaftConfig raft,
     int clientLoopCount,
-    @Nullable UUID clusterId) {
+    @Nullable UUID clusterId,
+    QuotaSource quotaSource) {
   private static final int MAX_DEFAULT_CLIENT_LOOP_COUNT = 4;
 
   public NodeConfig {
@@ -64,37 +66,67 @@ public record NodeConfig(
         RaftConfig.createDefault(nodeId, List.copyOf(sortedMembers.keySet())),
         Math.clamp(
             Runtime.getRuntime().availableProcessors() / 2, 1, MAX_DEFAULT_CLIENT_LOOP_COUNT),
-        null);
+        null,
+        QuotaSource.UNLIMITED);
   }
 
   public NodeConfig withListenEndpoint(Endpoint endpoint) {
     return new NodeConfig(
-        nodeId, endpoint, members, storage, commit, raft, clientLoopCount, clusterId);
+        nodeId, endpoint, members, storage, commit, raft, clientLoopCount, clusterId, quotaSource);
   }
 
   public NodeConfig withStorage(StorageConfig config) {
     return new NodeConfig(
-        nodeId, listenEndpoint, members, config, commit, raft, clientLoopCount, clusterId);
+        nodeId,
+        listenEndpoint,
+        members,
+        config,
+        commit,
+        raft,
+        clientLoopCount,
+        clusterId,
+        quotaSource);
   }
 
   public NodeConfig withCommit(CommitConfig config) {
     return new NodeConfig(
-        nodeId, listenEndpoint, members, storage, config, raft, clientLoopCount, clusterId);
+        nodeId,
+        listenEndpoint,
+        members,
+        storage,
+        config,
+        raft,
+        clientLoopCount,
+        clusterId,
+        quotaSource);
   }
 
   public NodeConfig withRaft(RaftConfig config) {
     return new NodeConfig(
-        nodeId, listenEndpoint, members, storage, commit, config, clientLoopCount, clusterId);
+        nodeId,
+        listenEndpoint,
+        members,
+        storage,
+        commit,
+        config,
+        clientLoopCount,
+        clusterId,
+        quotaSource);
   }
 
   public NodeConfig withClientLoopCount(int loopCount) {
     return new NodeConfig(
-        nodeId, listenEndpoint, members, storage, commit, raft, loopCount, clusterId);
+        nodeId, listenEndpoint, members, storage, commit, raft, loopCount, clusterId, quotaSource);
   }
 
   public NodeConfig withClusterId(@Nullable UUID id) {
     return new NodeConfig(
-        nodeId, listenEndpoint, members, storage, commit, raft, clientLoopCount, id);
+        nodeId, listenEndpoint, members, storage, commit, raft, clientLoopCount, id, quotaSource);
+  }
+
+  public NodeConfig withQuotaSource(QuotaSource source) {
+    return new NodeConfig(
+        nodeId, listenEndpoint, members, storage, commit, raft, clientLoopCount, clusterId, source);
   }
 
   private static Endpoint getMemberEndpoint(Map<Integer, Endpoint> members, int nodeId) {

@@ -1,11 +1,11 @@
 package io.revmirror.server;
 
-import io.revmirror.engine.snapshot.ZstdLibrary;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.engine.disk.SnapshotFile;
+import io.revmirror.engine.snapshot.ZstdLibrary;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.runtime.Environment;
@@ -96,7 +96,7 @@ public final class StoreNode implements AutoCloseable {
   public static long restore(NodeConfig config, Disk disk, UUID clusterId, Path backupFile)
       throws IOException {
     ZstdLibrary.requireLoaded();
-long firstRevision;
+    long firstRevision;
     try (SnapshotFile backup = SnapshotFile.open(disk, backupFile)) {
       firstRevision = RestoredClusterId.getFirstRevision(clusterId, backup.getManifest());
     }
@@ -122,7 +122,7 @@ long firstRevision;
    */
   public static StoreNode start(NodeConfig config, Environment environment) throws IOException {
     ZstdLibrary.requireLoaded();
-StoreNode node = new StoreNode(config, environment);
+    StoreNode node = new StoreNode(config, environment);
     try {
       node.beginStart();
       return node;

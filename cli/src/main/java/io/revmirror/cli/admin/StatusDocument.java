@@ -12,6 +12,7 @@ import io.revmirror.protocol.admin.MirrorStatus;
 import io.revmirror.protocol.admin.NodeRole;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.admin.ReplicaStatus;
+import io.revmirror.protocol.cluster.QuotaStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -57,6 +58,7 @@ public record StatusDocument(
       @Nullable LogStatus log,
       @Nullable Long term,
       @JsonUnwrapped @JsonIgnoreProperties("revision") @Nullable ReplicaStatus replica,
+      @Nullable QuotaStatus quota,
       String detail) {}
 
   /** A mirror and the node that it probes. */
@@ -146,7 +148,7 @@ public record StatusDocument(
     String role = report.role().getLabel();
     return status == null
         ? new Node(
-            report.id(), endpoint, role, false, null, null, null, null, null, report.detail())
+            report.id(), endpoint, role, false, null, null, null, null, null, null, report.detail())
         : new Node(
             report.id(),
             endpoint,
@@ -157,6 +159,7 @@ public record StatusDocument(
             status.log(),
             status.topology().term(),
             status.replica(),
+            status.quota(),
             report.detail());
   }
 }

@@ -7,6 +7,7 @@ import io.revmirror.protocol.admin.IndexStatus;
 import io.revmirror.protocol.admin.LogStatus;
 import io.revmirror.protocol.admin.MirrorStatus;
 import io.revmirror.protocol.admin.ReplicaStatus;
+import io.revmirror.protocol.cluster.QuotaStatus;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -28,7 +29,16 @@ final class StatusText {
     return Stream.of(
             summary + formatUpgrade(status),
             formatTable(
-                List.of("NODE", "ENDPOINT", "ROLE", "READY", "REVISION", "ROWS", "MEMORY", "DISK"),
+                List.of(
+                    "NODE",
+                    "ENDPOINT",
+                    "ROLE",
+                    "READY",
+                    "REVISION",
+                    "ROWS",
+                    "MEMORY",
+                    "DISK",
+                    "QUOTAS"),
                 status.nodes(),
                 StatusText::getNodeCells),
             status.nodes().stream()
@@ -109,6 +119,14 @@ final class StatusText {
           formatBytes(replica.memoryBytes()),
           formatBytes(replica.diskBytes()));
     }
+    QuotaStatus quota = node.quota();
+    if (quota != null) {
+      cells.add(
+          "memory "
+              + formatUse(quota.memoryUsedBytes(), quota.memoryQuotaBytes())
+              + ", disk "
+              + formatUse(quota.diskUsedBytes(), quota.diskQuotaBytes()));
+    }
     return cells;
   }
 
@@ -127,6 +145,10 @@ final class StatusText {
         mirror.state() + progress,
         mirror.revision(),
         mirror.lagRevisions());
+  }
+
+  private static String formatUse(long usedBytes, long quotaBytes) {
+    return 100 * usedBytes / Math.max(1, quotaBytes) + "% of " + formatBytes(quotaBytes);
   }
 
   private static String formatBytes(long byteCount) {

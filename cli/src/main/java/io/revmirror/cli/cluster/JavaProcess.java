@@ -17,7 +17,7 @@ public final class JavaProcess {
     command.add("-Dio.netty.jfr.enabled=false");
     command.add("-Dio.netty.leakDetection.level=disabled");
     command.add("-Djava.library.path=" + System.getProperty("java.library.path"));
-command.addAll(jvmOptions);
+    command.addAll(jvmOptions);
     command.add(mainClass);
     command.addAll(arguments);
     ProcessBuilder builder = new ProcessBuilder(command);

@@ -23,16 +23,16 @@ final class NodeProcess {
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(15);
 
   /** The JVM's default for {@code MaxRAMPercentage}, which the nodes of one machine share. */
-private static final double TOTAL_HEAP_PERCENTAGE = 25;
+  private static final double TOTAL_HEAP_PERCENTAGE = 25;
 
-private final Path directory;
-private final int nodeCount;
+  private final Path directory;
+  private final int nodeCount;
 
   /** Set if this JVM started the process, whose command line is unreadable during its exec. */
   private volatile @Nullable Process child;
 
   NodeProcess(Path directory, int nodeCount) {
-this.nodeCount = nodeCount;
+    this.nodeCount = nodeCount;
     this.directory = directory;
   }
 
@@ -111,7 +111,11 @@ this.nodeCount = nodeCount;
   private List<String> readJvmOptions() throws IOException {
     try (InputStream input =
         requireNonNull(NodeProcess.class.getResourceAsStream("server-jvm.options"))) {
-      String extraOptions = "-XX:MaxRAMPercentage=" + TOTAL_HEAP_PERCENTAGE / nodeCount + " " + System.getenv().getOrDefault("REVMIRROR_SERVER_JAVA_OPTIONS", "");
+      String extraOptions =
+          "-XX:MaxRAMPercentage="
+              + TOTAL_HEAP_PERCENTAGE / nodeCount
+              + " "
+              + System.getenv().getOrDefault("REVMIRROR_SERVER_JAVA_OPTIONS", "");
       return Stream.concat(
               new String(input.readAllBytes(), UTF_8).lines(),
               Stream.of(extraOptions.split("\\s+")))

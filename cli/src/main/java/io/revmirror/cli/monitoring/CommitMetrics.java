@@ -49,7 +49,11 @@ final class CommitMetrics implements CommitObserver {
                 .tag("code", code.name())
                 .register(registry);
     // Alerts use these, and an increase is visible only in a series that already exists.
-    Stream.of(ErrorCode.CONFLICT, ErrorCode.OVERLOADED, ErrorCode.OUTCOME_UNKNOWN)
+    Stream.of(
+            ErrorCode.CONFLICT,
+            ErrorCode.OVERLOADED,
+            ErrorCode.OUTCOME_UNKNOWN,
+            ErrorCode.QUOTA_EXCEEDED)
         .forEach(code -> failureCounters.put(code, counterFactory.apply(code)));
   }
 

@@ -1,6 +1,5 @@
 package io.revmirror.cli.monitoring;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -25,6 +24,7 @@ import io.revmirror.protocol.security.Identity;
 import java.util.concurrent.Future;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -85,10 +85,7 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<HttpObject> {
               HttpResponseStatus.FORBIDDEN,
               "without TLS, the Host header must be localhost or a loopback address"));
     } else {
-      Identity identity =
-          tls == null
-              ? Identity.LOOPBACK
-              : findIdentity(tls);
+      Identity identity = tls == null ? Identity.LOOPBACK : findIdentity(tls);
       DiskTasks.handleResult(
           routes
               .handleRequest(new QueryStringDecoder(request.uri()).rawPath(), identity)
@@ -98,7 +95,9 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<HttpObject> {
           failure ->
               sendReply(
                   context,
-                  HttpReply.ofText(HttpResponseStatus.SERVICE_UNAVAILABLE, identity == null ? "unavailable" : failure.toString())));
+                  HttpReply.ofText(
+                      HttpResponseStatus.SERVICE_UNAVAILABLE,
+                      identity == null ? "unavailable" : failure.toString())));
     }
   }
 
@@ -109,12 +108,15 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   /** Returns null unless the client presented a certificate with a valid identity. */
-private static @Nullable Identity findIdentity(SslHandler tls) {
- try { return CertificateIdentity.fromSession(tls.engine().getSession()); }
- catch (SSLPeerUnverifiedException e) { return null; }
-}
+  private static @Nullable Identity findIdentity(SslHandler tls) {
+    try {
+      return CertificateIdentity.fromSession(tls.engine().getSession());
+    } catch (SSLPeerUnverifiedException e) {
+      return null;
+    }
+  }
 
-private static void sendReply(ChannelHandlerContext context, HttpReply reply) {
+  private static void sendReply(ChannelHandlerContext context, HttpReply reply) {
     FullHttpResponse response =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1, reply.status(), Unpooled.copiedBuffer(reply.body(), UTF_8));

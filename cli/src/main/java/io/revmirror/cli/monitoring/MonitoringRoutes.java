@@ -1,10 +1,9 @@
 package io.revmirror.cli.monitoring;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.revmirror.cli.admin.StatusDocument;
@@ -20,12 +19,13 @@ import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Maps each path of the monitoring port to its reply. */
 final class MonitoringRoutes {
   private static final long LIVENESS_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
-private final StoreNode node;
+  private final StoreNode node;
   private final NodeMetrics metrics;
   private final AdminClient admin;
   private final CompletableFuture<StoreService> service;
@@ -39,9 +39,9 @@ private final StoreNode node;
           loadResource("status.css", "text/css"));
 
   private CompletableFuture<?> livenessCheck = completedFuture(true);
-private long livenessCheckNanos = System.nanoTime() - LIVENESS_INTERVAL_NANOS;
+  private long livenessCheckNanos = System.nanoTime() - LIVENESS_INTERVAL_NANOS;
 
-MonitoringRoutes(StoreNode node, NodeMetrics metrics, AdminClient admin) {
+  MonitoringRoutes(StoreNode node, NodeMetrics metrics, AdminClient admin) {
     this.node = node;
     this.metrics = metrics;
     this.admin = admin;
@@ -49,16 +49,24 @@ MonitoringRoutes(StoreNode node, NodeMetrics metrics, AdminClient admin) {
   }
 
   /**
- * Anyone may ask for health and readiness, and any identity for the cause. The rest names keys, indexes and clients.
- *
- * @param identity null for a client without a certificate
- */
+   * Anyone may ask for health and readiness, and any identity for the cause. The rest names keys,
+   * indexes and clients.
+   *
+   * @param identity null for a client without a certificate
+   */
   CompletableFuture<HttpReply> handleRequest(String path, @Nullable Identity identity) {
     return switch (path) {
       case "/healthz" ->
           checkLiveness().thenApply(_ -> HttpReply.ofText(HttpResponseStatus.OK, "ok"));
-      case "/readyz" -> identity == null ? completedFuture(createReadinessReply(node.isReady(), "not ready"))
- : findLocalStatus().thenApply(status -> createReadinessReply(status.filter(NodeStatus::ready).isPresent(), status.map(NodeStatus::detail).orElse("starting")));
+      case "/readyz" ->
+          identity == null
+              ? completedFuture(createReadinessReply(node.isReady(), "not ready"))
+              : findLocalStatus()
+                  .thenApply(
+                      status ->
+                          createReadinessReply(
+                              status.filter(NodeStatus::ready).isPresent(),
+                              status.map(NodeStatus::detail).orElse("starting")));
       default ->
           identity != null && identity.canReadAll()
               ? handleRestrictedRequest(path)
@@ -96,25 +104,26 @@ MonitoringRoutes(StoreNode node, NodeMetrics metrics, AdminClient admin) {
   }
 
   /** Requests share a check, so that anonymous clients cannot load the core loop. */
-private synchronized CompletableFuture<?> checkLiveness() {
- if (livenessCheck.isDone() && System.nanoTime() - livenessCheckNanos >= LIVENESS_INTERVAL_NANOS) {
-  livenessCheckNanos = System.nanoTime();
-  livenessCheck = findLocalStatus();
- }
- return livenessCheck;
-}
+  private synchronized CompletableFuture<?> checkLiveness() {
+    if (livenessCheck.isDone()
+        && System.nanoTime() - livenessCheckNanos >= LIVENESS_INTERVAL_NANOS) {
+      livenessCheckNanos = System.nanoTime();
+      livenessCheck = findLocalStatus();
+    }
+    return livenessCheck;
+  }
 
-/** Yields empty while the node starts, and otherwise waits for the core loop. */
+  /** Yields empty while the node starts, and otherwise waits for the core loop. */
   private CompletableFuture<Optional<NodeStatus>> findLocalStatus() {
     return service.isDone()
         ? node.getStatus().thenApply(Optional::of)
         : completedFuture(Optional.empty());
   }
 
-  private static HttpReply createReadinessReply(boolean isReady, String cause) { return isReady
+  private static HttpReply createReadinessReply(boolean isReady, String cause) {
+    return isReady
         ? HttpReply.ofText(HttpResponseStatus.OK, "ready")
-        : HttpReply.ofText(
-            HttpResponseStatus.SERVICE_UNAVAILABLE, cause);
+        : HttpReply.ofText(HttpResponseStatus.SERVICE_UNAVAILABLE, cause);
   }
 
   private static HttpReply loadResource(String name, String contentType) {

@@ -1,6 +1,5 @@
 package io.revmirror.cli.monitoring;
 
-import io.netty.handler.ssl.ClientAuth;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.bootstrap.ServerBootstrap;
@@ -14,6 +13,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.revmirror.client.admin.AdminClient;
@@ -47,7 +47,10 @@ public final class MonitoringServer implements AutoCloseable {
 
   private MonitoringServer(StoreNode node, List<Endpoint> members, @Nullable TlsConfig tlsConfig)
       throws IOException {
-    sslContext = tlsConfig == null ? null : tlsConfig.createServerContextBuilder().clientAuth(ClientAuth.OPTIONAL).build();
+    sslContext =
+        tlsConfig == null
+            ? null
+            : tlsConfig.createServerContextBuilder().clientAuth(ClientAuth.OPTIONAL).build();
     admin = AdminClient.create(members, tlsConfig);
     metrics = new NodeMetrics(node);
     routes = new MonitoringRoutes(node, metrics, admin);

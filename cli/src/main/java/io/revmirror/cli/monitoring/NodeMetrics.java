@@ -1,5 +1,7 @@
 package io.revmirror.cli.monitoring;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MultiGauge;
@@ -14,6 +16,7 @@ import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.protocol.admin.MirrorStatus;
 import io.revmirror.protocol.admin.NodeRole;
 import io.revmirror.protocol.admin.NodeStatus;
+import io.revmirror.protocol.cluster.QuotaStatus;
 import io.revmirror.server.StoreNode;
 import io.revmirror.server.service.StoreService;
 import java.util.Collection;
@@ -52,6 +55,7 @@ final class NodeMetrics implements AutoCloseable {
         .description("1 if the node is verified and has recently caught up with a majority")
         .register(registry);
     registerStatusGauges();
+    registerResourceGauges();
     FunctionCounter.builder(
             PREFIX + "snapshot.served.bytes",
             this,
@@ -155,6 +159,41 @@ final class NodeMetrics implements AutoCloseable {
                 .mapToLong(MirrorStatus::lagRevisions)
                 .max()
                 .orElse(0));
+  }
+
+  private void registerResourceGauges() {
+    registerGauge(
+        "writes.restricted",
+        "1 if the node leads and a quota makes it refuse growing writes",
+        status -> status.writesRestricted() ? 1 : 0);
+    registerQuotaGauge(
+        "memory.used.bytes",
+        "Off-heap memory of the current rows and indexes",
+        QuotaStatus::memoryUsedBytes);
+    registerQuotaGauge(
+        "memory.quota.bytes",
+        "Memory use at which growing writes are refused",
+        QuotaStatus::memoryQuotaBytes);
+    registerQuotaGauge(
+        "disk.used.bytes", "Size of the log and the newest checkpoint", QuotaStatus::diskUsedBytes);
+    registerQuotaGauge(
+        "disk.quota.bytes",
+        "Disk use at which growing writes are refused",
+        QuotaStatus::diskQuotaBytes);
+    registerQuotaGauge(
+        "disk.space.low",
+        "1 if the file system has too little free space",
+        quota -> quota.diskSpaceLow() ? 1 : 0);
+    registerGauge(
+        "checkpoint.consecutive.failures",
+        "Checkpoints that failed since the last one was written",
+        NodeStatus::checkpointFailureCount);
+  }
+
+  private void registerQuotaGauge(
+      String name, String description, ToLongFunction<QuotaStatus> valueGetter) {
+    registerGauge(
+        name, description, status -> valueGetter.applyAsLong(requireNonNull(status.quota())));
   }
 
   private void bindService(StoreService service) {

@@ -90,6 +90,18 @@ public abstract class NodeCommand extends Subcommand {
       description = "Limit on a commit with its index changes. Default: 2 MiB.")
   @Nullable Integer maxCommitBytes;
 
+  @Option(
+      names = "--memory-quota-bytes",
+      paramLabel = "N",
+      description = "Limit on rows and indexes. Default: 40%% of the memory outside the JVM.")
+  @Nullable Long memoryQuotaBytes;
+
+  @Option(
+      names = "--disk-quota-bytes",
+      paramLabel = "N",
+      description = "Limit on the log and the newest checkpoint. Default: 40%% of the file system.")
+  @Nullable Long diskQuotaBytes;
+
   private @Nullable ConfigFile configFile;
 
   /** Picocli asks for defaults after it has parsed all arguments, so options override the file. */

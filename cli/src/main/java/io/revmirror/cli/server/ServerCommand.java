@@ -39,7 +39,9 @@ public final class ServerCommand extends NodeCommand {
 
   @Override
   protected void run() throws IOException {
-    NodeConfig config = createNodeConfig().withClusterId(clusterId);
+    NodeConfig config =
+        HostQuotas.configureNode(
+            createNodeConfig().withClusterId(clusterId), memoryQuotaBytes, diskQuotaBytes);
     requireMemoryBacked(config.storage().markerDirectory());
     TlsConfig tlsConfig = getTlsConfig();
     try (Environment environment = SystemEnvironment.create(tlsConfig);

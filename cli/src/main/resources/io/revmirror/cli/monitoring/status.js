@@ -3,7 +3,9 @@
 
 /**
  * @typedef {{id: number, endpoint: string, role: string, ready: boolean, revision: number | null,
- *   row_count?: number, memory_bytes?: number, disk_bytes?: number, detail: string}} NodeStatus
+ *   row_count?: number, memory_bytes?: number, disk_bytes?: number, detail: string,
+ *   quota: {memory_used_bytes: number, memory_quota_bytes: number, disk_used_bytes: number,
+ *   disk_quota_bytes: number} | null}} NodeStatus
  * @typedef {{name: string, address: {host: string, port: number}, node_id: number,
  *   state: string, revision: number,
  *   lag_revisions: number, loaded_bytes: number, total_bytes: number}} MirrorStatus
@@ -151,6 +153,10 @@ function renderTables(status) {
       Rows: formatNumber(node.row_count),
       Memory: formatBytes(node.memory_bytes),
       Disk: formatBytes(node.disk_bytes),
+      Quotas: node.quota
+        ? `memory ${Math.floor((100 * node.quota.memory_used_bytes) / node.quota.memory_quota_bytes)}%, ` +
+          `disk ${Math.floor((100 * node.quota.disk_used_bytes) / node.quota.disk_quota_bytes)}%`
+        : "",
       State: node.detail || "ready",
     }),
   );

@@ -86,6 +86,16 @@ class MonitoringServerTest {
   }
 
   @Test
+  void probeWithoutACertificateGetsNoCause() throws IOException {
+    StoreNode newNode = cluster.startNode(2);
+    newNode.getService().join();
+    HttpReply reply =
+        new MonitoringRoutes(newNode, null, null).handleRequest("/readyz", null).join();
+    assertThat(reply.status().code()).isEqualTo(503);
+    assertThat(reply.body().strip()).isEqualTo("not ready");
+  }
+
+  @Test
   void refusesOtherRequests() throws IOException {
     assertThat(getPath(server, "/../status.js")).startsWith("HTTP/1.1 404");
     assertThat(getPath(server, "/" + "x".repeat(4200))).startsWith("HTTP/1.1 400");

@@ -352,8 +352,12 @@ class AccessControlTest {
     }
     SslContextBuilder withoutCertificate =
         SslContextBuilder.forClient().trustManager(readerTls.caFile().toFile());
-    assertThatThrownBy(() -> getHttpStatus(withoutCertificate, "/healthz"))
-        .isInstanceOf(IOException.class);
+    for (String path : List.of("/healthz", "/readyz")) {
+      assertThat(getHttpStatus(withoutCertificate, path)).isEqualTo(200);
+    }
+    for (String path : List.of("/", "/status.json", "/metrics", "/status.js")) {
+      assertThat(getHttpStatus(withoutCertificate, path)).isEqualTo(403);
+    }
   }
 
   @Test

@@ -1,10 +1,10 @@
 package io.revmirror.client.admin;
 
-import io.revmirror.engine.snapshot.ZstdLibrary;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.internal.Failures;
 import io.revmirror.engine.snapshot.SnapshotManifest;
+import io.revmirror.engine.snapshot.ZstdLibrary;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
@@ -267,7 +267,7 @@ public final class AdminClient implements AutoCloseable {
    * replaced only once the new content is complete, verified and synced.
    */
   public CompletableFuture<SnapshotManifest> backup(Path backupFile, Duration timeout) {
-ZstdLibrary.requireLoaded();
+    ZstdLibrary.requireLoaded();
     return runAfterCheckpoint(
         new CheckpointRequest(false),
         timeout,

@@ -90,7 +90,10 @@ class StatusChecksTest {
             List.of(),
             List.of(),
             new LogStatus(1, LOG_REVISION, LOG_REVISION),
-            true);
+            true,
+            null,
+            false,
+            0);
     return new NodeReport(member.id(), member.endpoint(), role, "", status);
   }
 }

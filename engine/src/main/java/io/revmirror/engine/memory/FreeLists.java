@@ -17,6 +17,7 @@ final class FreeLists {
   private static final int PREVIOUS_OFFSET = 8;
 
   private final long[] heads = new long[CLASS_COUNT];
+  private final long[] bytesByClass = new long[CLASS_COUNT];
 
   /** A bitmap. {@code BitSet.clear} would rescan its words on every call. */
   private final long[] nonEmptyClasses = new long[CLASS_COUNT / Long.SIZE + 1];
@@ -36,6 +37,7 @@ final class FreeLists {
 
   void addBlock(long block, int sizeBytes) {
     int sizeClass = getSizeClass(sizeBytes);
+    bytesByClass[sizeClass] += sizeBytes;
     long head = heads[sizeClass];
     putLong(block + NEXT_OFFSET, head);
     if (head == NULL) {
@@ -49,6 +51,7 @@ final class FreeLists {
   /** A head's previous link is never read, so removing a head does not touch its successor. */
   void removeBlock(long block, int sizeBytes) {
     int sizeClass = getSizeClass(sizeBytes);
+    bytesByClass[sizeClass] -= sizeBytes;
     long next = getLong(block + NEXT_OFFSET);
     if (heads[sizeClass] == block) {
       heads[sizeClass] = next;
@@ -62,6 +65,30 @@ final class FreeLists {
     if (next != NULL) {
       putLong(next + PREVIOUS_OFFSET, previous);
     }
+  }
+
+  /**
+   * Returns the largest size for which the blocks that can serve it have {@code totalBytes}, or 0.
+   */
+  int findReusableSize(long totalBytes) {
+    long sumBytes = 0;
+    for (int sizeClass = CLASS_COUNT - 1; sizeClass > 0; sizeClass--) {
+      sumBytes += bytesByClass[sizeClass];
+      if (sumBytes >= totalBytes) {
+        return getMinSize(sizeClass);
+      }
+    }
+    return 0;
+  }
+
+  private static int getMinSize(int sizeClass) {
+    if (sizeClass < EXACT_CLASS_COUNT) {
+      return sizeClass * Long.BYTES;
+    }
+    int offset = sizeClass - EXACT_CLASS_COUNT;
+    int subclassCount = 1 << SUBCLASS_BITS;
+    return (subclassCount + offset % subclassCount)
+        << (EXACT_LIMIT_BITS + offset / subclassCount - SUBCLASS_BITS);
   }
 
   private static int getSizeClass(int sizeBytes) {

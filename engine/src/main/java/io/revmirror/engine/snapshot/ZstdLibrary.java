@@ -1,6 +1,7 @@
 package io.revmirror.engine.snapshot;
 
 import com.github.luben.zstd.util.Native;
+
 /** The native code that compresses snapshots and streams. */
 public final class ZstdLibrary {
   private ZstdLibrary() {}

@@ -8,6 +8,7 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.memory.ResourceGuard;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.reclaim.Pin;
+import io.revmirror.engine.row.RowVersion;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -21,7 +22,7 @@ import java.util.function.Consumer;
  */
 public final class OffHeapEngine implements Engine {
   private static final long MIN_DEFAULT_RETAINED_BYTES = 256 << 20;
-  private static final long USE_DEFAULT = -1;
+
   private static final int IDLE_STEP_COUNT = 8;
 
   private final EngineMemory memory;
@@ -35,7 +36,7 @@ public final class OffHeapEngine implements Engine {
   private volatile MemoryUsage memoryUsage = new MemoryUsage(0, 0, 0);
   private volatile boolean isClosed;
   private boolean hasPartialBatch;
-  private long maxRetainedBytes = USE_DEFAULT;
+  private volatile long maxRetainedBytes = Long.MAX_VALUE;
 
   OffHeapEngine(EngineMemory memory, StateWriter writer) {
     this.memory = memory;
@@ -95,7 +96,7 @@ public final class OffHeapEngine implements Engine {
   }
 
   @Override
-  public synchronized void setMaxRetainedBytes(long maxRetainedBytes) {
+  public void setMaxRetainedBytes(long maxRetainedBytes) {
     if (maxRetainedBytes < 0) {
       throw new IllegalArgumentException(
           "maxRetainedBytes must not be negative: " + maxRetainedBytes);
@@ -126,6 +127,11 @@ public final class OffHeapEngine implements Engine {
   @Override
   public MemoryUsage getMemoryUsage() {
     return memoryUsage;
+  }
+
+  @Override
+  public int estimateReusableRowBytes(long totalBytes) {
+    return RowVersion.getMaxDataBytes(memory.rowAllocator().findReusablePayloadBytes(totalBytes));
   }
 
   @Override
@@ -195,8 +201,7 @@ public final class OffHeapEngine implements Engine {
   }
 
   private long getMaxRetainedBytes() {
-    return maxRetainedBytes == USE_DEFAULT
-        ? Math.max(MIN_DEFAULT_RETAINED_BYTES, writerView.getDataBytes() / 2)
-        : maxRetainedBytes;
+    return Math.min(
+        maxRetainedBytes, Math.max(MIN_DEFAULT_RETAINED_BYTES, writerView.getDataBytes() / 2));
   }
 }

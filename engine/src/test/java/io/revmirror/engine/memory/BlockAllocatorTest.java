@@ -6,11 +6,33 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BlockAllocatorTest {
   private record Block(long address, byte[] content) {}
+
+  @Test
+  void scatteredFreeBlocksAreReusableOnlyUpToTheirSize() {
+    for (int payloadBytes : new int[] {100, 4348}) {
+      BlockAllocator scattered = new BlockAllocator();
+      List<Long> blocks = new ArrayList<>();
+      while (scattered.getAllocatedBytes() < 1_000_000) {
+        blocks.add(scattered.allocateBlock(payloadBytes));
+      }
+      assertThat(scattered.findReusablePayloadBytes(200_000)).isNegative();
+      for (int index = 0; index < blocks.size(); index += 2) {
+        scattered.freeBlock(blocks.get(index));
+      }
+      assertThat(scattered.findReusablePayloadBytes(200_000)).isEqualTo(payloadBytes);
+      for (int index = 1; index < blocks.size(); index += 2) {
+        scattered.freeBlock(blocks.get(index));
+      }
+      assertThat(scattered.findReusablePayloadBytes(200_000)).isGreaterThan(200_000);
+      scattered.freeAllRegions();
+    }
+  }
 
   @ParameterizedTest(name = "seed {0}")
   @ValueSource(longs = {1, 2, 3})

@@ -29,6 +29,8 @@ public final class EtcdErrors {
       Status.UNAVAILABLE.withDescription("etcdserver: no leader");
   static final Status TOO_MANY_REQUESTS =
       Status.RESOURCE_EXHAUSTED.withDescription("etcdserver: too many requests");
+  private static final Status NO_SPACE =
+      Status.RESOURCE_EXHAUSTED.withDescription("etcdserver: mvcc: database space exceeded");
   private static final Status REQUEST_TOO_LARGE =
       Status.INVALID_ARGUMENT.withDescription("etcdserver: request is too large");
   private static final Status OUTCOME_UNKNOWN =
@@ -64,6 +66,7 @@ public final class EtcdErrors {
       case NO_QUORUM, NOT_LEADER -> NO_LEADER;
       case OUTCOME_UNKNOWN -> OUTCOME_UNKNOWN;
       case OVERLOADED -> TOO_MANY_REQUESTS;
+      case QUOTA_EXCEEDED -> NO_SPACE;
       case COMPACTED -> COMPACTED;
       case FUTURE_REVISION -> FUTURE_REVISION;
       case VALUE_TOO_LARGE, COMMIT_TOO_LARGE -> REQUEST_TOO_LARGE;

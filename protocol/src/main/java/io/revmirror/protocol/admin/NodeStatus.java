@@ -3,6 +3,7 @@ package io.revmirror.protocol.admin;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.cluster.QuotaStatus;
 import io.revmirror.protocol.cluster.Topology;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * @param hotEntries empty unless the node leads
  * @param log null if the node runs 0.2.0
  * @param clusterUpgraded whether the node knows that every member runs 0.3.0 or later
+ * @param quota null if the node runs 0.2.0
+ * @param writesRestricted whether the node leads and a quota makes it refuse some writes
+ * @param checkpointFailureCount the checkpoints that failed since the last one was written
  */
 public record NodeStatus(
     UUID clusterId,
@@ -34,7 +38,10 @@ public record NodeStatus(
     List<IndexStatus> indexes,
     List<HotEntryStatus> hotEntries,
     @Nullable LogStatus log,
-    boolean clusterUpgraded)
+    boolean clusterUpgraded,
+    @Nullable QuotaStatus quota,
+    boolean writesRestricted,
+    int checkpointFailureCount)
     implements Message {
   public static NodeStatus readFrom(ByteReader reader) {
     UUID clusterId = reader.readUuid();
@@ -52,10 +59,16 @@ public record NodeStatus(
 
     LogStatus log = null;
     boolean clusterUpgraded = false;
+    QuotaStatus quota = null;
+    boolean writesRestricted = false;
+    int checkpointFailureCount = 0;
     if (reader.hasRemaining()) {
       log = LogStatus.readFrom(reader);
       clusterUpgraded = reader.readBoolean();
       mirrors.replaceAll(mirror -> mirror.withId(reader.readInt()));
+      quota = QuotaStatus.readFrom(reader);
+      writesRestricted = reader.readBoolean();
+      checkpointFailureCount = reader.readVarInt();
     }
     return new NodeStatus(
         clusterId,
@@ -71,7 +84,10 @@ public record NodeStatus(
         indexes,
         hotEntries,
         log,
-        clusterUpgraded);
+        clusterUpgraded,
+        quota,
+        writesRestricted,
+        checkpointFailureCount);
   }
 
   /** Returns whether the node leads and a majority has confirmed its log. */
@@ -102,11 +118,14 @@ public record NodeStatus(
 
   @Override
   public void writeExtensionTo(ByteWriter writer) {
-    if (log == null) {
+    if (log == null || quota == null) {
       return;
     }
     log.writeTo(writer);
     writer.writeBoolean(clusterUpgraded);
     mirrors.forEach(mirror -> writer.writeInt(mirror.id()));
+    quota.writeTo(writer);
+    writer.writeBoolean(writesRestricted);
+    writer.writeVarInt(checkpointFailureCount);
   }
 }

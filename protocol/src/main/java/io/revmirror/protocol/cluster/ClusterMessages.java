@@ -14,6 +14,7 @@ public final class ClusterMessages {
           new MessageType<>(14, PeerHeartbeat.class, PeerHeartbeat::readFrom),
           new MessageType<>(15, ForwardedPayload.class, ForwardedPayload::readFrom),
           new MessageType<>(16, PeerState.class, PeerState::readFrom),
+          new MessageType<>(17, QuotaStatus.class, QuotaStatus::readFrom),
           new MessageType<>(18, PeerPing.class, PeerPing::readFrom),
           new MessageType<>(19, PeerPong.class, _ -> new PeerPong()));
 

@@ -1,6 +1,5 @@
 package io.revmirror.protocol.runtime;
 
-import org.slf4j.LoggerFactory;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SelectStrategy;
@@ -17,6 +16,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.nio.channels.spi.SelectorProvider;
 import jdk.net.ExtendedSocketOptions;
+import org.slf4j.LoggerFactory;
 
 /**
  * Netty's epoll transport on Linux, and NIO elsewhere. Epoll needs fewer system calls for a wake-up
@@ -31,14 +31,15 @@ final class NettyTransport {
           : NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE);
 
   static {
- if (!HAS_EPOLL && System.getProperty("os.name").equals("Linux")) {
-   LoggerFactory.getLogger(NettyTransport.class).warn(
-     "Using NIO, which is slower, because epoll did not load. If java.io.tmpdir is noexec or read-only, set it to another directory. Cause: {}",
-     String.valueOf(Epoll.unavailabilityCause()));
- }
-}
+    if (!HAS_EPOLL && System.getProperty("os.name").equals("Linux")) {
+      LoggerFactory.getLogger(NettyTransport.class)
+          .warn(
+              "Using NIO, which is slower, because epoll did not load. If java.io.tmpdir is noexec or read-only, set it to another directory. Cause: {}",
+              String.valueOf(Epoll.unavailabilityCause()));
+    }
+  }
 
-private NettyTransport() {}
+  private NettyTransport() {}
 
   static IoHandlerFactory createIoHandlerFactory(SelectStrategy strategy) {
     return HAS_EPOLL

@@ -8,6 +8,7 @@ import io.revmirror.protocol.admin.MirrorStatus;
 import io.revmirror.protocol.admin.NodeRole;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.admin.ReplicaStatus;
+import io.revmirror.protocol.cluster.QuotaStatus;
 import io.revmirror.raft.RaftStatus;
 import io.revmirror.raft.model.DiskState;
 import io.revmirror.raft.model.LogPosition;
@@ -54,6 +55,12 @@ final class StatusReporter {
     if (!isReady) {
       details.add(describeWait(raft));
     }
+    QuotaStatus quota = driver.getQuotaMonitor().createStatus();
+    String refusalCause =
+        driver.getLeadership().hasPipeline()
+            ? driver.getQuotaMonitor().getRestriction().cause()
+            : "";
+    addResourceWarnings(quota, refusalCause, details);
     return new NodeStatus(
         driver.getContext().clusterId(),
         driver.getContext().getNodeId(),
@@ -80,7 +87,23 @@ final class StatusReporter {
             ? driver.getLeadership().requirePipeline().getHotEntries()
             : List.of(),
         createLogStatus(view.getRevision()),
-        driver.isClusterUpgraded());
+        driver.isClusterUpgraded(),
+        quota,
+        !refusalCause.isEmpty(),
+        driver.getStorage().getCheckpointFailureCount());
+  }
+
+  private void addResourceWarnings(QuotaStatus quota, String refusalCause, List<String> details) {
+    if (!refusalCause.isEmpty()) {
+      details.add("refuses growing writes: " + refusalCause);
+    }
+    if (quota.diskSpaceLow()) {
+      details.add("its file system has too little free space");
+    }
+    int failureCount = driver.getStorage().getCheckpointFailureCount();
+    if (failureCount > 0) {
+      details.add("its last " + failureCount + " checkpoints failed; its output has the cause");
+    }
   }
 
   /** The log has no batch right after a checkpoint was installed or restored. */

@@ -218,6 +218,7 @@ final class CommitHandler {
           return;
         }
         changes = evaluated.get();
+        pending.getWriteRestriction().checkCommit(changes);
       } catch (CommitException e) {
         sessions.fence(request.transactionId());
         replyAfterCommit(e.toFailure(), receiver);

@@ -32,6 +32,7 @@ import io.revmirror.server.stream.History;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.PendingState;
 import io.revmirror.server.validation.PreparedWrites;
+import io.revmirror.server.validation.WriteRestriction;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -194,6 +195,10 @@ public final class CommitPipeline {
   /** See {@link PendingState#isClusterUpgraded}. */
   public void setClusterUpgraded(boolean upgraded) {
     pending.setClusterUpgraded(upgraded);
+  }
+
+  public void setWriteRestriction(WriteRestriction restriction) {
+    pending.setWriteRestriction(restriction);
   }
 
   /** Stops or resumes proposing, as a leadership transfer requires. Requests wait in the queue. */

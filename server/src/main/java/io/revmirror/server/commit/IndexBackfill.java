@@ -28,9 +28,13 @@ final class IndexBackfill implements WriteOperation {
     this.maxCommitBytes = maxCommitBytes;
   }
 
-  /** Queues the next step, if an index needs one. */
+  /**
+   * Queues the next step, if an index needs one. A build waits for room, but an upgrade, which
+   * repairs a ready index, does not.
+   */
   void scheduleStep() {
-    if (!isQueued && pending.findIndexToBackfill() != null) {
+    IndexDefinition index = isQueued ? null : pending.findIndexToBackfill();
+    if (index != null && (index.isReady() || pending.getWriteRestriction().allowsGrowth())) {
       isQueued = true;
       scheduler.enqueue(getClientId(), this);
     }

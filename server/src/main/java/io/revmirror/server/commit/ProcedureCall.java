@@ -83,6 +83,7 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
     ChangeSet changes;
     try {
       changes = evaluated.get();
+      pending.getWriteRestriction().checkCommit(changes);
     } catch (CostLimitException e) {
       throw e;
     } catch (RuntimeException e) {

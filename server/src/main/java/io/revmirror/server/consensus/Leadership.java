@@ -12,6 +12,7 @@ import io.revmirror.server.lease.ReplyReceiver;
 import io.revmirror.server.stream.History;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.PreparedWrites;
+import io.revmirror.server.validation.WriteRestriction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,12 +81,13 @@ public final class Leadership {
     }
   }
 
-  void updatePipeline() {
+  void updatePipeline(WriteRestriction restriction) {
     if (pipeline == null && raft.isLeaderReady()) {
       openPipelineIfPublished();
     }
     if (pipeline != null) {
       pipeline.setClusterUpgraded(raft.getMembership().isUpgraded());
+      pipeline.setWriteRestriction(restriction);
       pipeline.setPaused(!raft.isAcceptingProposals());
     }
   }

@@ -9,12 +9,14 @@ import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.PeerHeartbeat;
 import io.revmirror.protocol.cluster.PeerPing;
 import io.revmirror.protocol.cluster.PeerState;
+import io.revmirror.protocol.cluster.QuotaStatus;
 import io.revmirror.protocol.cluster.RaftPayload;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.raft.message.OutboundMessage;
 import io.revmirror.raft.message.RaftMessage;
 import io.revmirror.raft.model.LogPosition;
+import io.revmirror.server.quota.QuotaMonitor;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,11 +26,15 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Carries Raft messages and digests between this node and its peers. Confined to the core loop. */
+/**
+ * Carries Raft messages, digests and quotas between this node and its peers. Confined to the core
+ * loop.
+ */
 final class PeerLinks implements PeerConnection.Listener {
   private final NodeContext context;
   private final RaftNode raft;
   private final DigestMonitor digestMonitor;
+  private final QuotaMonitor quotaMonitor;
   private final Runnable drainScheduler;
   private final LeaderPlacement placement;
   private final long processId;
@@ -38,10 +44,15 @@ final class PeerLinks implements PeerConnection.Listener {
   private final SortedMap<Integer, PeerLink> links = new TreeMap<>();
 
   PeerLinks(
-      NodeContext context, RaftNode raft, DigestMonitor digestMonitor, Runnable drainScheduler) {
+      NodeContext context,
+      RaftNode raft,
+      DigestMonitor digestMonitor,
+      QuotaMonitor quotaMonitor,
+      Runnable drainScheduler) {
     this.context = context;
     this.raft = raft;
     this.digestMonitor = digestMonitor;
+    this.quotaMonitor = quotaMonitor;
     this.drainScheduler = drainScheduler;
     placement = new LeaderPlacement(context.getNodeId(), raft, links);
     processId = context.environment().getRandom().nextLong();
@@ -155,6 +166,7 @@ final class PeerLinks implements PeerConnection.Listener {
       }
       case PeerPing ping -> placement.onPing(peerId, ping);
       case PeerHeartbeat heartbeat -> digestMonitor.onHeartbeat(peerId, heartbeat);
+      case QuotaStatus report -> quotaMonitor.onReport(peerId, report);
       default ->
           throw new MalformedDataException(
               message.getClass().getSimpleName() + " is not a peer message");
@@ -191,6 +203,9 @@ final class PeerLinks implements PeerConnection.Listener {
             lastPosition.index(),
             lastPosition.term()));
     connection.sendMessage(digestMonitor.createHeartbeat());
+    if (!connection.usesPreviousVersion()) {
+      connection.sendMessage(quotaMonitor.createStatus());
+    }
   }
 
   private PeerLink getOrCreateLink(int peerId) {

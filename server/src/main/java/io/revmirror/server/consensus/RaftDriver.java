@@ -15,6 +15,7 @@ import io.revmirror.raft.RaftOutput;
 import io.revmirror.raft.RefusedException;
 import io.revmirror.raft.model.LogRead;
 import io.revmirror.raft.model.Membership;
+import io.revmirror.server.quota.QuotaMonitor;
 import io.revmirror.server.storage.NodeStorage;
 import io.revmirror.server.trace.NodeTimeline;
 import java.util.List;
@@ -45,6 +46,7 @@ public final class RaftDriver {
   private final SnapshotInstaller installer;
   private final PeerLinks peers;
   private final NodeTimeline timeline;
+  private final QuotaMonitor quotaMonitor;
   private final Runnable topologyListener;
 
   private boolean isDrainScheduled;
@@ -68,11 +70,20 @@ public final class RaftDriver {
     readBarrier = new ReadBarrier(context, raft, this::scheduleDrain);
     installer =
         new SnapshotInstaller(context, raft, replica, leadership, storage, this::scheduleDrain);
-    peers = new PeerLinks(context, raft, replica.getDigestMonitor(), this::scheduleDrain);
+    quotaMonitor =
+        new QuotaMonitor(
+            context.getNodeId(),
+            context.config().quotaSource(),
+            storage,
+            this::getEngine,
+            context.coreLoop());
+    peers =
+        new PeerLinks(context, raft, replica.getDigestMonitor(), quotaMonitor, this::scheduleDrain);
   }
 
   public void start(StorageEvents storageEvents) {
     storageEvents.attachDriver(this);
+    quotaMonitor.start();
     publishState();
     tick();
   }
@@ -142,6 +153,10 @@ public final class RaftDriver {
     return timeline;
   }
 
+  public QuotaMonitor getQuotaMonitor() {
+    return quotaMonitor;
+  }
+
   public ReadBarrier getReadBarrier() {
     return readBarrier;
   }
@@ -171,6 +186,7 @@ public final class RaftDriver {
     peers.tick(); // Before the core's clock advances, which ages even a new write by a whole tick.
     raft.tick(context.getNanoTime());
     replica.tick();
+    quotaMonitor.updateRestriction(raft.getMembership(), peers::isConnected);
     leadership.tick();
     readBarrier.tick();
     timeline.tick();
@@ -191,7 +207,7 @@ public final class RaftDriver {
 
     leadership.closePipelineIfDeposed();
     replica.applyEntries(output.committedEntries(), this::onApplied);
-    leadership.updatePipeline();
+    leadership.updatePipeline(quotaMonitor.getRestriction());
     readBarrier.completeReads(output.readIndex(), replica.getPublishedIndex());
     if (readBarrier.hasConfirmedReads()) {
       replica.requestPublication();

@@ -1,7 +1,5 @@
 package io.revmirror.server.log;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.raft.model.LogEntry;
@@ -18,6 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The asynchronous face of the log. Writes that are submitted during one sync share the next, so
@@ -29,8 +29,8 @@ import java.util.function.LongConsumer;
 public final class DurableLog implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DurableLog.class);
 
-private final DataDirectory directory;
-private final MarkerFile markerFile;
+  private final DataDirectory directory;
+  private final MarkerFile markerFile;
   private final BackgroundIo background;
   private final Executor writerThread;
   private final LongConsumer onPersisted;
@@ -58,7 +58,7 @@ private final MarkerFile markerFile;
       LongConsumer onPersisted,
       Consumer<Throwable> onFailure) {
     this.directory = directory;
-this.markerFile = markerFile;
+    this.markerFile = markerFile;
     this.background = background;
     this.writerThread = writerThread;
     this.onPersisted = onPersisted;
@@ -97,15 +97,20 @@ this.markerFile = markerFile;
   }
 
   /** Recreates the marker if it was deleted, so that the next start does not pass for a reboot. */
-public void checkMarker() {
- writerThread.execute(() -> {
-  try {
-   if (!closed && markerFile.recreateIfDeleted()) { LOGGER.warn("Recreated the marker, which another program had deleted"); }
-  } catch (IOException e) { LOGGER.warn("Could not recreate the marker: {}", e.toString()); }
- });
-}
+  public void checkMarker() {
+    writerThread.execute(
+        () -> {
+          try {
+            if (!closed && markerFile.recreateIfDeleted()) {
+              LOGGER.warn("Recreated the marker, which another program had deleted");
+            }
+          } catch (IOException e) {
+            LOGGER.warn("Could not recreate the marker: {}", e.toString());
+          }
+        });
+  }
 
-/** Answers a read of the consensus core. Blocks. */
+  /** Answers a read of the consensus core. Blocks. */
   public List<LogEntry> readEntries(LogRead request) throws IOException {
     try {
       return reader.readEntries(request);

@@ -1,6 +1,7 @@
 package io.revmirror.server.log;
 
 import static java.util.Objects.requireNonNull;
+
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.disk.Disk;
@@ -25,8 +26,8 @@ public final class MarkerFile implements Closeable {
   private final NodeIdentity identity;
   private @Nullable DiskFile file;
 
-/** What the file holds, unless another program has deleted it. */
-private @Nullable StateRecord content;
+  /** What the file holds, unless another program has deleted it. */
+  private @Nullable StateRecord content;
 
   /**
    * Names the marker by cluster and node alone, so that every copy of a data directory, wherever it
@@ -49,7 +50,7 @@ private @Nullable StateRecord content;
       return null;
     }
     content = record;
-ByteReader reader = new ByteReader(record.payload());
+    ByteReader reader = new ByteReader(record.payload());
     return new Marker(
         reader.readLong(),
         reader.readLong(),
@@ -68,24 +69,26 @@ ByteReader reader = new ByteReader(record.payload());
             .writeInt(marker.votedFor());
     writer.writeLong(marker.lastPosition().index()).writeLong(marker.lastPosition().term());
     content = new StateRecord(identity, writer.toByteArray());
-file.write(0, content.encode());
-}
+    file.write(0, content.encode());
+  }
 
-/** Writes the last marker again if its file was deleted, and returns whether it did. */
-boolean recreateIfDeleted() throws IOException {
- StateRecord record = content;
- if (record == null || disk.exists(path)) { return false; }
- disk.createDirectories(requireNonNull(path.getParent()));
- DiskFile recreated = disk.openForWriting(path);
- close();
- file = recreated;
- recreated.write(0, record.encode());
- return true;
-}
+  /** Writes the last marker again if its file was deleted, and returns whether it did. */
+  boolean recreateIfDeleted() throws IOException {
+    StateRecord record = content;
+    if (record == null || disk.exists(path)) {
+      return false;
+    }
+    disk.createDirectories(requireNonNull(path.getParent()));
+    DiskFile recreated = disk.openForWriting(path);
+    close();
+    file = recreated;
+    recreated.write(0, record.encode());
+    return true;
+  }
 
   public void deleteMarker() throws IOException {
     content = null;
-close();
+    close();
     disk.delete(path);
   }
 

@@ -66,6 +66,10 @@ public final class CheckpointStore implements Closeable {
     return checkpoints.isEmpty() ? Long.MAX_VALUE : checkpoints.getLast().getManifest().revision();
   }
 
+  public synchronized long getNewestFileBytes() {
+    return checkpoints.isEmpty() ? 0 : checkpoints.getLast().getManifest().getCompressedBytes();
+  }
+
   public synchronized long getFileBytes() {
     return checkpoints.stream()
         .mapToLong(checkpoint -> checkpoint.getManifest().getCompressedBytes())

@@ -56,9 +56,10 @@ public final class CheckpointWriter {
   private final EventLoop coreLoop;
   private final Runnable onRetry;
   private long lastRequestNanos;
+  private long lastCompletionNanos;
   private @Nullable Request activeRequest;
   private volatile @Nullable Request waitingRequest;
-  private volatile boolean hasLastWriteFailed;
+  private volatile int failureCount;
 
   /** Creates a writer that runs {@code onRetry} some time after a failure, to get a new request. */
   public CheckpointWriter(
@@ -75,6 +76,19 @@ public final class CheckpointWriter {
     this.coreLoop = coreLoop;
     this.onRetry = onRetry;
     lastRequestNanos = nanoClock.getAsLong();
+    lastCompletionNanos = lastRequestNanos;
+  }
+
+  /** Returns how many writes have failed since the last one succeeded. */
+  public int getFailureCount() {
+    return failureCount;
+  }
+
+  /** Returns whether no write has run for {@code durationNanos}, and none awaits a retry. */
+  public boolean isIdleFor(long durationNanos) {
+    return activeRequest == null
+        && failureCount == 0
+        && nanoClock.getAsLong() - lastCompletionNanos >= durationNanos;
   }
 
   /** Writes and closes {@code view}. The future completes once it, or a later one, is durable. */
@@ -152,7 +166,7 @@ public final class CheckpointWriter {
       file.close();
       return 0;
     }
-    return waitingRequest != null || hasLastWriteFailed
+    return waitingRequest != null || failureCount > 0
         ? 1
         : Math.max(request.chunkIntervalNanos(), background.getWriteNanos(chunkBytes));
   }
@@ -160,7 +174,9 @@ public final class CheckpointWriter {
   private void finishRequest(Request request, @Nullable Throwable error) {
     request.view().close();
     activeRequest = null;
-    hasLastWriteFailed = error != null;
+    int previousFailureCount = failureCount;
+    failureCount = error == null ? 0 : previousFailureCount + 1;
+    lastCompletionNanos = nanoClock.getAsLong();
     if (error == null) {
       LOGGER.info("Wrote the checkpoint of revision {}", request.view().getRevision());
       request.result().complete(null);
@@ -176,7 +192,7 @@ public final class CheckpointWriter {
   }
 
   private void retryIfStillFailed() {
-    if (hasLastWriteFailed && activeRequest == null) {
+    if (failureCount > 0 && activeRequest == null) {
       onRetry.run();
     }
   }

@@ -34,6 +34,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,7 @@ public final class NodeStorage {
   private static final long BACKGROUND_BYTES_PER_SECOND = 64L << 20;
 
   private static final long RETENTION_INTERVAL_NANOS = SECONDS.toNanos(1);
+  private static final long MIN_CHECKPOINT_GAP_NANOS = SECONDS.toNanos(1);
 
   /** An open storage with the state that the node starts from. */
   public record Opened(
@@ -223,7 +225,15 @@ public final class NodeStorage {
     CompactionPoint point = new CompactionPoint(metadata.position().index(), view.getRevision());
     return checkpointWriter
         .writeCheckpoint(view, metadata, stateAttachment)
-        .thenRun(() -> retention.onCheckpoint(point, compactHistory));
+        .thenRun(
+            () -> {
+              retention.onCheckpoint(point, compactHistory);
+              if (retention.isNearQuota()) {
+                // Until this, the checkpoint and the log that it replaces both count against the
+                // quota.
+                retention.deleteObsoleteFiles(listener::onCompactLog);
+              }
+            });
   }
 
   /** Downloads, saves and loads a checkpoint of at least {@code minLogIndex}, one at a time. */
@@ -263,6 +273,26 @@ public final class NodeStorage {
     return log.getIndex().getFileBytes() + checkpoints.getFileBytes();
   }
 
+  /** Returns the size of the log and the newest checkpoint. */
+  public long getRequiredDiskBytes() {
+    return retention.getRequiredBytes();
+  }
+
+  /** Keeps {@link #getRequiredDiskBytes} below {@code quotaBytes}, as far as the data allows. */
+  public void setDiskQuota(long quotaBytes) {
+    retention.setQuotaBytes(quotaBytes);
+  }
+
+  /** Returns how many checkpoints have failed since the last one was written. */
+  public int getCheckpointFailureCount() {
+    return checkpointWriter.getFailureCount();
+  }
+
+  /** Runs a blocking task. Its future completes on a worker. */
+  public <T> CompletableFuture<T> submitTask(Callable<T> task) {
+    return background.submitTask(task);
+  }
+
   /** Abandons unfinished work. The future completes on a worker once the lock is released. */
   public CompletableFuture<Void> close() {
     if (closeResult == null) {
@@ -300,7 +330,10 @@ public final class NodeStorage {
           if (closeResult == null) {
             scheduleRetention();
             retention.deleteObsoleteFiles(listener::onCompactLog);
-log.checkMarker();
+            if (checkpointWriter.isIdleFor(MIN_CHECKPOINT_GAP_NANOS)) {
+              retention.requestCheckpointIfDue(listener::onCheckpointNeeded);
+            }
+            log.checkMarker();
           }
         });
   }

@@ -1,5 +1,6 @@
 package io.revmirror.server.storage;
 
+import io.revmirror.engine.Engine;
 import io.revmirror.server.disk.BackgroundIo;
 import io.revmirror.server.disk.DataDirectory;
 import io.revmirror.server.log.DurableLog;
@@ -16,9 +17,9 @@ import java.util.function.LongConsumer;
  *
  * <ol>
  *   <li>Entries after the newest intact checkpoint are never deleted.
- *   <li>The log and superseded checkpoints stay within {@link StorageConfig#getMaxHeldBytes}.
+ *   <li>The log and superseded checkpoints stay within {@link #getMaxHeldBytes}.
  *   <li>Leased checkpoints, and the history after a leased revision, are kept.
- *   <li>History beyond {@code maxHistoryBytes}, or before the compaction point, is deleted.
+ *   <li>History beyond {@link #getMaxHistoryBytes}, or before the compaction point, is deleted.
  * </ol>
  *
  * <p>Confined to the core loop.
@@ -32,6 +33,8 @@ final class Retention {
   private final Leases leases;
   private final BackgroundIo background;
   private CompactionPoint compactionPoint;
+  private long quotaBytes = Long.MAX_VALUE;
+  private long lastRequestIndex;
   private CompletableFuture<?> lastPointWrite = CompletableFuture.completedFuture(null);
 
   /** A downloaded checkpoint can be ahead of this, if the consensus core did not install it. */
@@ -73,21 +76,52 @@ final class Retention {
     }
   }
 
+  void setQuotaBytes(long value) {
+    quotaBytes = value;
+  }
+
+  boolean isNearQuota() {
+    return getRequiredBytes() >= quotaBytes / 2;
+  }
+
+  /** Returns the size of the log and the newest checkpoint, which the quota limits. */
+  long getRequiredBytes() {
+    return log.getIndex().getFileBytes() + checkpoints.getNewestFileBytes();
+  }
+
+  /**
+   * Calls {@code requester} if the quota needs a checkpoint before the leader asks for one: it
+   * would release much of the log, or the quota is reached and deletes may have made it smaller.
+   */
+  void requestCheckpointIfDue(Runnable requester) {
+    LogIndex index = log.getIndex();
+    boolean releasesLog =
+        index.getLastPosition().index() > lastRequestIndex
+            && index.findIndexForSize(getMaxHistoryBytes() + quotaBytes / 8)
+                > checkpoints.getNewestLogIndex();
+    boolean mayShrink =
+        getRequiredBytes() >= quotaBytes && feed.getRevision() != checkpoints.getNewestRevision();
+    if ((releasesLog || mayShrink) && feed.getRevision() > Engine.INITIAL_REVISION) {
+      lastRequestIndex = index.getLastPosition().index();
+      requester.run();
+    }
+  }
+
   /** Deletes what the rules allow. {@code onCompactLog} first receives the log's new base index. */
   void deleteObsoleteFiles(LongConsumer onCompactLog) {
     leases.expireLeases();
     LogIndex index = log.getIndex();
+    long maxHistoryBytes = getMaxHistoryBytes();
+    long maxHeldBytes = getMaxHeldBytes(maxHistoryBytes);
     long heldBytes =
-        checkpoints.deleteSupersededCheckpoints(
-            leases, config.getMaxHeldBytes() - config.maxHistoryBytes(), background);
+        checkpoints.deleteSupersededCheckpoints(leases, maxHeldBytes - maxHistoryBytes, background);
     long throughIndex =
-        Math.max(index.findIndexForSize(config.maxHistoryBytes()), compactionPoint.logIndex());
+        Math.max(index.findIndexForSize(maxHistoryBytes), compactionPoint.logIndex());
     Long leasedRevision = leases.findOldestLease(feed.getStoredRevision());
     if (leasedRevision != null) {
       throughIndex = Math.min(throughIndex, index.findIndexBeforeRevision(leasedRevision));
     }
-    throughIndex =
-        Math.max(throughIndex, index.findIndexForSize(config.getMaxHeldBytes() - heldBytes));
+    throughIndex = Math.max(throughIndex, index.findIndexForSize(maxHeldBytes - heldBytes));
     throughIndex = Math.min(throughIndex, Math.min(appliedIndex, checkpoints.getNewestLogIndex()));
     log.compactLog(
         throughIndex,
@@ -95,5 +129,20 @@ final class Retention {
           feed.markDeleted(Math.min(index.getFirstRevision(), checkpoints.getNewestRevision()));
           onCompactLog.accept(baseIndex);
         });
+  }
+
+  /** History yields to data: with the checkpoint it fills half of the quota, down to a minimum. */
+  private long getMaxHistoryBytes() {
+    return Math.min(
+        config.maxHistoryBytes(),
+        Math.max(quotaBytes / 32, quotaBytes / 2 - checkpoints.getNewestFileBytes()));
+  }
+
+  /**
+   * Returns the bound on the log plus superseded checkpoints while downloads hold them. With the
+   * newest checkpoint and the one being written, it bounds the data directory.
+   */
+  private long getMaxHeldBytes(long maxHistoryBytes) {
+    return maxHistoryBytes + Math.min(3 * config.maxHistoryBytes(), quotaBytes / 3);
   }
 }

@@ -40,14 +40,6 @@ public record StorageConfig(
         dataDirectory, Path.of("/dev/shm"), 32 << 20, 1L << 30, 16L << 20, 100_000_000);
   }
 
-  /**
-   * Returns the bound on the log plus superseded checkpoints while downloads hold them. With the
-   * newest checkpoint and the one being written, it bounds the data directory.
-   */
-  long getMaxHeldBytes() {
-    return 4 * maxHistoryBytes;
-  }
-
   public StorageConfig withMarkerDirectory(Path value) {
     return new StorageConfig(
         dataDirectory,

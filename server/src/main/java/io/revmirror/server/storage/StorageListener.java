@@ -8,7 +8,10 @@ public interface StorageListener {
   /** The entries up to {@code index} are about to be deleted. */
   void onCompactLog(long index);
 
-  /** The last checkpoint failed or is damaged; the node should write one of its applied state. */
+  /**
+   * The node should write a checkpoint of its applied state, because the last one failed or is
+   * damaged, or to stay within the disk quota.
+   */
   void onCheckpointNeeded();
 
   /** The log could not be written or read. The node must stop; a restart recovers the disk. */

@@ -144,7 +144,7 @@ public final class CommitDraft implements RowReader {
     for (RowChange replaced : replacedRows) {
       StoredRow newRow = rows.getRow(replaced.key());
       if (newRow != null || replaced.row() != null) {
-        rowChanges.add(new RowChange(replaced.key(), newRow));
+        rowChanges.add(replaced.replaceRow(newRow));
         deriveMemberChanges(replaced, newRow, sink, updateSink);
       }
     }

@@ -40,6 +40,7 @@ public final class PendingState {
   private @Nullable EngineView view;
   private Consumer<ChangeSet> commitObserver = _ -> {};
   private boolean isClusterUpgraded = true;
+  private WriteRestriction writeRestriction = WriteRestriction.NONE;
 
   /** Starts from {@code engine}, which must have published every committed batch. */
   public PendingState(Engine engine) {
@@ -86,6 +87,14 @@ public final class PendingState {
 
   public void setClusterUpgraded(boolean upgraded) {
     isClusterUpgraded = upgraded;
+  }
+
+  public WriteRestriction getWriteRestriction() {
+    return writeRestriction;
+  }
+
+  public void setWriteRestriction(WriteRestriction restriction) {
+    writeRestriction = restriction;
   }
 
   public IndexCatalog getCatalog() {

@@ -61,11 +61,34 @@ class DiskFailureTest extends StorageTestBase {
     node.writeCheckpoint(true);
     assertThat(node.disk.listFiles()).isEqualTo(files);
     assertThat(node.failure).isNull();
+    assertThat(node.storage.getCheckpointFailureCount()).isEqualTo(1);
+    scheduler.runForMillis(10_000);
+    assertThat(node.storage.getCheckpointFailureCount()).isEqualTo(3);
 
     node.disk.setCapacityBytes(Long.MAX_VALUE);
     scheduler.runForMillis(10_000);
+    assertThat(node.storage.getCheckpointFailureCount()).isZero();
     node.restart();
     assertThat(node.getRevision()).isEqualTo(40);
+  }
+
+  @Test
+  void deletedMarkerIsRecreatedAndKeptCurrent() throws IOException {
+    TestNode node = startNode(3);
+    Path markerPath =
+        node.config
+            .markerDirectory()
+            .resolve(node.disk.listNames(node.config.markerDirectory()).getFirst());
+    node.disk.delete(markerPath);
+    scheduler.runForMillis(1500);
+    node.commitThrough(5);
+    node.restart();
+    assertThat(node.recovered.marker()).isEqualTo(node.acknowledged);
+
+    node.disk.delete(markerPath);
+    scheduler.runForMillis(1500);
+    node.restart();
+    assertThat(node.recovered.marker()).as("deleted before any write").isEqualTo(node.acknowledged);
   }
 
   @Test

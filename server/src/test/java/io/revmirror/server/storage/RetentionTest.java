@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.snapshot.LeaseRequest;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,22 @@ class RetentionTest extends StorageTestBase {
     assertThat(node.listFiles("log-"))
         .as("four segments of history and a prewritten one")
         .hasSize(5);
+  }
+
+  @Test
+  void quotaCausesACheckpointAndShortensTheHistory() throws IOException {
+    TestNode node = startNode(TestNode.SMALL_CONFIG.withMaxHistoryBytes(1 << 30), 300);
+    scheduler.runForMillis(5000);
+    assertThat(node.listFiles("checkpoint-")).isEmpty();
+
+    node.storage.setDiskQuota(16_384);
+    scheduler.runForMillis(5000);
+    List<Path> checkpoints = node.listFiles("checkpoint-");
+    assertThat(checkpoints).hasSize(1);
+    assertThat(node.storage.getFeed().getOldestRevision()).isGreaterThan(280);
+
+    scheduler.runForMillis(5000);
+    assertThat(node.listFiles("checkpoint-")).as("without a new commit").isEqualTo(checkpoints);
   }
 
   @Test

@@ -1,0 +1,134 @@
+package io.revmirror.cli.server;
+
+import static io.revmirror.server.quota.Quotas.UNLIMITED_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.revmirror.cli.CommandRun;
+import io.revmirror.client.RejectedException;
+import io.revmirror.client.StoreClient;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.etcd.EtcdServer;
+import io.revmirror.etcd.api.KVGrpc;
+import io.revmirror.etcd.api.PutRequest;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.runtime.Environment;
+import io.revmirror.protocol.runtime.SystemEnvironment;
+import io.revmirror.server.StoreNode;
+import io.revmirror.server.embedded.EmbeddedCluster;
+import io.revmirror.server.quota.Quotas;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Three nodes, of which only the last has a quota. */
+class QuotaTest {
+  private static final long QUOTA_BYTES = 4 << 20;
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  @TempDir Path directory;
+  private final SplittableRandom random = new SplittableRandom(1);
+  private int commitCount;
+  private volatile Quotas quotas = Quotas.UNLIMITED;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"memory", "disk"})
+  void smallestNodeLimitsGrowthUntilRowsAreDeleted(String resource) throws IOException {
+    Quotas limitedQuotas =
+        resource.equals("memory")
+            ? new Quotas(QUOTA_BYTES, UNLIMITED_BYTES, UNLIMITED_BYTES)
+            : new Quotas(UNLIMITED_BYTES, QUOTA_BYTES, UNLIMITED_BYTES);
+    try (EmbeddedCluster cluster =
+            EmbeddedCluster.start(
+                directory,
+                3,
+                null,
+                config -> config.nodeId() == 3 ? config.withQuotaSource(_ -> quotas) : config);
+        StoreClient client = StoreClient.builder().endpoints(cluster.getEndpoints()).connect()) {
+
+      client.write(transaction -> transaction.put(Keys.fromString("first"), createValue(100_000)));
+      while (commitCount < 3) {
+        waitUntilInserted(client);
+      }
+      quotas = limitedQuotas;
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () ->
+                  runCommand(cluster, "status")
+                      .contains("of " + resource + ", and the quota of node 3 is 4 MiB"));
+
+      assertThatThrownBy(() -> client.put(Keys.fromString("new"), new byte[1]))
+          .isInstanceOfSatisfying(
+              RejectedException.class,
+              rejection -> assertThat(rejection.getCode()).isEqualTo(ErrorCode.QUOTA_EXCEEDED));
+      assertEtcdPutIsRefused(cluster.getNode(cluster.waitUntilReady()));
+      runCommand(cluster, "backup", directory.resolve("backup"));
+      runCommand(cluster, "compact");
+      runCommand(cluster, "put", "first", "shorter");
+      assertThat(runCommand(cluster, "get", "first")).contains("shorter");
+
+      runCommand(cluster, "delete", "--prefix", "rows/", "--yes");
+      waitUntilInserted(client);
+    }
+  }
+
+  private void waitUntilInserted(StoreClient client) {
+    await()
+        .atMost(TIMEOUT)
+        .ignoreException(RejectedException.class)
+        .untilAsserted(
+            () ->
+                client.write(
+                    transaction -> {
+                      for (int index = 0; index < 160; index++) {
+                        transaction.put(
+                            Keys.fromString("rows/" + commitCount + "/" + index),
+                            createValue(10_000));
+                      }
+                    }));
+    commitCount++;
+  }
+
+  private byte[] createValue(int length) {
+    byte[] value = new byte[length];
+    random.nextBytes(value);
+    return value;
+  }
+
+  private static String runCommand(EmbeddedCluster cluster, Object... arguments) {
+    return CommandRun.start(cluster.getEndpoints(), arguments).waitForOutput();
+  }
+
+  private static void assertEtcdPutIsRefused(StoreNode node) throws IOException {
+    try (Environment environment = SystemEnvironment.create(null);
+        EtcdServer server =
+            EtcdServer.start(
+                new Endpoint("127.0.0.1", 0), node.getService().join(), environment, null)) {
+      ManagedChannel channel =
+          Grpc.newChannelBuilderForAddress(
+                  "127.0.0.1", server.getPort(), InsecureChannelCredentials.create())
+              .build();
+      try {
+        assertThatThrownBy(
+                () ->
+                    KVGrpc.newBlockingStub(channel)
+                        .put(
+                            PutRequest.newBuilder().setKey(ByteString.copyFromUtf8("new")).build()))
+            .hasMessage("RESOURCE_EXHAUSTED: etcdserver: mvcc: database space exceeded");
+      } finally {
+        channel.shutdownNow();
+      }
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package io.revmirror.server.quota;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.revmirror.engine.Engine;
+import io.revmirror.engine.MemoryUsage;
+import io.revmirror.engine.disk.DiskTasks;
+import io.revmirror.engine.model.Limits;
+import io.revmirror.protocol.cluster.QuotaStatus;
+import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.raft.model.Membership;
+import io.revmirror.server.storage.NodeStorage;
+import io.revmirror.server.validation.WriteRestriction;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tracks the quotas of this node and its peers, and keeps what the node can discard within them.
+ * Confined to the core loop.
+ *
+ * <p>With a memory quota of Q, the row history and open views may each add Q / 4. Once 1.5 Q is
+ * reserved, rows must fit in memory that is already reserved. Installing a snapshot adds another Q.
+ */
+public final class QuotaMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(QuotaMonitor.class);
+  private static final long MEASUREMENT_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  private final int nodeId;
+  private final QuotaSource source;
+  private final NodeStorage storage;
+  private final Supplier<Engine> engineSupplier;
+  private final EventLoop coreLoop;
+  private final SortedMap<Integer, QuotaStatus> reports = new TreeMap<>();
+  private Quotas quotas;
+  private WriteRestriction restriction = WriteRestriction.NONE;
+  private boolean wasRestricted;
+
+  /** Blocks for the first measurement. */
+  public QuotaMonitor(
+      int nodeId,
+      QuotaSource source,
+      NodeStorage storage,
+      Supplier<Engine> engineSupplier,
+      EventLoop coreLoop) {
+    this.nodeId = nodeId;
+    this.source = source;
+    this.storage = storage;
+    this.engineSupplier = engineSupplier;
+    this.coreLoop = coreLoop;
+    try {
+      quotas = source.measureQuotas(engineSupplier.get().getMemoryUsage().reservedBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public void start() {
+    applyQuotas(quotas);
+  }
+
+  public void onReport(int peerId, QuotaStatus report) {
+    reports.put(peerId, report);
+  }
+
+  /** Returns what this node refuses while it leads. */
+  public WriteRestriction getRestriction() {
+    return restriction;
+  }
+
+  public void updateRestriction(Membership membership, IntPredicate isPeerConnected) {
+    engineSupplier.get().setMaxRetainedBytes(quotas.memoryBytes() / 4);
+    QuotaStatus status = createStatus();
+    reports.put(nodeId, status);
+    reports.keySet().removeIf(id -> !membership.isVoter(id));
+    restriction =
+        QuotaRules.selectRestriction(
+            status.memoryUsedBytes(),
+            reports,
+            membership,
+            id -> id == nodeId || isPeerConnected.test(id));
+  }
+
+  public QuotaStatus createStatus() {
+    Engine engine = engineSupplier.get();
+    MemoryUsage memory = engine.getMemoryUsage();
+    int maxRowBytes =
+        memory.reservedBytes() < quotas.memoryBytes() * 3 / 2
+            ? QuotaStatus.ANY_ROW_BYTES
+            : engine.estimateReusableRowBytes(quotas.memoryBytes() / 16);
+    long diskBytes = storage.getRequiredDiskBytes();
+    return new QuotaStatus(
+        Math.max(0, memory.allocatedBytes() - memory.retainedBytes()),
+        quotas.memoryBytes(),
+        maxRowBytes < Limits.MAX_KEY_BYTES + Limits.MAX_VALUE_BYTES
+            ? maxRowBytes
+            : QuotaStatus.ANY_ROW_BYTES,
+        diskBytes,
+        quotas.diskBytes(),
+        diskBytes >= quotas.availableDiskBytes());
+  }
+
+  private void applyQuotas(Quotas measured) {
+    quotas = measured;
+    storage.setDiskQuota(Math.min(measured.diskBytes(), measured.availableDiskBytes()));
+    coreLoop.schedule(MEASUREMENT_INTERVAL_NANOS, this::startMeasurement);
+  }
+
+  private void startMeasurement() {
+    logChange();
+    long reservedBytes = engineSupplier.get().getMemoryUsage().reservedBytes();
+    DiskTasks.handleResult(
+        storage.submitTask(() -> source.measureQuotas(reservedBytes)),
+        coreLoop,
+        this::applyQuotas,
+        failure -> {
+          LOGGER.warn("Node {} could not measure its quotas: {}", nodeId, failure.toString());
+          applyQuotas(quotas);
+        });
+  }
+
+  private void logChange() {
+    boolean isRestricted = !restriction.cause().isEmpty();
+    if (isRestricted && !wasRestricted) {
+      LOGGER.warn("Growing writes are refused: {}", restriction.cause());
+    } else if (wasRestricted && !isRestricted) {
+      LOGGER.info("Growing writes are accepted again");
+    }
+    wasRestricted = isRestricted;
+  }
+}

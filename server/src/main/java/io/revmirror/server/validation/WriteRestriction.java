@@ -1,0 +1,52 @@
+package io.revmirror.server.validation;
+
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.server.index.MemberChange;
+
+/**
+ * Which commits the quotas refuse at present.
+ *
+ * @param cause the message of a refusal, or empty if nothing is refused
+ * @param maxGrowthBytes the most that a commit may add to the rows and index entries
+ * @param maxRowBytes the longest key and value that a row may grow to
+ */
+public record WriteRestriction(String cause, long maxGrowthBytes, int maxRowBytes) {
+  public static final WriteRestriction NONE =
+      new WriteRestriction("", Long.MAX_VALUE, Integer.MAX_VALUE);
+
+  /** About what a row occupies beyond its key and value. */
+  private static final int ROW_OVERHEAD_BYTES = 48;
+
+  private static final int MEMBER_OVERHEAD_BYTES = 8;
+
+  public boolean allowsGrowth() {
+    return maxGrowthBytes > 0;
+  }
+
+  /** Throws a {@link CommitException} if {@code commit} is refused. */
+  public void checkCommit(ChangeSet commit) {
+    if (!cause.isEmpty() && !isAllowed(commit)) {
+      throw new CommitException(ErrorCode.QUOTA_EXCEEDED, cause);
+    }
+  }
+
+  private boolean isAllowed(ChangeSet commit) {
+    if (commit.rowChanges().isEmpty()) {
+      return allowsGrowth() || commit.catalogChange().stored() == null;
+    }
+    long growthBytes = 0;
+    for (RowChange change : commit.rowChanges()) {
+      int dataBytes = RowChange.getDataBytes(change.row());
+      if (change.growthBytes() > 0 && dataBytes > maxRowBytes) {
+        return false;
+      }
+      int addedRowCount =
+          Integer.signum(dataBytes) - Integer.signum(dataBytes - change.growthBytes());
+      growthBytes += change.growthBytes() + (long) addedRowCount * ROW_OVERHEAD_BYTES;
+    }
+    for (MemberChange change : commit.memberChanges()) {
+      growthBytes += (long) change.delta() * (change.indexKey().length + MEMBER_OVERHEAD_BYTES);
+    }
+    return growthBytes <= maxGrowthBytes;
+  }
+}

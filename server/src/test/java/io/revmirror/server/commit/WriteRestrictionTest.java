@@ -1,0 +1,94 @@
+package io.revmirror.server.commit;
+
+import static io.revmirror.protocol.ErrorCode.QUOTA_EXCEEDED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.commit.Write;
+import io.revmirror.server.validation.BackfillStep;
+import io.revmirror.server.validation.WriteRestriction;
+import java.time.Duration;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class WriteRestrictionTest {
+  private static final IndexSpec BY_TAG = IndexSpec.of("by_tag", "d/", IndexField.ofJson("/tags"));
+  private static final WriteRestriction NO_GROWTH =
+      new WriteRestriction("full", 0, Integer.MAX_VALUE);
+
+  @AutoClose private final TestLeader leader = new TestLeader(TestLeader.CONFIG);
+  private final TestSession session = new TestSession(leader);
+
+  @Test
+  void refusesOnlyCommitsThatGrowRowsOrIndexes() {
+    session.createIndex(BY_TAG);
+    session
+        .beginTransaction()
+        .putRow("a", "12")
+        .putRow("d/1", "{'other':'abcdefghij'}")
+        .expectCommit();
+    leader.getPipeline().setWriteRestriction(NO_GROWTH);
+
+    assertThat(session.beginTransaction().putRow("b", "").expectFailure(QUOTA_EXCEEDED))
+        .isEqualTo("full");
+    session.beginTransaction().putRow("a", "123").expectFailure(QUOTA_EXCEEDED);
+    session.beginTransaction().putRow("a", "123").makeExpensive().expectFailure(QUOTA_EXCEEDED);
+    session.beginTransaction().putRow("d/1", "{'tags':['a','b']}").expectFailure(QUOTA_EXCEEDED);
+    session
+        .beginTransaction()
+        .deleteRow("a")
+        .putRow("b", "")
+        .putRow("c", "")
+        .expectFailure(QUOTA_EXCEEDED);
+    session
+        .beginTransaction()
+        .addWrite(new Write.CreateIndex(IndexSpec.of("new", "d/", IndexField.ofJson("/x"))))
+        .expectFailure(QUOTA_EXCEEDED);
+    assertThat(leader.getValue("a")).isEqualTo("12");
+
+    session.createIndex(BY_TAG);
+    session.beginTransaction().putRow("a", "34").expectCommit();
+    session.beginTransaction().putRow("a", "5").makeExpensive().expectCommit();
+    session.beginTransaction().deleteRow("a").putRow("b", "5").expectCommit();
+    session.beginTransaction().deleteRow("d/1").expectCommit();
+    session.beginTransaction().addWrite(new Write.DropIndex("by_tag")).expectCommit();
+  }
+
+  @Test
+  void refusalIsFinalForItsTransactionId() {
+    leader.getPipeline().setWriteRestriction(NO_GROWTH);
+    TestTransaction refused = session.beginTransaction().putRow("a", "1");
+    refused.expectFailure(QUOTA_EXCEEDED);
+    leader.getPipeline().setWriteRestriction(WriteRestriction.NONE);
+    refused.expectFailure(ErrorCode.TRANSACTION_FENCED);
+    session.beginTransaction().putRow("a", "1").expectCommit();
+  }
+
+  @Test
+  void fragmentationRefusesOnlyRowsThatGrowBeyondTheFreeBlocks() {
+    session.beginTransaction().putRow("a", "123456").expectCommit();
+    leader.getPipeline().setWriteRestriction(new WriteRestriction("fragmented", Long.MAX_VALUE, 4));
+    session.beginTransaction().putRow("b", "123").putRow("a", "654321").expectCommit();
+    session.beginTransaction().putRow("c", "1234").expectFailure(QUOTA_EXCEEDED);
+  }
+
+  @Test
+  void indexBuildWaitsForRoom() {
+    TestTransaction load = session.beginTransaction();
+    for (int index = 0; index < 2 * BackfillStep.MAX_ROW_COUNT; index++) {
+      load.putRow("d/" + index, "{'tags':'a'}");
+    }
+    load.expectCommit();
+    leader.setEvaluationTime(Duration.ofMillis(1));
+    var _ = session.beginTransaction().addWrite(new Write.CreateIndex(BY_TAG)).submit();
+    leader.getPipeline().setWriteRestriction(NO_GROWTH);
+    session.beginTransaction().deleteRow("absent").expectCommit();
+    assertThat(leader.getView().getCatalog().findByName("by_tag").isReady()).isFalse();
+
+    leader.getPipeline().setWriteRestriction(WriteRestriction.NONE);
+    session.beginTransaction().deleteRow("absent").expectCommit();
+    assertThat(leader.getView().getCatalog().findByName("by_tag").isReady()).isTrue();
+  }
+}

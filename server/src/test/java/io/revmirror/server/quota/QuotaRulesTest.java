@@ -1,0 +1,55 @@
+package io.revmirror.server.quota;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.protocol.cluster.QuotaStatus;
+import io.revmirror.raft.model.Member;
+import io.revmirror.raft.model.Membership;
+import io.revmirror.server.validation.WriteRestriction;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class QuotaRulesTest {
+  private static final int ANY_ROW = QuotaStatus.ANY_ROW_BYTES;
+  private static final QuotaStatus HEALTHY = new QuotaStatus(50, 100, ANY_ROW, 50, 100, false);
+  private static final QuotaStatus LOW_SPACE = new QuotaStatus(50, 100, ANY_ROW, 50, 100, true);
+
+  @Test
+  void smallestMemoryQuotaAppliesEvenIfItsNodeLagsOrIsDown() {
+    WriteRestriction restriction =
+        selectRestriction(3, HEALTHY, HEALTHY, new QuotaStatus(0, 50, ANY_ROW, 0, 100, false));
+    assertThat(restriction.maxGrowthBytes()).isZero();
+    assertThat(restriction.cause()).contains("memory", "node 3");
+  }
+
+  @Test
+  void diskQuotaAndFragmentationApplyWhileTheirNodeIsConnected() {
+    QuotaStatus full = new QuotaStatus(50, 100, ANY_ROW, 100, 100, false);
+    QuotaStatus fragmented = new QuotaStatus(50, 100, 80, 50, 100, false);
+    assertThat(selectRestriction(0, HEALTHY, HEALTHY, full).maxGrowthBytes()).isNegative();
+    assertThat(selectRestriction(3, HEALTHY, HEALTHY, full)).isEqualTo(WriteRestriction.NONE);
+    assertThat(selectRestriction(0, HEALTHY, HEALTHY, fragmented).maxRowBytes()).isEqualTo(80);
+    assertThat(selectRestriction(3, HEALTHY, HEALTHY, fragmented)).isEqualTo(WriteRestriction.NONE);
+  }
+
+  @Test
+  void oneFullFileSystemIsToleratedWhileAMajorityHasRoom() {
+    assertThat(selectRestriction(0, HEALTHY, HEALTHY, LOW_SPACE)).isEqualTo(WriteRestriction.NONE);
+    assertThat(selectRestriction(2, HEALTHY, HEALTHY, LOW_SPACE).cause()).contains("[3]");
+    assertThat(selectRestriction(0, LOW_SPACE).allowsGrowth()).isFalse();
+    assertThat(selectRestriction(0, HEALTHY, HEALTHY, HEALTHY, LOW_SPACE, LOW_SPACE).cause())
+        .contains("[4, 5]");
+  }
+
+  private static WriteRestriction selectRestriction(int disconnectedId, QuotaStatus... statuses) {
+    SortedMap<Integer, QuotaStatus> reports = new TreeMap<>();
+    for (QuotaStatus status : statuses) {
+      reports.put(reports.size() + 1, status);
+    }
+    Membership membership =
+        Membership.of(
+            reports.keySet().stream().map(id -> new Member(id, "store:" + id, true)).toList());
+    return QuotaRules.selectRestriction(50, reports, membership, id -> id != disconnectedId);
+  }
+}
