@@ -29,6 +29,7 @@ final class DelayScore {
   private static final double MAX_SCORE = 16 * SLOW_SCORE;
   private static final long RELAPSE_WINDOW_NANOS = SECONDS.toNanos(120);
 
+  private final OutlierCount outliers = new OutlierCount();
   private double score;
   private double scoreLimit = SLOW_SCORE;
   private boolean isSlow;
@@ -38,7 +39,7 @@ final class DelayScore {
    * Returns the round trip beyond which a comparison with {@code peerNanos} has its full weight.
    */
   static long getCutoffNanos(long peerNanos, long noiseNanos) {
-    return MAX_RATIO * (peerNanos + noiseNanos) - noiseNanos;
+    return MAX_RATIO * (peerNanos + noiseNanos + 1) - noiseNanos;
   }
 
   /** {@code noiseNanos} is added to both round trips, which discounts differences of that size. */
@@ -50,6 +51,7 @@ final class DelayScore {
             MAX_RATIO);
     double evidence =
         Math.max(ratio, 1 / ratio) < MIN_RATIO ? 0 : StrictMath.log(ratio) / StrictMath.log(2);
+    outliers.addComparison(ratio == MAX_RATIO, ratio == 1.0 / MAX_RATIO);
     score = Math.clamp(score + evidence - DECAY, 0, scoreLimit);
     if (!isSlow && score >= SLOW_SCORE) {
       boolean isRelapse =
@@ -65,11 +67,11 @@ final class DelayScore {
   }
 
   boolean isSlow() {
-    return isSlow;
+    return isSlow || outliers.isExcessive();
   }
 
   /** Returns whether the node has lost recent comparisons, but too few to count as slow. */
   boolean isUndecided() {
-    return !isSlow && score > ELEVATED_SCORE;
+    return !isSlow() && score > ELEVATED_SCORE;
   }
 }
