@@ -2,6 +2,7 @@ package io.revmirror.client.internal;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.revmirror.protocol.runtime.SystemEnvironment;
 import java.util.concurrent.CompletableFuture;
@@ -10,6 +11,16 @@ import org.junit.jupiter.api.Test;
 
 class ClientContextTest {
   private static final long DELAY_NANOS = MILLISECONDS.toNanos(100);
+
+  @Test
+  void threadCheckPassesOnlyOnTheLoop() {
+    ClientContext context =
+        new ClientContext(
+            /* config= */ null, SystemEnvironment.create(null), /* ownsEnvironment= */ true);
+    CompletableFuture.runAsync(context::checkLoopThread, context.getLoop()).join();
+    assertThatIllegalStateException().isThrownBy(context::checkLoopThread);
+    context.close();
+  }
 
   @Test
   void joiningThreadRunsNoCallbackOfTheOperation() {

@@ -81,11 +81,15 @@ final class SimulatedFleet implements AutoCloseable {
 
   <B extends ClientBuilder<B>> B configureBuilder(B builder, SimulatedProcess process) {
     return builder
-        .endpoints(List.copyOf(endpoints.values()))
+        .endpoints(getEndpoints())
         .environment(process)
         .clientName(process.getHost())
         .revisionFloor(new RevisionFloor())
         .executor(task -> ApplicationThread.start(process, task));
+  }
+
+  List<Endpoint> getEndpoints() {
+    return List.copyOf(endpoints.values());
   }
 
   Machine getNodeMachine(int nodeId) {

@@ -14,9 +14,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares the node that a client reads from with another follower, by sending a {@link DelayProbe}
- * to both at once. The results feed each link's {@link DelayScore}, and through it {@link
- * NodeRanking}. Loop-confined.
+ * Compares the node that a client reads from with each other follower in turn, by sending a {@link
+ * DelayProbe} to both at once. The results feed each link's {@link DelayScore}, and through it
+ * {@link NodeRanking}. Loop-confined.
  *
  * <p>A round starts every second while the client reads, and in every slot of 100 ms while there is
  * doubt. Neither probe uses the connection of a stream, whose backlog may be the client's own
@@ -31,7 +31,10 @@ public final class DelayMonitor {
   /** These span more than a second, and so reveal a node that stalls once a second. */
   private static final int TRIAL_ROUND_COUNT = 12;
 
+  // Multiples of the median round trip.
   private static final int NOISE_FACTOR = 2;
+  private static final int SLOW_READ_FACTOR = 4;
+
   private static final long PROBE_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
   private final ClientContext context;
@@ -48,6 +51,10 @@ public final class DelayMonitor {
   private boolean isRoundRequested;
   private @Nullable NodeLink trialNode;
   private int trialRoundCount;
+  private int routineRoundCount;
+
+  /** The peer of the last round with a clear winner, which further rounds confirm or refute. */
+  private @Nullable NodeLink decisivePeer;
 
   /**
    * {@code seed} selects the client's order of nodes, and {@code currentNode} returns the one in
@@ -65,11 +72,11 @@ public final class DelayMonitor {
     context.addComponent(this::onTick, () -> {});
   }
 
-  /** Records a read or probe that the current node answered. A slow one causes a round. */
+  /** Records how long a read or probe has taken so far. A slow one causes a round. */
   public void recordRead(long latencyNanos) {
     context.checkLoopThread();
     idleSlots = 0;
-    isRoundRequested |= latencyNanos > getNoiseNanos();
+    isRoundRequested |= latencyNanos > SLOW_READ_FACTOR * roundTrips.getMedianNanos();
   }
 
   public void requestRound() {
@@ -121,15 +128,11 @@ public final class DelayMonitor {
     if (++tickCount % TICKS_PER_SLOT == 0
         && idleSlots++ < IDLE_TIMEOUT_SLOTS
         && cluster.getLeader() != null) {
-      currentNode
-          .get()
-          .ifPresent(
-              current -> selectPeer(current).ifPresent(peer -> scheduleRound(current, peer)));
+      currentNode.get().ifPresent(this::startRoundIfDue);
     }
   }
 
-  /** Returns the node to compare {@code current} with in this slot, if a round is due. */
-  private Optional<NodeLink> selectPeer(NodeLink current) {
+  private void startRoundIfDue(NodeLink current) {
     NodeLink betterNode = findBetterNode().orElse(null);
     if (!Objects.equals(betterNode, trialNode)) {
       trialNode = betterNode;
@@ -137,26 +140,27 @@ public final class DelayMonitor {
     }
     slotsSinceRound++;
     long slot = tickCount / TICKS_PER_SLOT;
-    if (slot % RECOVERY_INTERVAL_SLOTS == 0) {
-      List<NodeLink> slowNodes =
-          streamAlternatives().filter(link -> link.getDelayScore().isSlow()).toList();
-      if (!slowNodes.isEmpty()) {
-        return Optional.of(
-            slowNodes.get(Math.floorMod(slot / RECOVERY_INTERVAL_SLOTS, slowNodes.size())));
-      }
-    }
-    boolean isDue =
-        isRoundRequested
-            || trialNode != null
-            || slotsSinceRound >= ROUTINE_INTERVAL_SLOTS
-            || current.getDelayScore().isUndecided();
-    Optional<NodeLink> peer =
-        findAlternative().filter(link -> isDue || link.getDelayScore().isUndecided());
-    if (peer.isPresent()) {
+    List<NodeLink> slowNodes = listAlternatives(/* isSlow= */ true);
+    List<NodeLink> fastNodes = listAlternatives(/* isSlow= */ false);
+    if (slot % RECOVERY_INTERVAL_SLOTS == 0 && !slowNodes.isEmpty()) {
+      scheduleRound(
+          current, slowNodes.get(Math.floorMod(slot / RECOVERY_INTERVAL_SLOTS, slowNodes.size())));
+    } else if (trialNode != null) {
+      scheduleRound(current, trialNode);
+    } else if (decisivePeer != null
+        && fastNodes.contains(decisivePeer)
+        && (current.getDelayScore().isUndecided() || decisivePeer.getDelayScore().isUndecided())) {
+      scheduleRound(current, decisivePeer);
+    } else if ((isRoundRequested || slotsSinceRound >= ROUTINE_INTERVAL_SLOTS)
+        && !fastNodes.isEmpty()) {
       isRoundRequested = false;
       slotsSinceRound = 0;
+      scheduleRound(current, fastNodes.get(Math.floorMod(routineRoundCount++, fastNodes.size())));
     }
-    return peer;
+  }
+
+  private List<NodeLink> listAlternatives(boolean isSlow) {
+    return streamAlternatives().filter(link -> link.getDelayScore().isSlow() == isSlow).toList();
   }
 
   /** The random delay keeps rounds out of phase with a node that stalls periodically. */
@@ -169,7 +173,7 @@ public final class DelayMonitor {
             delayNanos,
             () -> {
               if (cluster.rankNodes(seed).containsAll(List.of(current, peer))) {
-                Round round = new Round();
+                Round round = new Round(peer);
                 round.sendProbe(current, peer);
                 round.sendProbe(peer, current);
               }
@@ -179,9 +183,14 @@ public final class DelayMonitor {
   /** One comparison. A failure counts as no answer, and a round without any answer is dropped. */
   private final class Round {
     private final long startNanos = context.getNanoTime();
+    private final NodeLink peer;
     private @Nullable Cancellable cutoffTimer;
     private long winnerNanos;
     private boolean isFinished;
+
+    Round(NodeLink peer) {
+      this.peer = peer;
+    }
 
     void sendProbe(NodeLink target, NodeLink other) {
       Futures.handleReply(
@@ -211,7 +220,10 @@ public final class DelayMonitor {
       long loserNanos = nowNanos - startNanos;
       winner.getDelayScore().addComparison(winnerNanos, loserNanos, getNoiseNanos(), nowNanos);
       loser.getDelayScore().addComparison(loserNanos, winnerNanos, getNoiseNanos(), nowNanos);
-      if (winner.equals(trialNode) || loser.equals(trialNode)) {
+      if (DelayScore.isClearlySlower(loserNanos, winnerNanos, getNoiseNanos())) {
+        decisivePeer = peer;
+      }
+      if (peer.equals(trialNode)) {
         trialRoundCount++;
       }
     }

@@ -42,13 +42,18 @@ final class DelayScore {
     return MAX_RATIO * (peerNanos + noiseNanos + 1) - noiseNanos;
   }
 
+  static boolean isClearlySlower(long ownNanos, long peerNanos, long noiseNanos) {
+    return getRatio(ownNanos, peerNanos, noiseNanos) >= MIN_RATIO;
+  }
+
+  private static double getRatio(long ownNanos, long peerNanos, long noiseNanos) {
+    return Math.clamp(
+        (ownNanos + noiseNanos + 1.0) / (peerNanos + noiseNanos + 1.0), 1.0 / MAX_RATIO, MAX_RATIO);
+  }
+
   /** {@code noiseNanos} is added to both round trips, which discounts differences of that size. */
   void addComparison(long ownNanos, long peerNanos, long noiseNanos, long nowNanos) {
-    double ratio =
-        Math.clamp(
-            (ownNanos + noiseNanos + 1.0) / (peerNanos + noiseNanos + 1.0),
-            1.0 / MAX_RATIO,
-            MAX_RATIO);
+    double ratio = getRatio(ownNanos, peerNanos, noiseNanos);
     double evidence =
         Math.max(ratio, 1 / ratio) < MIN_RATIO ? 0 : StrictMath.log(ratio) / StrictMath.log(2);
     outliers.addComparison(ratio == MAX_RATIO, ratio == 1.0 / MAX_RATIO);

@@ -1,6 +1,5 @@
 package io.revmirror.client.internal.cluster;
 
-
 /**
  * Detects a node that is usually fast but far slower than its peer in a few percent of comparisons,
  * as one that loses packets is. That is too rare for the sum of {@link DelayScore}.
@@ -8,7 +7,9 @@ package io.revmirror.client.internal.cluster;
 final class OutlierCount {
   private static final int EXCESSIVE_COUNT = 6;
 
-  /** A node with 3% of outliers passes this many comparisons in a row with a probability of 0.2%. */
+  /**
+   * A node with 3% of outliers passes this many comparisons in a row with a probability of 0.2%.
+   */
   private static final int RESET_COMPARISON_COUNT = 200;
 
   private int count;

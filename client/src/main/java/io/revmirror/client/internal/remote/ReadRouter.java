@@ -114,8 +114,8 @@ final class ReadRouter {
     private final Message request;
     private final Class<R> replyType;
     private final CompletableFuture<OpenedView<R>> future;
-    private final long deadlineNanos =
-        context.getNanoTime() + context.getConfig().readTimeoutNanos();
+    private final long startNanos = context.getNanoTime();
+    private final long deadlineNanos = startNanos + context.getConfig().readTimeoutNanos();
     private final List<NodeLink> pendingLinks = new ArrayList<>();
     private long hedgeNanos;
 
@@ -128,6 +128,7 @@ final class ReadRouter {
     }
 
     void advance() {
+      delayMonitor.recordRead(context.getNanoTime() - startNanos);
       if (context.hasPassed(deadlineNanos)) {
         future.completeExceptionally(
             cluster.getLeader() == null

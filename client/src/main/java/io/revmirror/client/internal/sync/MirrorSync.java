@@ -77,12 +77,7 @@ public final class MirrorSync
     replica = new Replica(context, this);
     loader = new EngineLoader(context, cluster, options);
     follower = new StreamFollower(context, cluster, replica, this);
-    hedger =
-        new StreamHedger(
-            context.getLoop(),
-            context::getNanoTime,
-            follower::fetchBatches,
-            follower.getDelayMonitor()::requestRound);
+    hedger = new StreamHedger(context.getLoop(), context::getNanoTime, follower::fetchBatches);
     prober = new Prober(context, cluster, follower, this::createProbe, this::onProbeAnswered);
     this.progressReporter = new ProgressReporter(context, cluster);
     waiters =

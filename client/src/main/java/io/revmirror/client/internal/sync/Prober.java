@@ -64,6 +64,9 @@ final class Prober {
     if (++tickCount % PROBE_INTERVAL_TICKS == 0) {
       requestProbe();
     }
+    if (tickCount - lastSourceAnswerTick > PROBE_INTERVAL_TICKS) {
+      follower.getDelayMonitor().requestRound();
+    }
   }
 
   private void sendProbe() {

@@ -29,6 +29,10 @@ final class SourceMonitor {
     silentTicks = 0;
   }
 
+  long getStreamedRevision() {
+    return streamedRevision;
+  }
+
   void onProbeAnswered(long revision, boolean isFromSource) {
     storeRevision = Math.max(storeRevision, revision);
     isProbeOverdue = !isFromSource;

@@ -142,6 +142,10 @@ final class StreamFollower implements RpcListener {
     if (engine == null || alternative.isEmpty()) {
       return CompletableFuture.allOf();
     }
+    if (source != null && source.monitor().getStreamedRevision() < engine.getRevision()) {
+      // The source has not even sent what the previous fetch returned.
+      delayMonitor.requestRound();
+    }
     RpcConnection connection = alternative.get().getConnection();
     return connection
         .call(new FetchRequest(engine.getRevision()), FetchReply.class, FETCH_TIMEOUT_NANOS)

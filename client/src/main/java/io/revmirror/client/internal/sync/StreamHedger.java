@@ -23,25 +23,16 @@ final class StreamHedger {
   private final EventLoop loop;
   private final LongSupplier clock;
   private final Supplier<CompletableFuture<?>> fetcher;
-  private final Runnable onSourceOvertaken;
   private final RecentLatencies commitLatencies = new RecentLatencies(256);
 
   private boolean isFetching;
   private long nextFetchNanos;
 
-  /**
-   * {@code fetcher} completes once it has applied what a second node had. {@code onSourceOvertaken}
-   * runs if the wait that caused the fetch has ended by then.
-   */
-  StreamHedger(
-      EventLoop loop,
-      LongSupplier clock,
-      Supplier<CompletableFuture<?>> fetcher,
-      Runnable onSourceOvertaken) {
+  /** {@code fetcher} completes once it has applied what a second node had. */
+  StreamHedger(EventLoop loop, LongSupplier clock, Supplier<CompletableFuture<?>> fetcher) {
     this.loop = loop;
     this.clock = clock;
     this.fetcher = fetcher;
-    this.onSourceOvertaken = onSourceOvertaken;
     nextFetchNanos = clock.getAsLong();
   }
 
@@ -75,14 +66,7 @@ final class StreamHedger {
     if (!isFetching && nowNanos - nextFetchNanos >= 0) {
       isFetching = true;
       nextFetchNanos = nowNanos + commitLatencies.getMedianNanos();
-      Futures.addCallback(
-          fetcher.get(),
-          (_, _) -> {
-            isFetching = false;
-            if (arrival.isDone()) {
-              onSourceOvertaken.run();
-            }
-          });
+      Futures.addCallback(fetcher.get(), (_, _) -> isFetching = false);
     }
     // The commit may be queued at the leader, so the checks back off exponentially.
     scheduleFetch(arrival, (nowNanos - startNanos) / 2, startNanos);

@@ -1,0 +1,103 @@
+package io.revmirror.client.internal.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.engine.batch.ChangeBatchBuilder;
+import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.commit.Write;
+import io.revmirror.protocol.stream.StreamDemand;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class StreamedOutcomesTest {
+  private static final byte[] KEY = {1};
+  private static final List<Write> PUT = List.of(new Write.Put(KEY, KEY));
+  private static final TransactionId FIRST_ID = new TransactionId(7, 1);
+  private static final TransactionId SECOND_ID = new TransactionId(7, 2);
+
+  private final RecordingStream stream = new RecordingStream();
+  private final StreamedOutcomes outcomes = new StreamedOutcomes(stream);
+  private final List<Long> revisions = new ArrayList<>();
+
+  @Test
+  void expectedCommitCompletesOnceWithItsOwnRevision() {
+    assertThat(outcomes.tryExpectCommit(FIRST_ID, PUT, revisions::add)).isTrue();
+    applyBatch(new TransactionId(8, 1), FIRST_ID, SECOND_ID);
+    applyBatch(FIRST_ID);
+    assertThat(revisions).containsExactly(12L);
+    assertThat(stream.arrivals.getFirst()).isCompletedWithValue(true);
+  }
+
+  @Test
+  void cancelledExpectationIgnoresTheBatch() {
+    outcomes.tryExpectCommit(FIRST_ID, PUT, revisions::add);
+    outcomes.cancelExpectation(FIRST_ID);
+    applyBatch(FIRST_ID);
+    assertThat(revisions).isEmpty();
+    assertThat(stream.arrivals.getFirst()).isCompletedWithValue(false);
+  }
+
+  @Test
+  void resentCommitReplacesItsExpectation() {
+    outcomes.tryExpectCommit(FIRST_ID, PUT, revision -> revisions.add(-revision));
+    outcomes.tryExpectCommit(FIRST_ID, PUT, revisions::add);
+    applyBatch(FIRST_ID);
+    assertThat(revisions).containsExactly(11L);
+    assertThat(stream.arrivals.stream().map(CompletableFuture::resultNow))
+        .containsExactly(false, true);
+  }
+
+  @Test
+  void commitIsNotExpectedIfItMayChangeNothingOrThereIsNoStream() {
+    assertThat(outcomes.tryExpectCommit(FIRST_ID, List.of(new Write.Delete(KEY)), revisions::add))
+        .isFalse();
+    assertThat(new StreamedOutcomes(null).tryExpectCommit(FIRST_ID, PUT, revisions::add)).isFalse();
+    stream.isServing = false;
+    assertThat(outcomes.tryExpectCommit(FIRST_ID, PUT, revisions::add)).isFalse();
+    applyBatch(FIRST_ID);
+    assertThat(revisions).isEmpty();
+  }
+
+  @Test
+  void demandsAreSentOnceAndSummedForTheNextSource() {
+    outcomes.tryExpectCommit(FIRST_ID, PUT, revisions::add);
+    outcomes.tryExpectCommit(SECOND_ID, PUT, revisions::add);
+    outcomes.addDemand(new StreamDemand(20, 0));
+    outcomes.addDemand(new StreamDemand(19, 0));
+    assertThat(stream.demands).containsExactly(new StreamDemand(0, 7), new StreamDemand(20, 0));
+    assertThat(outcomes.getDemand()).isEqualTo(new StreamDemand(20, 7));
+    outcomes.clearDemandedRevision();
+    assertThat(outcomes.getDemand()).isEqualTo(new StreamDemand(0, 7));
+  }
+
+  private void applyBatch(TransactionId... transactionIds) {
+    ChangeBatchBuilder builder = new ChangeBatchBuilder(10, 0);
+    for (TransactionId transactionId : transactionIds) {
+      builder.beginCommit(transactionId).deleteRow(KEY).endCommit();
+    }
+    outcomes.onBatchApplied(builder.build());
+  }
+
+  private static final class RecordingStream implements StreamedOutcomes.Stream {
+    final List<StreamDemand> demands = new ArrayList<>();
+    final List<CompletableFuture<Boolean>> arrivals = new ArrayList<>();
+    boolean isServing = true;
+
+    @Override
+    public boolean isServing() {
+      return isServing;
+    }
+
+    @Override
+    public void sendDemand(StreamDemand demand) {
+      demands.add(demand);
+    }
+
+    @Override
+    public void onCommitExpected(CompletableFuture<Boolean> arrival) {
+      arrivals.add(arrival);
+    }
+  }
+}
