@@ -26,7 +26,9 @@ class NodeCommandTest {
                 .formatted(clusterId));
     String option = "--config=" + file;
 
-    assertThat(CommandLine.populateCommand(new ServerCommand(), option).clusterId).isEqualTo(clusterId);
-    assertThat(CommandLine.populateCommand(new FormatCommand(), option).clusterId).isNotEqualTo(clusterId);
+    assertThat(CommandLine.populateCommand(new ServerCommand(), option).clusterId)
+        .isEqualTo(clusterId);
+    assertThat(CommandLine.populateCommand(new FormatCommand(), option).clusterId)
+        .isNotEqualTo(clusterId);
   }
 }
