@@ -63,7 +63,7 @@ public interface Engine extends AutoCloseable {
    */
   void setMaxRetainedBytes(long maxRetainedBytes);
 
-  /** Runs one bounded reclamation step, for idle periods, and returns whether work remains. */
+  /** Reclaims and compacts a bounded amount of memory, and returns whether work remains. */
   boolean reclaimMemory();
 
   /**

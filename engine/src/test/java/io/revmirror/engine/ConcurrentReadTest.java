@@ -47,6 +47,27 @@ class ConcurrentReadTest {
   }
 
   @Test
+  void viewsAreExactWhileMemoryIsCompacted() throws Exception {
+    RandomHistory history = new RandomHistory(1, KeyShape.DECIMAL, 16_000);
+    history.commitCreateIndex(1);
+    AtomicInteger releaseCount = new AtomicInteger();
+    try (Engine engine = Engine.createEmpty(1, 0)) {
+      runRace(
+          () -> {
+            long reservedBytes = engine.getMemoryUsage().reservedBytes();
+            history.commitRandomChanges(1000, engine.getRevision() % 160 < 60 ? 0 : 0.97);
+            engine.retainRowHistoryFrom(engine.getRevision() - 2);
+            history.publishTo(engine);
+            engine.reclaimMemory();
+            releaseCount.addAndGet(engine.getMemoryUsage().reservedBytes() < reservedBytes ? 1 : 0);
+          },
+          () -> checkNewView(engine),
+          () -> releaseCount.get() > 30 && checkedViewCount.get() > 200);
+    }
+    assertThat(expiredViewCount).hasValue(0);
+  }
+
+  @Test
   void expiringViewsAreExactOrThrow() throws Exception {
     try (Engine engine = Engine.createEmpty(1, 0)) {
       engine.setMaxRetainedBytes(0);

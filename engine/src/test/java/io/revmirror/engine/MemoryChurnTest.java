@@ -99,10 +99,6 @@ class MemoryChurnTest {
   }
 
   private MemoryUsage reclaimAll() {
-    boolean hasWork = true;
-    while (hasWork) {
-      hasWork = engine.reclaimMemory();
-    }
-    return engine.getMemoryUsage();
+    return CompactionTest.reclaimAll(engine);
   }
 }

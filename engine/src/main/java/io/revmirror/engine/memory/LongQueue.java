@@ -1,5 +1,6 @@
 package io.revmirror.engine.memory;
 
+import java.util.function.LongUnaryOperator;
 import static io.revmirror.engine.memory.NativeMemory.NULL;
 import static io.revmirror.engine.memory.NativeMemory.getLong;
 import static io.revmirror.engine.memory.NativeMemory.putLong;
@@ -14,6 +15,10 @@ public final class LongQueue {
   private long tailBlock = NULL;
   private int headOffset;
   private int tailOffset;
+
+  // The value that relocateNext visited last. The block is NULL if the head is next.
+  private long visitedBlock = NULL;
+  private int visitedOffset;
 
   public LongQueue(BlockAllocator allocator) {
     this.allocator = allocator;
@@ -39,6 +44,9 @@ public final class LongQueue {
   /** Removes and returns the oldest value of a non-empty queue. */
   public long removeFirst() {
     long value = getFirst();
+    if (headBlock == visitedBlock && headOffset == visitedOffset) {
+      visitedBlock = NULL;
+    }
     headOffset += Long.BYTES;
     boolean isLastBlock = headBlock == tailBlock;
     if (headOffset == (isLastBlock ? tailOffset : LINK_OFFSET)) {
@@ -48,6 +56,43 @@ public final class LongQueue {
       headOffset = 0;
     }
     return value;
+  }
+
+  /**
+   * Continues a traversal from the oldest value to the newest: replaces the next value by the result
+   * of {@code relocateValue}, and moves its block if that is in an evacuating region.
+   *
+   * @return false if no value remained; the next call then begins another traversal
+   */
+  public boolean relocateNext(LongUnaryOperator relocateValue) {
+    if (isEmpty() || (visitedBlock == tailBlock && visitedOffset + Long.BYTES == tailOffset)) {
+      visitedBlock = NULL;
+      return false;
+    }
+    visitedOffset += Long.BYTES;
+    if (visitedBlock == NULL) {
+      headBlock = relocateBlock(headBlock);
+      visitedBlock = headBlock;
+      visitedOffset = headOffset;
+    } else if (visitedOffset == LINK_OFFSET) {
+      long nextBlock = relocateBlock(getLong(visitedBlock + LINK_OFFSET));
+      putLong(visitedBlock + LINK_OFFSET, nextBlock);
+      visitedBlock = nextBlock;
+      visitedOffset = 0;
+    }
+    long address = visitedBlock + visitedOffset;
+    putLong(address, relocateValue.applyAsLong(getLong(address)));
+    return true;
+  }
+
+  private long relocateBlock(long block) {
+    if (!allocator.isEvacuating(block)) {
+      return block;
+    }
+    long copy = allocator.copyBlock(block);
+    allocator.freeBlock(block);
+    tailBlock = block == tailBlock ? copy : tailBlock;
+    return copy;
   }
 
   private void appendBlock() {

@@ -17,6 +17,7 @@ public final class NativeRegions {
   /** A multiple of the base page size on x86-64 and AArch64. */
   private static final int PAGE_ALIGNMENT_BYTES = 64 << 10;
 
+  private static final int MADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
   private static final int MADV_POPULATE_WRITE = 23;
 
@@ -50,10 +51,21 @@ public final class NativeRegions {
 
   /** Faults in the pages of a range without changing them. Does nothing if it is not mapped. */
   static void populatePages(long address, long sizeBytes) {
-    long alignedAddress = address & -PAGE_ALIGNMENT_BYTES;
+    adviseRange(address & -PAGE_ALIGNMENT_BYTES, address + sizeBytes, MADV_POPULATE_WRITE);
+  }
+
+  /** Returns the whole pages within a range to the operating system. Their content is lost. */
+  static void discardPages(long address, long sizeBytes) {
+    long start = (address + PAGE_ALIGNMENT_BYTES - 1) & -PAGE_ALIGNMENT_BYTES;
+    long end = (address + sizeBytes) & -PAGE_ALIGNMENT_BYTES;
+    if (start < end) {
+      adviseRange(start, end, MADV_DONTNEED);
+    }
+  }
+
+  private static void adviseRange(long start, long end, int advice) {
     try {
-      MADVISE.invokeExact(
-          alignedAddress, address + sizeBytes - alignedAddress, MADV_POPULATE_WRITE);
+      MADVISE.invokeExact(start, end - start, advice);
     } catch (Throwable e) {
       throw new IllegalStateException("the call to madvise failed", e);
     }

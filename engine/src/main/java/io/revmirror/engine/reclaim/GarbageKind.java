@@ -4,8 +4,8 @@ package io.revmirror.engine.reclaim;
 public enum GarbageKind {
   /** A superseded row version. */
   ROW_VERSION,
-  /** A replaced segment of the hash table. */
-  HASH_SEGMENT,
+  /** A replaced segment of the hash table, or page of the row id table. */
+  TABLE_BLOCK,
   /** A tree node. Its first eight bytes hold the first epoch that can reach it. */
   TREE_NODE,
   /** The root of a tree, or of a part of one, whose nodes are all garbage. */

@@ -1,5 +1,6 @@
 package io.revmirror.engine.reclaim;
 
+import java.util.function.LongUnaryOperator;
 import io.revmirror.engine.memory.BlockAllocator;
 import io.revmirror.engine.memory.LongQueue;
 
@@ -27,6 +28,19 @@ final class GarbageQueue {
     long block = entry & ~KIND_MASK;
     totalBytes -= BlockAllocator.getBlockBytes(block);
     consumer.acceptGarbage(KINDS[(int) (entry & KIND_MASK)], block);
+  }
+
+  /** See {@link LongQueue#relocateNext}. {@code relocateBlock} must not free its argument. */
+  boolean relocateNext(LongUnaryOperator relocateBlock) {
+    return entries.relocateNext(
+        entry -> {
+          long block = entry & ~KIND_MASK;
+          long copy = relocateBlock.applyAsLong(block);
+          if (copy != block) {
+            totalBytes += BlockAllocator.getBlockBytes(copy) - BlockAllocator.getBlockBytes(block);
+          }
+          return copy | (entry & KIND_MASK);
+        });
   }
 
   boolean isEmpty() {

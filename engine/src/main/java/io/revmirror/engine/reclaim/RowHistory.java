@@ -1,5 +1,6 @@
 package io.revmirror.engine.reclaim;
 
+import java.util.function.LongUnaryOperator;
 import io.revmirror.engine.memory.BlockAllocator;
 import io.revmirror.engine.memory.LongQueue;
 
@@ -68,6 +69,16 @@ public final class RowHistory {
       versions.moveFirstTo(reclaimer::retireBlock);
     }
     return budget == 0;
+  }
+
+  /** Continues a traversal of the versions; see {@link LongQueue#relocateNext}. */
+  public boolean relocateNextVersion(LongUnaryOperator relocateVersion) {
+    endRevisions.relocateNext(LongUnaryOperator.identity());
+    return versions.relocateNext(relocateVersion);
+  }
+
+  public long getFloorRevision() {
+    return floorRevision;
   }
 
   public long getTotalBytes() {

@@ -1,5 +1,6 @@
 package io.revmirror.engine.row;
 
+import io.revmirror.engine.memory.NativeMemory;
 import static io.revmirror.engine.memory.NativeMemory.getInt;
 import static io.revmirror.engine.memory.NativeMemory.getLong;
 import static io.revmirror.engine.memory.NativeMemory.putInt;
@@ -77,7 +78,13 @@ final class VersionHeader {
   }
 
   static long getPreviousVersion(long version) {
-    return (getLong(version + LINK_OFFSET) >>> LINK_SHIFT) << ALIGNMENT_BITS;
+    return (NativeMemory.getLongAcquire(version + LINK_OFFSET) >>> LINK_SHIFT) << ALIGNMENT_BITS;
+  }
+
+  static void setPreviousVersion(long version, long previousVersion) {
+    long lengths = getLong(version + LINK_OFFSET) & ((1L << LINK_SHIFT) - 1);
+    NativeMemory.putLongRelease(
+        version + LINK_OFFSET, ((previousVersion >>> ALIGNMENT_BITS) << LINK_SHIFT) | lengths);
   }
 
   private static int getOverheadBytes(long version) {

@@ -24,9 +24,19 @@ public final class OffHeapEngine implements Engine {
   private static final long MIN_DEFAULT_RETAINED_BYTES = 256 << 20;
 
   private static final int IDLE_STEP_COUNT = 8;
+  private static final int IDLE_COMPACTION_STEPS = 4;
+
+  /** Above what a compaction step retires itself, so that its rate follows that of the writes. */
+  private static final int RETIREMENTS_PER_COMPACTION_STEP = 256;
+
+  private static final int MAX_COMPACTION_STEPS = 16;
+
+  /** Compaction pauses while views retain this fraction of their bound, so as not to expire them. */
+  private static final int COMPACTION_RETENTION_DIVISOR = 16;
 
   private final EngineMemory memory;
   private final StateWriter writer;
+  private final Compactor compactor;
   private final WriterView writerView;
   private final Pin writerPin;
   private final ResourceGuard memoryGuard;
@@ -41,6 +51,7 @@ public final class OffHeapEngine implements Engine {
   OffHeapEngine(EngineMemory memory, StateWriter writer) {
     this.memory = memory;
     this.writer = writer;
+    compactor = new Compactor(memory, writer::listTrees);
     memoryGuard = new ResourceGuard("engine", memory::freeAll);
     publishedState = writer.captureState();
     writerPin = memory.pins().pinEpoch(Pin.MAX_EPOCH);
@@ -191,13 +202,22 @@ public final class OffHeapEngine implements Engine {
     memory.reclaimer().advanceEpoch();
     long retainedBytes = memoryUsage.retainedBytes();
     if (forceReclamation || memory.reclaimer().isStepDue()) {
+      long compactionSteps = forceReclamation ? IDLE_COMPACTION_STEPS : countDueCompactionSteps();
       hasWork |= memory.reclaimer().runStep(writer::disposeGarbage, maxBytes);
-      memory.rowAllocator().trimCache();
-      retainedBytes = memory.reclaimer().computeRetiredBytes() + memory.history().getTotalBytes();
+      long retiredBytes = memory.reclaimer().computeRetiredBytes();
+      if (retiredBytes <= maxBytes / COMPACTION_RETENTION_DIVISOR) {
+        hasWork |= compactor.runSteps(compactionSteps);
+      }
+      retainedBytes = retiredBytes + memory.history().getTotalBytes();
     }
     writerView.setState(state);
     memoryUsage = memory.measureUsage(retainedBytes);
     return hasWork;
+  }
+
+  private long countDueCompactionSteps() {
+    long retirementCount = memory.reclaimer().getRetirementsSinceStep();
+    return Math.min(MAX_COMPACTION_STEPS, 1 + retirementCount / RETIREMENTS_PER_COMPACTION_STEP);
   }
 
   private long getMaxRetainedBytes() {

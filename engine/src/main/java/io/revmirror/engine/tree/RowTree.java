@@ -16,14 +16,14 @@ public final class RowTree {
   private final TreeEditor editor;
   private final List<EditPath> bufferedPaths = new ArrayList<>();
   private final int[] bufferedRowIds = new int[MAX_BUFFERED_ROWS];
-  private long root;
+  private final Tree tree;
 
   /** Whether the last insertions were adjacent, and so made in one edit. */
   private boolean isLoadingInOrder;
 
   public RowTree(TreeEditor editor, long root) {
     this.editor = editor;
-    this.root = root;
+    this.tree = new Tree(root);
   }
 
   /** Inserts an absent row. The buffer of {@code path} must not change until {@link #getRoot}. */
@@ -44,14 +44,18 @@ public final class RowTree {
   /** Omits the insertions of a load in key order, whose leaf is cached already. */
   public void addPathTo(TreePrefetcher prefetcher, EditPath path, boolean insertsRow) {
     if (!insertsRow || !isLoadingInOrder) {
-      prefetcher.addPath(root, path, insertsRow);
+      prefetcher.addPath(tree.root, path, insertsRow);
     }
   }
 
   /** Returns the root, after making the buffered insertions. */
   public long getRoot() {
     flushInsertions();
-    return root;
+    return tree.root;
+  }
+
+  public Tree getTree() {
+    return tree;
   }
 
   private void flushInsertions() {
@@ -63,20 +67,20 @@ public final class RowTree {
         rowCount >= MIN_ROWS_PER_EDIT
             && acceptEdit(
                 editor.tryInsertAdjacentRows(
-                    root,
+                    tree.root,
                     bufferedPaths.getFirst(),
                     bufferedPaths.getLast(),
                     bufferedRowIds,
                     rowCount));
     for (int index = 0; index < rowCount && !isLoadingInOrder; index++) {
-      acceptEdit(editor.insertMember(root, bufferedPaths.get(index), 0, bufferedRowIds[index]));
+      acceptEdit(editor.insertMember(tree.root, bufferedPaths.get(index), 0, bufferedRowIds[index]));
     }
     bufferedPaths.clear();
   }
 
   private boolean acceptEdit(long newRoot) {
     boolean isChanged = newRoot != TreeEditor.UNCHANGED;
-    root = isChanged ? newRoot : root;
+    tree.root = isChanged ? newRoot : tree.root;
     return isChanged;
   }
 }

@@ -19,7 +19,9 @@ class RegionPrefaulterTest {
   void pagesAheadOfTheLastAllocationBecomeResident() {
     BlockAllocator allocator = new BlockAllocator();
     int blockBytes = 1 << 20;
-    for (int count = 0; count < 40; count++) {
+    long reservedBytes = 0;
+    while (allocator.getReservedBytes() - reservedBytes < 4 * HUGE_PAGE_BYTES) {
+      reservedBytes = allocator.getReservedBytes();
       allocator.allocateBlock(blockBytes);
     }
     long unallocatedAddress = allocator.allocateBlock(blockBytes) + blockBytes + HUGE_PAGE_BYTES;

@@ -9,7 +9,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 
 /** A snapshot held in memory. */
-record EncodedSnapshot(SnapshotManifest manifest, List<byte[]> chunks) {
+public record EncodedSnapshot(SnapshotManifest manifest, List<byte[]> chunks) {
   /** Encodes the chunks in parallel, and passes the manifest through its encoding. */
   static EncodedSnapshot writeSnapshot(Engine engine, int targetChunkBytes) {
     try (EngineView view = engine.openView()) {
@@ -22,6 +22,11 @@ record EncodedSnapshot(SnapshotManifest manifest, List<byte[]> chunks) {
       byte[] manifest = writer.finish(new UUID(1, 2), new byte[] {3}).encode();
       return new EncodedSnapshot(SnapshotManifest.decode(manifest), chunks);
     }
+  }
+
+  /** Returns an engine that is loaded from a snapshot of {@code engine}. */
+  public static Engine copyEngine(Engine engine) {
+    return writeSnapshot(engine, 4 << 20).loadEngine();
   }
 
   /** Loads the chunks in parallel, starting with the index members. */

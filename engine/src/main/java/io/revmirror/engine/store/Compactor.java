@@ -1,0 +1,90 @@
+package io.revmirror.engine.store;
+
+import io.revmirror.engine.tree.Tree;
+import io.revmirror.engine.tree.TreeRelocator;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
+
+/**
+ * Returns fragmented memory to the operating system, in steps of some microseconds that the writer
+ * runs after a publication. See journal/memory-compaction.md.
+ *
+ * <p>A pass begins when an allocator selects regions to evacuate. It withdraws their free blocks,
+ * so that nothing new is allocated there, and then traverses each structure and copies the blocks
+ * that lie in them. The originals are retired, so readers are protected as from any other write.
+ * The allocator releases a region with its last block.
+ */
+final class Compactor {
+  @FunctionalInterface
+  private interface Task {
+    /** Returns whether the task needs another step. */
+    boolean runStep();
+  }
+
+  /** Bounds a run of steps that each copy a large value. */
+  private static final int MAX_MEAN_STEP_BYTES = 32 << 10;
+
+  private final EngineMemory memory;
+  private final Supplier<List<Tree>> currentTrees;
+  private final Queue<Task> tasks = new ArrayDeque<>();
+
+  Compactor(EngineMemory memory, Supplier<List<Tree>> currentTrees) {
+    this.memory = memory;
+    this.currentTrees = currentTrees;
+  }
+
+  /** Continues the pass in progress, or begins one if it is due. Returns whether any step ran. */
+  boolean runSteps(long maxStepCount) {
+    if (tasks.isEmpty() && !tryBeginPass()) {
+      return false;
+    }
+    long maxBytes = memory.reclaimer().getRetiredBytesSinceStep() + maxStepCount * MAX_MEAN_STEP_BYTES;
+    for (long count = 0; count < maxStepCount && !tasks.isEmpty() && memory.reclaimer().getRetiredBytesSinceStep() < maxBytes; count++) {
+      if (!tasks.element().runStep()) {
+        tasks.remove();
+      }
+    }
+    return true;
+  }
+
+  private boolean tryBeginPass() {
+    boolean movesRows = memory.rowAllocator().tryBeginEvacuation();
+    boolean movesStructures = memory.allocator().tryBeginEvacuation();
+    if (!movesRows && !movesStructures) {
+      return false;
+    }
+    VersionRelocator versions = new VersionRelocator(memory);
+    if (movesRows) {
+      tasks.add(memory.rowAllocator()::withdrawFreeBlocks);
+      tasks.add(versions::relocatePresentRows);
+    }
+    if (movesStructures) {
+      tasks.add(memory.allocator()::withdrawFreeBlocks);
+      tasks.add(createTableTask(memory.hashTable()::relocateNextSegment));
+      tasks.add(createTableTask(memory.rowIds()::relocateNextPage));
+      tasks.add(this::addTreeTasks);
+    }
+    tasks.add(versions::relocateHistory);
+    return true;
+  }
+
+  /** Runs after the withdrawal, because a tree created before its end can need relocation too. */
+  private boolean addTreeTasks() {
+    for (Tree tree : currentTrees.get()) {
+      TreeRelocator relocator = new TreeRelocator(memory.allocator(), memory.nodes(), tree);
+      tasks.add(relocator::relocateNextNodes);
+    }
+    return false;
+  }
+
+  private static Task createTableTask(IntUnaryOperator relocateNextBlock) {
+    int[] nextIndex = {0};
+    return () -> {
+      nextIndex[0] = relocateNextBlock.applyAsInt(nextIndex[0]);
+      return nextIndex[0] >= 0;
+    };
+  }
+}

@@ -1,0 +1,112 @@
+package io.revmirror.engine.store;
+
+import static io.revmirror.engine.memory.NativeMemory.CACHE_LINE_BYTES;
+import static io.revmirror.engine.memory.NativeMemory.NULL;
+
+import io.revmirror.engine.memory.BlockAllocator;
+import io.revmirror.engine.reclaim.GarbageKind;
+import io.revmirror.engine.row.RowVersion;
+
+/**
+ * Copies row versions out of the evacuating regions, during one pass of the {@link Compactor}.
+ *
+ * <p>A copy has the content and the link of its original, which is retired like a superseded
+ * version. A reader may therefore follow either of them, whichever revision it reads.
+ */
+final class VersionRelocator {
+  private static final int MAX_STEP_IDS = 2048;
+  private static final int MAX_STEP_VERSIONS = 64;
+  private static final int MAX_STEP_BYTES = 32 << 10;
+
+  /** A version with more successors stays in place until the row history drops it. */
+  private static final int MAX_SUCCESSOR_COUNT = 1024;
+
+  private final EngineMemory memory;
+  private final long[] versions = new long[MAX_STEP_VERSIONS];
+  private final long[] hashes = new long[MAX_STEP_VERSIONS];
+  private int nextRowId;
+  private int stepBytes;
+
+  VersionRelocator(EngineMemory memory) {
+    this.memory = memory;
+  }
+
+  /** Handles the present rows of the next ids, and returns whether ids remain. */
+  boolean relocatePresentRows() {
+    int versionCount = collectVersions();
+    for (int index = 0; index < versionCount; index++) {
+      RowVersion.prefetchVersion(versions[index]);
+    }
+    for (int index = 0; index < versionCount; index++) {
+      hashes[index] = memory.hashTable().hashKeyOf(versions[index]);
+    }
+    for (int index = 0; index < versionCount; index++) {
+      memory.hashTable().prefetchSlot(hashes[index]);
+    }
+    stepBytes = 0;
+    for (int index = 0; index < versionCount; index++) {
+      long version = versions[index];
+      if (stepBytes >= MAX_STEP_BYTES) {
+        nextRowId = RowVersion.getRowId(version);
+        break;
+      }
+      // A tombstone belongs to a queue, which holds its address.
+      if (RowVersion.isPresent(version)) {
+        memory.linkVersion(hashes[index], version, replaceByCopy(version));
+      }
+    }
+    return nextRowId < memory.rowIds().getRowIdLimit();
+  }
+
+  /** Handles the next versions of the row history, and returns whether any remain. */
+  boolean relocateHistory() {
+    for (stepBytes = 0; stepBytes < MAX_STEP_BYTES; stepBytes += CACHE_LINE_BYTES) {
+      if (!memory.history().relocateNextVersion(this::relocateHistoricalVersion)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private int collectVersions() {
+    int versionCount = 0;
+    int endId = Math.min(memory.rowIds().getRowIdLimit(), nextRowId + MAX_STEP_IDS);
+    for (; nextRowId < endId && versionCount < MAX_STEP_VERSIONS; nextRowId++) {
+      long version = memory.rowIds().findNewestVersion(nextRowId);
+      if (version != NULL && memory.rowAllocator().isEvacuating(version)) {
+        versions[versionCount++] = version;
+      }
+    }
+    return versionCount;
+  }
+
+  private long relocateHistoricalVersion(long version) {
+    if (!memory.rowAllocator().isEvacuating(version)) {
+      return version;
+    }
+    long successor = NULL;
+    long current = memory.rowIds().findNewestVersion(RowVersion.getRowId(version));
+    for (int count = 0; current != NULL && current != version; count++) {
+      if (count == MAX_SUCCESSOR_COUNT) {
+        return version;
+      }
+      stepBytes += CACHE_LINE_BYTES;
+      successor = current;
+      current = RowVersion.findPreviousVersion(current, memory.history().getFloorRevision());
+    }
+    long copy = replaceByCopy(version);
+    if (current == version && successor == NULL) {
+      memory.linkVersion(memory.hashTable().hashKeyOf(version), version, copy);
+    } else if (current == version) {
+      RowVersion.setPreviousVersion(successor, copy);
+    }
+    return copy;
+  }
+
+  private long replaceByCopy(long version) {
+    long copy = RowVersion.copyVersion(memory.rowAllocator(), version);
+    memory.reclaimer().retireBlock(GarbageKind.ROW_VERSION, version);
+    stepBytes += BlockAllocator.getBlockBytes(version);
+    return copy;
+  }
+}

@@ -1,0 +1,170 @@
+package io.revmirror.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.snapshot.EncodedSnapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CompactionTest {
+  private static final int MAX_RECLAIM_CALLS = 10_000;
+
+  @AutoClose private final Engine engine = Engine.createEmpty(1, 0);
+  private final RandomHistory history = new RandomHistory(1, KeyShape.DECIMAL, 1);
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @ParameterizedTest(name = "{0} values of {1} bytes")
+  @CsvSource({"300000,135", "20000,4000"})
+  void deletingRandomRowsReturnsTheirMemory(int rowCount, int valueBytes) {
+    history.commitCreateIndex(3);
+    putRows(rowCount, valueBytes);
+    deleteRandomRows(rowCount, 0.9);
+
+    MemoryUsage usage = reclaimAll(engine);
+
+    history.getModel().assertMatches(engine.getWriterView());
+    try (Engine loaded = EncodedSnapshot.copyEngine(engine)) {
+      MemoryUsage loadedUsage = loaded.getMemoryUsage();
+      assertThat(usage.allocatedBytes()).isLessThan(loadedUsage.allocatedBytes() * 115 / 100);
+      assertThat(usage.reservedBytes()).isLessThan(loadedUsage.reservedBytes() * 3 / 2);
+    }
+  }
+
+  @Test
+  void tablesShrinkToNothingAndGrowAgain() {
+    history.commitCreateIndex(1);
+    putRows(40_000, 10);
+    deleteRandomRows(40_000, 0.8);
+    reclaimAll(engine);
+    putRows(40_000, 20);
+    history.getModel().assertMatches(engine.getWriterView());
+
+    deleteRandomRows(40_000, 1);
+
+    assertThat(reclaimAll(engine).reservedBytes()).isLessThan(1 << 20);
+    putRows(10_000, 30);
+    history.getModel().assertMatches(engine.getWriterView());
+  }
+
+  @Test
+  void rowHistoryMovesAndStaysReadable() {
+    putRows(20_000, 2000);
+    deleteRandomRows(20_000, 0.05);
+    ModelState expected = history.getModel().copyState();
+    engine.retainRowHistoryFrom(expected.revision);
+    deleteRandomRows(20_000, 0.9);
+    expected = history.getModel().copyState();
+    deleteRandomRows(20_000, 0.5);
+    putRows(500, 10);
+
+    engine.retainRowHistoryFrom(expected.revision);
+
+    assertThat(reclaimAll(engine).reservedBytes()).isLessThan(10 << 20);
+    assertRowsMatch(expected, engine.getWriterView().getRowsAt(expected.revision));
+    history.getModel().assertMatches(engine.getWriterView());
+  }
+
+  @Test
+  void compactionWaitsForAViewInsteadOfExpiringIt() {
+    putRows(20_000, 2000);
+    try (EngineView _ = engine.openView()) {
+      deleteRandomRows(20_000, 0.8);
+    }
+    engine.setMaxRetainedBytes(4 << 20);
+
+    try (EngineView view = engine.openView()) {
+      assertThat(reclaimAll(engine).reservedBytes()).isGreaterThan(30 << 20);
+      history.getModel().assertMatches(view);
+    }
+
+    assertThat(reclaimAll(engine).reservedBytes()).isLessThan(14 << 20);
+  }
+
+  @Test
+  void compactionEndsIfValuesCannotBePackedMoreDensely() {
+    putRows(12, 1 << 20);
+
+    MemoryUsage usage = reclaimAll(engine);
+
+    assertThat(usage.reservedBytes()).isLessThan(usage.allocatedBytes() * 21 / 10);
+    history.getModel().assertMatches(engine.getWriterView());
+  }
+
+  /** The data set grows and shrinks in turn, so passes overlap with writes and index changes. */
+  @ParameterizedTest(name = "seed {0}, history of {1} revisions")
+  @CsvSource({"1,0", "2,0", "3,4", "4,12"})
+  void viewsMatchTheModelDuringCompaction(long seed, int historyLength) {
+    RandomHistory changes = new RandomHistory(seed, KeyShape.DECIMAL, 14_000);
+    TreeMap<Long, ModelState> models = new TreeMap<>();
+    List<EngineView> views = new ArrayList<>();
+    long releasedBytes = 0;
+    for (int step = 0; step < 200; step++) {
+      long reservedBytes = engine.getMemoryUsage().reservedBytes();
+      if (step % 33 == 0) {
+        changes.commitCreateIndex(3 + step / 33);
+        changes.commitDropIndex(1 + step / 33);
+      }
+      changes.commitRandomChanges(2000, step % 100 < 35 ? 0.02 : 0.98);
+      if (historyLength > 0) {
+        engine.retainRowHistoryFrom(engine.getRevision() - historyLength);
+      }
+      changes.publishTo(engine);
+      if (step % 10 == 0) {
+        models.put(engine.getRevision(), changes.getModel().copyState());
+        views.add(engine.openView());
+      } else if (!views.isEmpty() && random.nextInt(3) == 0) {
+        try (EngineView view = views.remove(random.nextInt(views.size()))) {
+          models.get(view.getRevision()).assertMatches(view);
+          ModelState oldest = models.ceilingEntry(view.getOldestRowRevision()).getValue();
+          assertRowsMatch(oldest, view.getRowsAt(oldest.revision));
+        }
+      }
+      engine.reclaimMemory();
+      releasedBytes += Math.max(0, reservedBytes - engine.getMemoryUsage().reservedBytes());
+    }
+    changes.getModel().assertMatches(engine.getWriterView());
+    assertThat(releasedBytes).isGreaterThan(1 << 20);
+  }
+
+  static MemoryUsage reclaimAll(Engine engine) {
+    for (int callCount = 0; engine.reclaimMemory(); callCount++) {
+      assertThat(callCount).isLessThan(MAX_RECLAIM_CALLS);
+    }
+    return engine.getMemoryUsage();
+  }
+
+  private static void assertRowsMatch(ModelState expected, RowReader rows) {
+    expected.assertRowRange(rows, KeyRange.ALL, false, Long.MAX_VALUE);
+    assertThat(expected.rows.keySet().stream().map(rows::getRow).toList())
+        .isEqualTo(List.copyOf(expected.rows.values()));
+  }
+
+  private void putRows(int rowCount, int valueBytes) {
+    for (int keyNumber = 0; keyNumber < rowCount; keyNumber++) {
+      history.commitPut(keyNumber, valueBytes);
+      publishPeriodically(keyNumber, rowCount);
+    }
+  }
+
+  private void deleteRandomRows(int rowCount, double probability) {
+    for (int keyNumber = 0; keyNumber < rowCount; keyNumber++) {
+      if (random.nextDouble() < probability) {
+        history.commitDelete(keyNumber);
+      }
+      publishPeriodically(keyNumber, rowCount);
+    }
+  }
+
+  private void publishPeriodically(int keyNumber, int rowCount) {
+    if (keyNumber % 100 == 0 || keyNumber == rowCount - 1) {
+      history.publishTo(engine);
+    }
+  }
+}
