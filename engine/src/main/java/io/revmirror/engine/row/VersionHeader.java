@@ -9,26 +9,24 @@ import static io.revmirror.engine.memory.NativeMemory.putLong;
 import io.revmirror.engine.memory.BlockAllocator;
 
 /**
- * The first 20 bytes of a row version.
+ * The first 12 bytes of a row version.
  *
  * <pre>
- *  0  modRevision:64
- *  8  previousVersion / 8:45 | overheadBytes:6 | keyLength:13
- * 16  rowId:32
+ * 0  previousVersion / 8:45 | overheadBytes:6 | keyLength:13
+ * 8  rowId:32
  * </pre>
  *
  * <p>The value's length is the block's size less {@code keyLength} and {@code overheadBytes}. That
- * overhead is at most 63: 24 bytes of headers, 16 of numbers and 23 that the allocator adds. It is
+ * overhead is at most 63: 16 bytes of headers, 24 of numbers and 23 that the allocator adds. It is
  * recorded as 0 in a tombstone.
  */
 final class VersionHeader {
-  static final int HEADER_BYTES = 20;
+  static final int HEADER_BYTES = 12;
 
   /** The {@code valueLength} that marks a tombstone. */
   static final int NO_VALUE = -1;
 
-  private static final int LINK_OFFSET = 8;
-  private static final int ROW_ID_OFFSET = 16;
+  private static final int ROW_ID_OFFSET = 8;
   private static final int KEY_LENGTH_BITS = 13;
   private static final int OVERHEAD_BITS = 6;
   private static final int LINK_SHIFT = KEY_LENGTH_BITS + OVERHEAD_BITS;
@@ -38,7 +36,6 @@ final class VersionHeader {
 
   static void putHeader(
       long version,
-      long modRevision,
       int keyLength,
       int valueLength,
       int rowId,
@@ -48,19 +45,15 @@ final class VersionHeader {
             ? 0
             : BlockAllocator.getBlockBytes(version) - keyLength - valueLength;
     long link = previousVersion >>> ALIGNMENT_BITS;
-    putLong(version, modRevision);
     putLong(
-        version + LINK_OFFSET,
+        version,
         (link << LINK_SHIFT) | (overheadBytes << KEY_LENGTH_BITS) | keyLength);
     putInt(version + ROW_ID_OFFSET, rowId);
   }
 
-  static long getModRevision(long version) {
-    return getLong(version);
-  }
 
   static int getKeyLength(long version) {
-    return (int) getLong(version + LINK_OFFSET) & ((1 << KEY_LENGTH_BITS) - 1);
+    return (int) getLong(version) & ((1 << KEY_LENGTH_BITS) - 1);
   }
 
   static int getValueLength(long version) {
@@ -78,16 +71,16 @@ final class VersionHeader {
   }
 
   static long getPreviousVersion(long version) {
-    return (NativeMemory.getLongAcquire(version + LINK_OFFSET) >>> LINK_SHIFT) << ALIGNMENT_BITS;
+    return (NativeMemory.getLongAcquire(version) >>> LINK_SHIFT) << ALIGNMENT_BITS;
   }
 
   static void setPreviousVersion(long version, long previousVersion) {
-    long lengths = getLong(version + LINK_OFFSET) & ((1L << LINK_SHIFT) - 1);
+    long lengths = getLong(version) & ((1L << LINK_SHIFT) - 1);
     NativeMemory.putLongRelease(
-        version + LINK_OFFSET, ((previousVersion >>> ALIGNMENT_BITS) << LINK_SHIFT) | lengths);
+        version, ((previousVersion >>> ALIGNMENT_BITS) << LINK_SHIFT) | lengths);
   }
 
   private static int getOverheadBytes(long version) {
-    return ((int) getLong(version + LINK_OFFSET) >>> KEY_LENGTH_BITS) & ((1 << OVERHEAD_BITS) - 1);
+    return ((int) getLong(version) >>> KEY_LENGTH_BITS) & ((1 << OVERHEAD_BITS) - 1);
   }
 }

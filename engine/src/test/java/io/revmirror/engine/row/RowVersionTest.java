@@ -35,6 +35,11 @@ class RowVersionTest {
               nextNumber(random),
               nextNumber(random));
       long version = RowVersion.createVersion(allocator, row, step, HIGHEST_ADDRESS);
+      if (random.nextBoolean()) {
+        long original = version;
+        version = RowVersion.copyVersion(allocator, original);
+        allocator.freeBlock(original);
+      }
 
       assertThat(RowVersion.copyRow(version, RowVersion.copyKey(version)))
           .isEqualTo(
