@@ -1,6 +1,7 @@
 package io.revmirror.bench;
 
 import io.revmirror.bench.bulk.BulkCommand;
+import io.revmirror.bench.bulk.MemoryCommand;
 import io.revmirror.bench.degraded.DegradedCommand;
 import io.revmirror.bench.degraded.IntervalsCommand;
 import io.revmirror.bench.echo.EchoCommand;
@@ -43,6 +44,7 @@ import picocli.CommandLine.Option;
       OperationsCommand.class,
       HotCommand.class,
       BulkCommand.class,
+      MemoryCommand.class,
       HeavyCommand.class,
       WorkerCommand.class,
       EchoCommand.class,

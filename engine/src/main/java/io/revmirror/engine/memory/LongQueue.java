@@ -1,9 +1,10 @@
 package io.revmirror.engine.memory;
 
-import java.util.function.LongUnaryOperator;
 import static io.revmirror.engine.memory.NativeMemory.NULL;
 import static io.revmirror.engine.memory.NativeMemory.getLong;
 import static io.revmirror.engine.memory.NativeMemory.putLong;
+
+import java.util.function.LongUnaryOperator;
 
 /** A single-threaded FIFO queue in linked off-heap blocks. An empty queue holds no memory. */
 public final class LongQueue {
@@ -59,8 +60,8 @@ public final class LongQueue {
   }
 
   /**
-   * Continues a traversal from the oldest value to the newest: replaces the next value by the result
-   * of {@code relocateValue}, and moves its block if that is in an evacuating region.
+   * Continues a traversal from the oldest value to the newest: replaces the next value by the
+   * result of {@code relocateValue}, and moves its block if that is in an evacuating region.
    *
    * @return false if no value remained; the next call then begins another traversal
    */

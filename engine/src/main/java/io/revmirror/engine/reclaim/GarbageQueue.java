@@ -1,8 +1,8 @@
 package io.revmirror.engine.reclaim;
 
-import java.util.function.LongUnaryOperator;
 import io.revmirror.engine.memory.BlockAllocator;
 import io.revmirror.engine.memory.LongQueue;
+import java.util.function.LongUnaryOperator;
 
 /** A FIFO queue of retired blocks. The kind is kept in the low bits of the aligned address. */
 final class GarbageQueue {

@@ -1,8 +1,8 @@
 package io.revmirror.engine.reclaim;
 
-import java.util.function.LongUnaryOperator;
 import io.revmirror.engine.memory.BlockAllocator;
 import io.revmirror.engine.memory.LongQueue;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Delays the retirement of row versions, so that rows stay readable at revisions from a floor on.

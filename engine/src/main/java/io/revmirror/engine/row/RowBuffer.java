@@ -1,6 +1,7 @@
 package io.revmirror.engine.row;
 
 import io.revmirror.engine.memory.BlockAllocator;
+
 /** A reusable heap buffer for reading row versions one after another. */
 public final class RowBuffer {
   private byte[] buffer = new byte[256];

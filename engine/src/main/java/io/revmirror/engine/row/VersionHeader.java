@@ -1,12 +1,12 @@
 package io.revmirror.engine.row;
 
-import io.revmirror.engine.memory.NativeMemory;
 import static io.revmirror.engine.memory.NativeMemory.getInt;
 import static io.revmirror.engine.memory.NativeMemory.getLong;
 import static io.revmirror.engine.memory.NativeMemory.putInt;
 import static io.revmirror.engine.memory.NativeMemory.putLong;
 
 import io.revmirror.engine.memory.BlockAllocator;
+import io.revmirror.engine.memory.NativeMemory;
 
 /**
  * The first 12 bytes of a row version.
@@ -35,22 +35,15 @@ final class VersionHeader {
   private VersionHeader() {}
 
   static void putHeader(
-      long version,
-      int keyLength,
-      int valueLength,
-      int rowId,
-      long previousVersion) {
+      long version, int keyLength, int valueLength, int rowId, long previousVersion) {
     long overheadBytes =
         valueLength == NO_VALUE
             ? 0
             : BlockAllocator.getBlockBytes(version) - keyLength - valueLength;
     long link = previousVersion >>> ALIGNMENT_BITS;
-    putLong(
-        version,
-        (link << LINK_SHIFT) | (overheadBytes << KEY_LENGTH_BITS) | keyLength);
+    putLong(version, (link << LINK_SHIFT) | (overheadBytes << KEY_LENGTH_BITS) | keyLength);
     putInt(version + ROW_ID_OFFSET, rowId);
   }
-
 
   static int getKeyLength(long version) {
     return (int) getLong(version) & ((1 << KEY_LENGTH_BITS) - 1);

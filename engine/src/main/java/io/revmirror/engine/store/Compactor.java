@@ -41,8 +41,13 @@ final class Compactor {
     if (tasks.isEmpty() && !tryBeginPass()) {
       return false;
     }
-    long maxBytes = memory.reclaimer().getRetiredBytesSinceStep() + maxStepCount * MAX_MEAN_STEP_BYTES;
-    for (long count = 0; count < maxStepCount && !tasks.isEmpty() && memory.reclaimer().getRetiredBytesSinceStep() < maxBytes; count++) {
+    long maxBytes =
+        memory.reclaimer().getRetiredBytesSinceStep() + maxStepCount * MAX_MEAN_STEP_BYTES;
+    for (long count = 0;
+        count < maxStepCount
+            && !tasks.isEmpty()
+            && memory.reclaimer().getRetiredBytesSinceStep() < maxBytes;
+        count++) {
       if (!tasks.element().runStep()) {
         tasks.remove();
       }

@@ -31,7 +31,9 @@ public final class OffHeapEngine implements Engine {
 
   private static final int MAX_COMPACTION_STEPS = 16;
 
-  /** Compaction pauses while views retain this fraction of their bound, so as not to expire them. */
+  /**
+   * Compaction pauses while views retain this fraction of their bound, so as not to expire them.
+   */
   private static final int COMPACTION_RETENTION_DIVISOR = 16;
 
   private final EngineMemory memory;

@@ -73,7 +73,8 @@ public final class RowTree {
                     bufferedRowIds,
                     rowCount));
     for (int index = 0; index < rowCount && !isLoadingInOrder; index++) {
-      acceptEdit(editor.insertMember(tree.root, bufferedPaths.get(index), 0, bufferedRowIds[index]));
+      acceptEdit(
+          editor.insertMember(tree.root, bufferedPaths.get(index), 0, bufferedRowIds[index]));
     }
     bufferedPaths.clear();
   }

@@ -1,6 +1,7 @@
 package io.revmirror.engine.tree;
 
 import io.revmirror.engine.memory.NativeMemory;
+
 /** The writer's reference to the current root of one tree. */
 public final class Tree {
   long root;

@@ -7,7 +7,8 @@ import java.util.stream.LongStream;
 /** Builds a tree bottom up from sorted members. Nodes are left with room for later insertions. */
 public final class TreeLoader {
   /** The row id that reaches this size still fits in seven cache lines, with the block header. */
-  private static final int LEAF_BYTES = TreeNode.MAX_LEAF_BYTES * 7 / 8 - BlockAllocator.HEADER_BYTES - (Integer.BYTES - 1);
+  private static final int LEAF_BYTES =
+      TreeNode.MAX_LEAF_BYTES * 7 / 8 - BlockAllocator.HEADER_BYTES - (Integer.BYTES - 1);
 
   private static final int CHILD_COUNT = TreeNode.MAX_CHILD_COUNT * 7 / 8;
   private static final long FIRST_EPOCH = 0;

@@ -1,7 +1,7 @@
 package io.revmirror.engine.tree;
 
-import io.revmirror.engine.memory.NativeMemory;
 import io.revmirror.engine.memory.BlockAllocator;
+import io.revmirror.engine.memory.NativeMemory;
 import org.jspecify.annotations.Nullable;
 
 /**
