@@ -9,7 +9,6 @@ import io.revmirror.client.internal.read.ReadBackend;
 import io.revmirror.client.internal.read.SourceView;
 import io.revmirror.client.internal.read.StalenessBound;
 import io.revmirror.client.internal.transaction.TransactionRunner;
-import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.TransactionId;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -93,11 +92,6 @@ abstract class AbstractClient implements Client {
       TransactionOptions options, Function<Transaction, T> body) {
     TransactionScope.requireOutsideBody();
     return transactions.runAsync(options, buffer -> TransactionScope.runBody(body, buffer));
-  }
-
-  @Override
-  public final CommitResult<@Nullable Void> createIndex(IndexSpec spec) {
-    return IndexCreator.createIndex(this, spec);
   }
 
   @Override

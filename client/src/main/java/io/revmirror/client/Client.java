@@ -149,10 +149,11 @@ public interface Client extends AutoCloseable {
 
   /**
    * Creates an index and returns while existing rows are still being indexed; see {@link
-   * #waitForIndex}. Creating an index that exists with an equal {@code spec} changes nothing.
+   * #waitForIndex}. Creating an index that exists with an equal {@code spec} changes nothing and
+   * needs no admin role.
    */
   default CommitResult<@Nullable Void> createIndex(IndexSpec spec) {
-    return write(transaction -> transaction.createIndex(spec));
+    return IndexCreator.createIndex(this, spec);
   }
 
   /** Drops an index. Transactions that have read it conflict. */
