@@ -160,7 +160,10 @@ final class ExpensiveLane extends Lane<WriteOperation> {
       run.operation.refuse(OVERLOADED);
     }
     long applyNanos = pending.getRevision() > baseRevision ? evaluation.getApplyNanos() : 0;
-    chargeRun(run, Math.max(applyNanos, environment.nanoTime() - decisionStartNanos));
+    long decisionNanos = environment.nanoTime() - decisionStartNanos;
+    // The time covers what the cost model misses. One long sample may be a pause of the process.
+    chargeRun(run, Math.max(applyNanos, Math.min(decisionNanos, run.flow.lastDecisionNanos)));
+    run.flow.lastDecisionNanos = decisionNanos;
     blockedOperations.forEach(scheduler::enqueueWithPriority);
     blockedOperations.clear();
   }

@@ -9,6 +9,9 @@ final class Flow<T> {
   /** The cost that the flow may still use in this round. It is negative after a costly item. */
   long deficitNanos;
 
+  /** The time that the core loop spent on the flow's last expensive operation. */
+  long lastDecisionNanos;
+
   boolean isInRotation;
   boolean isSuspended;
 

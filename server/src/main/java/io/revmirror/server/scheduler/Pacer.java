@@ -15,7 +15,7 @@ import java.util.ArrayDeque;
  * delays someone, which makes it max-min fair: a client that uses less is never delayed.
  */
 public final class Pacer {
-  private static final double MIN_RATE = 0.04;
+  private static final double MIN_RATE = 0.05;
   private static final double INITIAL_RATE = 0.33;
   private static final double MIN_RATE_INCREASE = 0.002;
   private static final long ROUND_NANOS = MILLISECONDS.toNanos(40);
@@ -33,8 +33,10 @@ public final class Pacer {
   /** Bounds the expensive commits in replication and in the leader's engine. */
   private static final long MAX_UNPUBLISHED_COST_NANOS = MILLISECONDS.toNanos(14);
 
-  private static final long TOLERATED_STALL_NANOS = MILLISECONDS.toNanos(3);
-  private static final long MAX_PAUSE_NANOS = SECONDS.toNanos(1);
+  private static final long TOLERATED_STALL_NANOS = MILLISECONDS.toNanos(4);
+
+  /** Below the longest wait in a lane, so that a sequential writer is never refused. */
+  private static final long MAX_PAUSE_NANOS = SECONDS.toNanos(2);
 
   private record Commit(long revision, long costNanos) {}
 
@@ -131,12 +133,12 @@ public final class Pacer {
 
   /**
    * Returns the pause for the client of an expensive operation. No transaction can overtake a
-   * commit, so those that arrive during its {@code stallNanos} wait for half of that on average.
-   * The client waits as long as they do together.
+   * commit, so those that arrive during its {@code stallNanos} wait for up to that long. The client
+   * waits as long as they may together.
    */
   long computePauseNanos(long stallNanos) {
     double excessNanos = (double) Math.max(0, stallNanos - TOLERATED_STALL_NANOS);
     return Math.min(
-        MAX_PAUSE_NANOS, (long) (cheapOperationsPerNanosecond * excessNanos * excessNanos / 2));
+        MAX_PAUSE_NANOS, (long) (cheapOperationsPerNanosecond * excessNanos * excessNanos));
   }
 }

@@ -26,7 +26,7 @@ public final class CostMeter {
 
   // What every node and mirror spends on a row or index change.
   private static final int CHANGE_NANOS = 1500;
-  private static final int BYTE_CHANGE_NANOS = 6;
+  private static final int BYTE_CHANGE_NANOS = 12;
   private static final int CATALOG_CHANGE_NANOS = 50_000;
 
   private long limitNanos;
