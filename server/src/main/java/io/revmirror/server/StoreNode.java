@@ -18,6 +18,7 @@ import io.revmirror.server.admin.AdminService;
 import io.revmirror.server.consensus.CoreLoop;
 import io.revmirror.server.consensus.NodeContext;
 import io.revmirror.server.consensus.RaftDriver;
+import io.revmirror.server.consensus.RaftHandle;
 import io.revmirror.server.consensus.StorageEvents;
 import io.revmirror.server.disk.NodeIdentity;
 import io.revmirror.server.scheduler.FairExecutor;
@@ -59,7 +60,8 @@ public final class StoreNode implements AutoCloseable {
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
   private volatile @Nullable Listener listener;
   private volatile @Nullable CompletableFuture<NodeStorage.Opened> storageFuture;
-  private volatile @Nullable RaftDriver driver;
+  private @Nullable RaftDriver driver;
+  private volatile @Nullable RaftHandle raft;
 
   private StoreNode(NodeConfig config, Environment environment) {
     this.config = config;
@@ -142,14 +144,14 @@ public final class StoreNode implements AutoCloseable {
 
   /** Returns whether the node is verified and has recently caught up with a majority. */
   public boolean isReady() {
-    return driver != null && !coreLoop.isStopped() && driver.getReadBarrier().isCurrent();
+    return raft != null && !coreLoop.isStopped() && raft.getReadBarrier().isCurrent();
   }
 
   /** Returns whether the node leads and accepts commits. */
   public boolean isLeader() {
-    return driver != null
+    return raft != null
         && !coreLoop.isStopped()
-        && driver.getTopology().leaderId() == config.nodeId();
+        && raft.getTopology().leaderId() == config.nodeId();
   }
 
   /** Returns the interface for protocol adapters, once the node has recovered its storage. */
@@ -240,10 +242,11 @@ public final class StoreNode implements AutoCloseable {
     RaftDriver startedDriver = new RaftDriver(context, opened, clients::pushTopology);
     startedDriver.start(events);
     driver = startedDriver;
+    raft = startedDriver.getHandle();
     AdminService admin = new AdminService(startedDriver, adminWorker, clients::getMirrorStatuses);
     StoreService service =
         new StoreService(
-            startedDriver,
+            startedDriver.getHandle(),
             admin,
             clients,
             clientLoops.getFirst(),
@@ -293,7 +296,7 @@ public final class StoreNode implements AutoCloseable {
     return storageFuture.thenComposeAsync(
         opened -> {
           CompletableFuture<?> closing = opened.storage().close();
-          (driver != null ? driver.getEngine() : opened.checkpoint().engine()).close();
+          (raft != null ? raft.getEngine() : opened.checkpoint().engine()).close();
           return closing;
         },
         coreLoop.getUnguardedLoop());

@@ -65,10 +65,7 @@ public final class ClientContext {
    * Throws unless the caller runs on the loop. Loop-confined classes call it at their entry points.
    */
   public void checkLoopThread() {
-    if (!loop.isInEventLoop()) {
-      throw new IllegalStateException(
-          "state of the client's event loop is accessed from " + Thread.currentThread());
-    }
+    loop.checkThread();
   }
 
   public long getNanoTime() {

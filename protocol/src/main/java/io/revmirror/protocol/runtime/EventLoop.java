@@ -21,6 +21,14 @@ public interface EventLoop extends Executor {
   /** Returns whether the caller is running on this loop. */
   boolean isInEventLoop();
 
+  /** Guards state that is confined to this loop: throws if the caller runs on another thread. */
+  default void checkThread() {
+    if (!isInEventLoop()) {
+      throw new IllegalStateException(
+          "state of an event loop is accessed from " + Thread.currentThread());
+    }
+  }
+
   /** Runs the queued tasks, cancels timers, closes the sockets and stops. Does not wait. */
   void close();
 }

@@ -20,7 +20,8 @@ final class GrowthRule {
 
   /** Returns why the leader must not promote a learner now, or null if it may. */
   static @Nullable Failure findObjection(RaftDriver driver) {
-    List<Member> voters = driver.getTopology().members().stream().filter(Member::voter).toList();
+    List<Member> voters =
+        driver.getHandle().getTopology().members().stream().filter(Member::voter).toList();
     if (voters.size() % 2 == 1) {
       return null;
     }
@@ -37,7 +38,9 @@ final class GrowthRule {
       }
       if (configuredIds.stream().filter(syncedIds::contains).count() <= toleratedFailureCount) {
         boolean listsEnoughMembers =
-            configuredIds.stream().filter(id -> driver.getTopology().findMember(id) != null).count()
+            configuredIds.stream()
+                    .filter(id -> driver.getHandle().getTopology().findMember(id) != null)
+                    .count()
                 > toleratedFailureCount;
         return new Failure(
             listsEnoughMembers ? ErrorCode.NOT_READY : ErrorCode.PRECONDITION_FAILED,

@@ -100,7 +100,7 @@ final class MembershipOperations {
       return new Failure(
           ErrorCode.INVALID_REQUEST, "'" + member.endpoint() + "' is not a valid member endpoint");
     }
-    for (Member existing : driver.getTopology().members()) {
+    for (Member existing : driver.getHandle().getTopology().members()) {
       if ((existing.id() == member.id()) != existing.endpoint().equals(member.endpoint())) {
         return new Failure(
             ErrorCode.PRECONDITION_FAILED,

@@ -36,12 +36,13 @@ final class ReplicaVerifier {
     isRunning = true;
     Consumer<Message> onFinished = receiver.andThen(_ -> isRunning = false);
     driver
+        .getHandle()
         .getReadBarrier()
         .waitUntilCurrent(() -> startVerification(onFinished), onFinished::accept);
   }
 
   private void startVerification(Consumer<Message> onFinished) {
-    EngineView view = driver.getEngine().openView();
+    EngineView view = driver.getHandle().getEngine().openView();
     List<Integer> divergentNodeIds = driver.getReplica().getDigestMonitor().getDivergentNodeIds();
     DiskTasks.handleResult(
         DiskTasks.submitTask(worker, () -> verifyView(view, divergentNodeIds)),

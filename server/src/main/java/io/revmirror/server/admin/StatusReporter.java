@@ -39,7 +39,7 @@ final class StatusReporter {
   }
 
   NodeStatus createStatus(CommitLatency commitLatency) {
-    try (EngineView view = driver.getEngine().openView()) {
+    try (EngineView view = driver.getHandle().getEngine().openView()) {
       return createStatus(commitLatency, view);
     }
   }
@@ -47,7 +47,7 @@ final class StatusReporter {
   private NodeStatus createStatus(CommitLatency commitLatency, EngineView view) {
     RaftStatus raft = driver.getRaft().getStatus();
     ReplicaStatus replica = createReplicaStatus(view);
-    boolean isReady = driver.getReadBarrier().isCurrent();
+    boolean isReady = driver.getHandle().getReadBarrier().isCurrent();
     List<String> details = new ArrayList<>();
     if (!replica.divergentNodeIds().isEmpty()) {
       details.add(describeDivergence(replica.divergentNodeIds()));
@@ -67,7 +67,7 @@ final class StatusReporter {
         NodeRole.valueOf(raft.role().name()),
         isReady,
         String.join("; ", details),
-        driver.getTopology(),
+        driver.getHandle().getTopology(),
         replica,
         commitLatency,
         raft.followers().stream()
@@ -87,7 +87,7 @@ final class StatusReporter {
             ? driver.getLeadership().requirePipeline().getHotEntries()
             : List.of(),
         createLogStatus(view.getRevision()),
-        driver.isClusterUpgraded(),
+        driver.getHandle().isClusterUpgraded(),
         quota,
         !refusalCause.isEmpty(),
         driver.getStorage().getCheckpointFailureCount());
@@ -121,7 +121,7 @@ final class StatusReporter {
         driver.getReplica().getAppliedIndex(),
         view.getRowCount(),
         view.getDataBytes(),
-        driver.getEngine().getMemoryUsage().reservedBytes(),
+        driver.getHandle().getEngine().getMemoryUsage().reservedBytes(),
         driver.getStorage().getDiskBytes(),
         driver.getStorage().getSnapshotService().getServedBytes(),
         driver.getReplica().getDigestMonitor().getDivergentNodeIds());

@@ -56,6 +56,7 @@ public final class Leadership {
       Message request,
       @Nullable PreparedWrites prepared,
       ReplyReceiver receiver) {
+    context.coreLoop().checkThread();
     if (pipeline == null) {
       receiver.accept(notLeader);
     } else {
@@ -65,6 +66,7 @@ public final class Leadership {
 
   /** Returns the pipeline, or throws a {@link CommitException} if this node does not lead. */
   public CommitPipeline requirePipeline() {
+    context.coreLoop().checkThread();
     if (pipeline == null) {
       throw new CommitException(notLeader.code(), notLeader.message());
     }
@@ -135,6 +137,7 @@ public final class Leadership {
   }
 
   private void proposeBatch(ChangeBatch batch) {
+    context.coreLoop().checkThread();
     closePipelineIfDeposed();
     if (pipeline != null) {
       raft.propose(batch.getBytes());

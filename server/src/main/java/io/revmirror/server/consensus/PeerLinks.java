@@ -148,6 +148,7 @@ final class PeerLinks implements PeerConnection.Listener {
 
   @Override
   public void onMessage(int peerId, Message message) {
+    context.coreLoop().checkThread();
     switch (message) {
       case RaftPayload payload -> {
         // Decoded outside the guard: malformed bytes close the connection, not the node.
@@ -175,6 +176,7 @@ final class PeerLinks implements PeerConnection.Listener {
 
   @Override
   public void onClosed(PeerConnection connection) {
+    context.coreLoop().checkThread();
     PeerLink link = links.get(connection.getPeerId());
     if (link == null) {
       return;
@@ -209,6 +211,7 @@ final class PeerLinks implements PeerConnection.Listener {
   }
 
   private PeerLink getOrCreateLink(int peerId) {
+    context.coreLoop().checkThread();
     return links.computeIfAbsent(peerId, _ -> new PeerLink(context, peerId, this));
   }
 }

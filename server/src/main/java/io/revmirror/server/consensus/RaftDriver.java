@@ -3,13 +3,11 @@ package io.revmirror.server.consensus;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.Topology;
-import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.raft.RaftOutput;
 import io.revmirror.raft.RefusedException;
@@ -24,8 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Feeds events to the consensus core and executes its output. Confined to the core loop, except for
- * the getters of its components and the methods marked as thread-safe.
+ * Feeds events to the consensus core and executes its output. Confined to the core loop; other
+ * threads use its {@link RaftHandle}.
  *
  * <p>Each event schedules at most one drain, which runs after the loop has read all ready sockets,
  * so batches grow with the load and need no timer. The order within a drain matters: the commit
@@ -47,12 +45,11 @@ public final class RaftDriver {
   private final PeerLinks peers;
   private final NodeTimeline timeline;
   private final QuotaMonitor quotaMonitor;
+  private final RaftHandle handle;
   private final Runnable topologyListener;
 
   private boolean isDrainScheduled;
-  private volatile Membership publishedMembership = Membership.EMPTY;
-  private volatile Topology topology = new Topology(0, 0, List.of());
-  private volatile boolean isVerified;
+  private Membership publishedMembership = Membership.EMPTY;
 
   public RaftDriver(NodeContext context, NodeStorage.Opened opened, Runnable topologyListener) {
     this.context = context;
@@ -75,10 +72,11 @@ public final class RaftDriver {
             context.getNodeId(),
             context.config().quotaSource(),
             storage,
-            this::getEngine,
+            () -> replica.getState().getEngine(),
             context.coreLoop());
     peers =
         new PeerLinks(context, raft, replica.getDigestMonitor(), quotaMonitor, this::scheduleDrain);
+    handle = new RaftHandle(this, readBarrier, peers);
   }
 
   public void start(StorageEvents storageEvents) {
@@ -92,6 +90,7 @@ public final class RaftDriver {
    * Arranges for the output of the core to be executed. Call it after changing {@link #getRaft}.
    */
   public void scheduleDrain() {
+    context.coreLoop().checkThread();
     if (!isDrainScheduled) {
       isDrainScheduled = true;
       context.coreLoop().execute(this::drainOutput);
@@ -100,6 +99,7 @@ public final class RaftDriver {
 
   /** Runs {@code onResigned} once another node leads, or at once if no transfer is possible. */
   public void resignLeadership(Runnable onResigned) {
+    context.coreLoop().checkThread();
     try {
       raft.transferLeadership(0);
     } catch (RefusedException _) {
@@ -112,20 +112,17 @@ public final class RaftDriver {
 
   /** Answers the commits that are in progress. */
   public void close() {
+    context.coreLoop().checkThread();
     leadership.close();
     replica.close();
     peers.close();
-  }
-
-  /** Moves a connection from a peer to the core loop. Called from its {@code onMessage}. */
-  public void acceptPeer(int peerId, Connection connection) {
-    peers.acceptConnection(peerId, connection);
   }
 
   /**
    * Returns the members in the configuration of {@code nodeId}, or null if it has never connected.
    */
   public @Nullable List<Integer> findConfiguredIds(int nodeId) {
+    context.coreLoop().checkThread();
     return peers.findConfiguredIds(nodeId);
   }
 
@@ -134,51 +131,37 @@ public final class RaftDriver {
   }
 
   public RaftNode getRaft() {
+    context.coreLoop().checkThread();
     return raft;
   }
 
   public NodeStorage getStorage() {
+    context.coreLoop().checkThread();
     return storage;
   }
 
   public Replica getReplica() {
+    context.coreLoop().checkThread();
     return replica;
   }
 
   public Leadership getLeadership() {
+    context.coreLoop().checkThread();
     return leadership;
   }
 
   public NodeTimeline getTimeline() {
+    context.coreLoop().checkThread();
     return timeline;
   }
 
   public QuotaMonitor getQuotaMonitor() {
+    context.coreLoop().checkThread();
     return quotaMonitor;
   }
 
-  public ReadBarrier getReadBarrier() {
-    return readBarrier;
-  }
-
-  /** Thread-safe. A snapshot installation replaces the engine and closes the old one. */
-  public Engine getEngine() {
-    return replica.getState().getEngine();
-  }
-
-  /** Thread-safe. It names this node as the leader only once commits are accepted. */
-  public Topology getTopology() {
-    return topology;
-  }
-
-  /** Thread-safe. Returns false while the node is recovering. */
-  public boolean isVerified() {
-    return isVerified;
-  }
-
-  /** Thread-safe. See {@link Membership#isUpgraded}. */
-  public boolean isClusterUpgraded() {
-    return publishedMembership.isUpgraded();
+  public RaftHandle getHandle() {
+    return handle;
   }
 
   private void tick() {
@@ -239,14 +222,17 @@ public final class RaftDriver {
   }
 
   private void publishState() {
-    if (raft.isVerified() != isVerified) {
-      isVerified = raft.isVerified();
+    if (raft.isVerified() != handle.isVerified()) {
+      handle.setVerified(raft.isVerified());
       LOGGER.info(
           "Node {} is {}",
           context.getNodeId(),
-          isVerified ? "verified: its disk is current" : "recovering until a leader admits it");
+          raft.isVerified()
+              ? "verified: its disk is current"
+              : "recovering until a leader admits it");
     }
     int leaderId = raft.isLeader() && !leadership.hasPipeline() ? 0 : raft.getLeaderId();
+    Topology topology = handle.getTopology();
     if (topology.term() == raft.getTerm()
         && topology.leaderId() == leaderId
         && publishedMembership.equals(raft.getMembership())) {
@@ -265,7 +251,8 @@ public final class RaftDriver {
                             .getOrDefault(member.id(), Endpoint.parse(member.address())),
                         member.voter()))
             .toList();
-    topology = new Topology(raft.getTerm(), leaderId, members);
+    handle.setTopology(
+        new Topology(raft.getTerm(), leaderId, members), publishedMembership.isUpgraded());
     LOGGER.info(
         "Node {}: term {}, leader {}, members {}",
         context.getNodeId(),

@@ -85,6 +85,7 @@ public final class Replica {
 
   /** Runs {@code callback} once {@code revision} is published, or after a timeout. */
   public void waitForRevision(long revision, Runnable callback) {
+    context.coreLoop().checkThread();
     revisionWaiters.addWaiter(revision, callback);
     releaseWaiters();
   }
@@ -130,6 +131,7 @@ public final class Replica {
 
   /** Starts a checkpoint of the applied state. Storage asks for another if it fails. */
   void writeCheckpoint(boolean compactHistory) {
+    context.coreLoop().checkThread();
     SnapshotMetadata metadata = raft.getSnapshotMetadata(appliedIndex);
     Supplier<byte[]> attachment = state.captureAttachment();
     engineWriter.addBarrier(() -> submitCheckpoint(metadata, attachment, compactHistory));
@@ -162,6 +164,7 @@ public final class Replica {
   }
 
   private void onPublished(long[] digests) {
+    context.coreLoop().checkThread();
     for (long digest : digests) {
       digestMonitor.recordDigest(++publishedIndex, digest);
     }

@@ -26,7 +26,7 @@ import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.protocol.trace.TraceRequest;
 import io.revmirror.server.admin.AdminService;
 import io.revmirror.server.commit.Requester;
-import io.revmirror.server.consensus.RaftDriver;
+import io.revmirror.server.consensus.RaftHandle;
 import io.revmirror.server.stream.Subscription;
 import io.revmirror.server.trace.ConnectionTimeline;
 import io.revmirror.server.validation.RequestSizes;
@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class ClientConnection {
 
   private final StoreService store;
-  private final RaftDriver driver;
+  private final RaftHandle raft;
   private final CommitDispatcher dispatcher;
   private final Connection connection;
   private final Requester requester;
@@ -59,14 +59,15 @@ final class ClientConnection {
     this.connection = connection;
     this.requester = Requester.of(clientId, connection.getIdentity());
     this.inFlight = inFlight;
-    driver = store.getDriver();
-    probes = new ProbeTracker(driver, clientName, connection.getRemoteEndpoint());
+    raft = store.getRaft();
+    probes = new ProbeTracker(raft, clientName, connection.getRemoteEndpoint());
     dispatcher = store.getCommitDispatcher();
     accessPolicy = new AccessPolicy(connection.getIdentity(), store::getCatalog);
     views = new ConnectionViews(store, connection, clientId);
   }
 
   void handleRequest(long requestId, Message received) {
+    connection.getEventLoop().checkThread();
     Message request =
         connection.usesPreviousVersion()
             ? PreviousVersionRequests.excludeNulls(received)
@@ -82,7 +83,7 @@ final class ClientConnection {
           dispatcher.submitRequest(
               connection, requester, request, null, () -> {}, inFlight.beginRequest(requestId, 0));
       case TraceRequest trace ->
-          new TraceResponder(driver, connection.getEventLoop(), timeline)
+          new TraceResponder(raft, connection.getEventLoop(), timeline)
               .answerRequest(trace, inFlight.beginRequest(requestId, 0, true));
       case Probe probe -> answerProbe(probe, inFlight.beginRequest(requestId, 0));
       case DelayProbe probe -> answerDelayProbe(probe, inFlight.beginRequest(requestId, 0));
@@ -108,6 +109,7 @@ final class ClientConnection {
   }
 
   void resumeWriting() {
+    connection.getEventLoop().checkThread();
     views.answerReadyRequests();
     if (subscription != null) {
       subscription.resume();
@@ -115,6 +117,7 @@ final class ClientConnection {
   }
 
   void releaseResources() {
+    connection.getEventLoop().checkThread();
     store.getClients().removeClient(requester.clientId());
     views.closeAllViews();
     closeSubscription();
@@ -126,7 +129,7 @@ final class ClientConnection {
   void pushTopology() {
     connection
         .getEventLoop()
-        .execute(() -> connection.send(Connection.PUSH_REQUEST_ID, driver.getTopology()));
+        .execute(() -> connection.send(Connection.PUSH_REQUEST_ID, raft.getTopology()));
   }
 
   /** Thread-safe. */
@@ -166,8 +169,7 @@ final class ClientConnection {
 
   private void answerProbe(Probe probe, Consumer<Message> receiver) {
     probes.recordProbe(probe);
-    driver
-        .getReadBarrier()
+    raft.getReadBarrier()
         .waitUntilCurrent(
             () -> {
               ProbeReply reply = createProbeReply();
@@ -177,20 +179,20 @@ final class ClientConnection {
   }
 
   private void answerDelayProbe(DelayProbe probe, Consumer<Message> receiver) {
-    driver.getReadBarrier().waitUntilCurrent(() -> receiver.accept(probe), receiver::accept);
+    raft.getReadBarrier().waitUntilCurrent(() -> receiver.accept(probe), receiver::accept);
   }
 
   /**
    * A client that does not read its replies gets no batches, which bounds what is queued for it.
    */
   private void sendRecentBatches(long requestId, FetchRequest fetch) {
-    int maxBytes = driver.isVerified() && connection.isWritable() ? FetchReply.MAX_BYTES : 0;
+    int maxBytes = raft.isVerified() && connection.isWritable() ? FetchReply.MAX_BYTES : 0;
     connection.send(
         requestId, new FetchReply(store.getFeed().listRecentBatches(fetch.revision(), maxBytes)));
   }
 
   private ProbeReply createProbeReply() {
-    try (EngineView view = driver.getEngine().openView()) {
+    try (EngineView view = raft.getEngine().openView()) {
       return new ProbeReply(view.getRevision(), view.getHistoryHash(), view.getDigest());
     }
   }
@@ -202,6 +204,7 @@ final class ClientConnection {
   }
 
   private void addStreamDemand(StreamDemand demand) {
+    connection.getEventLoop().checkThread();
     if (subscription != null) {
       subscription.addDemand(demand);
     }
@@ -209,7 +212,7 @@ final class ClientConnection {
 
   private void startStream(long requestId, Subscribe subscribe) {
     closeSubscription();
-    if (driver.isVerified()) {
+    if (raft.isVerified()) {
       subscription = store.getFeed().subscribe(connection, requestId, subscribe);
       subscription.setDeliveryListener(
           revision -> timeline.recordDelivery(revision, getNanoTime()));
@@ -222,8 +225,8 @@ final class ClientConnection {
    * A recovering node still serves other nodes, because a cold start may depend on its checkpoint.
    */
   private void serveSnapshot(long requestId, SnapshotRequest request) {
-    if (driver.isVerified() || connection.getIdentity().hasRole(Role.NODE)) {
-      driver.getStorage().getSnapshotService().handleRequest(connection, requestId, request);
+    if (raft.isVerified() || connection.getIdentity().hasRole(Role.NODE)) {
+      raft.getSnapshotService().handleRequest(connection, requestId, request);
     } else {
       refuseWhileRecovering(requestId);
     }
@@ -241,6 +244,6 @@ final class ClientConnection {
   }
 
   private long getNanoTime() {
-    return driver.getContext().getNanoTime();
+    return raft.getContext().getNanoTime();
   }
 }

@@ -5,6 +5,7 @@ import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.server.commit.Requester;
 import io.revmirror.server.consensus.RaftDriver;
+import io.revmirror.server.consensus.RaftHandle;
 import io.revmirror.server.lease.ReplyReceiver;
 import io.revmirror.server.validation.PreparedWrites;
 import io.revmirror.server.validation.WritePreparer;
@@ -16,18 +17,18 @@ import org.jspecify.annotations.Nullable;
  * a commit are prepared on the way, off the core loop. Thread-safe.
  */
 final class CommitDispatcher {
-  private final RaftDriver driver;
+  private final RaftHandle raft;
   private final WritePreparer preparer;
   private final ReplyBatcher replyBatcher;
 
-  CommitDispatcher(RaftDriver driver) {
-    this.driver = driver;
-    preparer = new WritePreparer(driver.getContext().config().commit().maxCommitBytes());
-    replyBatcher = new ReplyBatcher(driver.getContext().coreLoop().getUnguardedLoop());
+  CommitDispatcher(RaftHandle raft) {
+    this.raft = raft;
+    preparer = new WritePreparer(raft.getContext().config().commit().maxCommitBytes());
+    replyBatcher = new ReplyBatcher(raft.getContext().coreLoop().getUnguardedLoop());
   }
 
   @Nullable PreparedWrites prepareCommit(CommitRequest commit) {
-    return preparer.prepareWrites(driver.getEngine(), commit);
+    return preparer.prepareWrites(raft.getEngine(), commit);
   }
 
   /**
@@ -42,11 +43,11 @@ final class CommitDispatcher {
       Runnable onSubmitted,
       Consumer<Message> receiver) {
     ReplyReceiver batchedReceiver = replyBatcher.createReceiver(connection, receiver);
-    Runnable task =
-        () -> {
+    Consumer<RaftDriver> task =
+        driver -> {
           onSubmitted.run();
           driver.getLeadership().submitRequest(requester, request, prepared, batchedReceiver);
         };
-    driver.getContext().coreLoop().execute(task);
+    raft.executeOnCoreLoop(task);
   }
 }

@@ -49,7 +49,7 @@ public final class ConnectionAcceptor {
 
   private @Nullable Failure findRefusal(StoreService store, Hello hello, Identity identity) {
     boolean acceptsPreviousVersion =
-        hello.kind() == Hello.Kind.CLIENT || !store.getDriver().isClusterUpgraded();
+        hello.kind() == Hello.Kind.CLIENT || !store.getRaft().isClusterUpgraded();
     if (hello.version() != hello.getCurrentVersion()
         && !(hello.hasPreviousVersion() && acceptsPreviousVersion)) {
       return new Failure(
@@ -141,7 +141,7 @@ public final class ConnectionAcceptor {
       }
       connection.send(requestId, new Welcome(store.getClusterId(), nodeId, store.getTopology()));
       if (hello.kind() == Hello.Kind.PEER) {
-        store.getDriver().acceptPeer(hello.nodeId(), connection);
+        store.getRaft().acceptPeer(hello.nodeId(), connection);
       }
       return null;
     }

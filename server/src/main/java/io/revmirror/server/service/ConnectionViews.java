@@ -70,6 +70,7 @@ final class ConnectionViews {
   }
 
   void answerReadyRequests() {
+    connection.getEventLoop().checkThread();
     while (!readyReads.isEmpty() && (isClosed || connection.isWritable())) {
       PendingRead read = readyReads.removeFirst();
       read.receiver().accept(executeRead(read));

@@ -17,7 +17,7 @@ import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.server.consensus.FailureReplies;
 import io.revmirror.server.consensus.NodeContext;
-import io.revmirror.server.consensus.RaftDriver;
+import io.revmirror.server.consensus.RaftHandle;
 import io.revmirror.server.scheduler.MemoryBudget;
 import io.revmirror.server.validation.CommitException;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +48,7 @@ final class LeaderForwarder {
 
   private static final long SMALL_CLIENT_BYTES = 64 << 10;
 
-  private final RaftDriver driver;
+  private final RaftHandle raft;
   private final NodeContext context;
   private final EventLoop loop;
   private final RpcConnectionCache connections;
@@ -60,10 +60,10 @@ final class LeaderForwarder {
               new CommitException(
                   ErrorCode.NOT_LEADER, "the leader has not started its protocol adapter"));
 
-  LeaderForwarder(RaftDriver driver, EventLoop loop) {
-    this.driver = driver;
+  LeaderForwarder(RaftHandle raft, EventLoop loop) {
+    this.raft = raft;
     this.loop = loop;
-    context = driver.getContext();
+    context = raft.getContext();
     connections =
         new RpcConnectionCache(
             context.environment().getNetwork(),
@@ -92,7 +92,7 @@ final class LeaderForwarder {
   }
 
   void handleForwarded(ForwardedPayload request, Consumer<Message> receiver) {
-    Topology topology = driver.getTopology();
+    Topology topology = raft.getTopology();
     Lease lease = request.lease();
     Lease newLease = new Lease(topology.term(), context.getNanoTime());
     if (topology.leaderId() != context.getNodeId()) {
@@ -121,7 +121,7 @@ final class LeaderForwarder {
     }
 
     void sendRequest() {
-      Topology topology = driver.getTopology();
+      Topology topology = raft.getTopology();
       Member leader = topology.findMember(topology.leaderId());
       if (leader == null) {
         scheduleRetry("no leader is known");
@@ -166,7 +166,7 @@ final class LeaderForwarder {
     }
 
     void onNoReply(RpcException failure, long leaseTerm, long expiryNanos) {
-      Topology topology = driver.getTopology();
+      Topology topology = raft.getTopology();
       if (!failure.isPossiblySent()) {
         scheduleRetry(String.valueOf(failure.getMessage()));
       } else if (context.getNanoTime() - expiryNanos >= 0

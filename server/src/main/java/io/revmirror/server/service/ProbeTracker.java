@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.admin.MirrorStatus;
 import io.revmirror.protocol.read.Probe;
-import io.revmirror.server.consensus.RaftDriver;
+import io.revmirror.server.consensus.RaftHandle;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a client to operators, from its last probe. Thread-safe. */
@@ -14,13 +14,13 @@ final class ProbeTracker {
 
   private record ReceivedProbe(Probe probe, long nodeRevision, long timeNanos) {}
 
-  private final RaftDriver driver;
+  private final RaftHandle raft;
   private final String clientName;
   private final Endpoint address;
   private volatile @Nullable ReceivedProbe lastProbe;
 
-  ProbeTracker(RaftDriver driver, String clientName, Endpoint address) {
-    this.driver = driver;
+  ProbeTracker(RaftHandle raft, String clientName, Endpoint address) {
+    this.raft = raft;
     this.clientName = truncateLabel(clientName);
     this.address = address;
   }
@@ -35,7 +35,7 @@ final class ProbeTracker {
             probe.mirrorId());
     lastProbe =
         new ReceivedProbe(
-            boundedProbe, driver.getEngine().getRevision(), driver.getContext().getNanoTime());
+            boundedProbe, raft.getEngine().getRevision(), raft.getContext().getNanoTime());
   }
 
   /**
@@ -56,12 +56,12 @@ final class ProbeTracker {
             probe.state(),
             probe.appliedRevision(),
             Math.max(0, received.nodeRevision() - probe.appliedRevision()),
-            NANOSECONDS.toMillis(driver.getContext().getNanoTime() - received.timeNanos()),
+            NANOSECONDS.toMillis(raft.getContext().getNanoTime() - received.timeNanos()),
             probe.loadedBytes(),
             probe.totalBytes(),
             probe.mirrorId());
     return isStreaming || !status.hasExpired()
-        ? status.evaluateAt(driver.getEngine().getRevision())
+        ? status.evaluateAt(raft.getEngine().getRevision())
         : null;
   }
 

@@ -43,6 +43,7 @@ final class ReplyBatcher {
   }
 
   private void addReply(EventLoop clientLoop, Runnable replySender) {
+    coreLoop.checkThread();
     if (repliesByLoop.isEmpty()) {
       coreLoop.execute(this::flushReplies);
     }

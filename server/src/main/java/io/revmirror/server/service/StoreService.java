@@ -13,7 +13,8 @@ import io.revmirror.server.admin.AdminService;
 import io.revmirror.server.commit.CommitPipeline;
 import io.revmirror.server.commit.Procedure;
 import io.revmirror.server.commit.ProcedureResult;
-import io.revmirror.server.consensus.RaftDriver;
+import io.revmirror.server.consensus.Leadership;
+import io.revmirror.server.consensus.RaftHandle;
 import io.revmirror.server.scheduler.FairExecutor;
 import io.revmirror.server.stream.ChangeFeed;
 import io.revmirror.server.validation.CommitException;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * complete once the node has stopped.
  */
 public final class StoreService {
-  private final RaftDriver driver;
+  private final RaftHandle raft;
   private final CommitDispatcher commitDispatcher;
   private final AdminService admin;
   private final ClientRegistry clients;
@@ -43,29 +44,29 @@ public final class StoreService {
   private volatile CommitObserver commitObserver = (_, _) -> {};
 
   public StoreService(
-      RaftDriver driver,
+      RaftHandle raft,
       AdminService admin,
       ClientRegistry clients,
       EventLoop forwardingLoop,
       FairExecutor readers) {
     this.readers = readers;
-    this.driver = driver;
+    this.raft = raft;
     this.admin = admin;
     this.clients = clients;
-    commitDispatcher = new CommitDispatcher(driver);
-    forwarder = new LeaderForwarder(driver, forwardingLoop);
+    commitDispatcher = new CommitDispatcher(raft);
+    forwarder = new LeaderForwarder(raft, forwardingLoop);
   }
 
   public UUID getClusterId() {
-    return driver.getContext().clusterId();
+    return raft.getContext().clusterId();
   }
 
   public int getNodeId() {
-    return driver.getContext().getNodeId();
+    return raft.getContext().getNodeId();
   }
 
   public Topology getTopology() {
-    return driver.getTopology();
+    return raft.getTopology();
   }
 
   public CompletableFuture<NodeStatus> getStatus() {
@@ -78,7 +79,7 @@ public final class StoreService {
 
   /** Throws a {@link CommitException} while the node is recovering and must not answer clients. */
   public void requireVerified() {
-    if (!driver.isVerified()) {
+    if (!raft.isVerified()) {
       throw createRecoveringException();
     }
   }
@@ -88,27 +89,26 @@ public final class StoreService {
    * then its revision may be below one that it has served.
    */
   public boolean hasCaughtUp() {
-    return driver.isVerified() && driver.getReadBarrier().hasCaughtUp();
+    return raft.isVerified() && raft.getReadBarrier().hasCaughtUp();
   }
 
   /** Returns whether the node may lack commits that were acknowledged 500 ms ago. */
   public boolean isLagging() {
-    return driver.getReadBarrier().isLagging();
+    return raft.getReadBarrier().isLagging();
   }
 
   /** Returns the stream of committed batches. */
   public ChangeFeed getFeed() {
-    return driver.getStorage().getFeed();
+    return raft.getFeed();
   }
 
   /** Opens a view with every commit acknowledged before this call. The caller closes it. */
   public CompletableFuture<EngineView> openLinearizableView() {
     CompletableFuture<EngineView> result = new CompletableFuture<>();
-    driver
-        .getReadBarrier()
+    raft.getReadBarrier()
         .waitUntilCurrent(
             () -> {
-              EngineView view = driver.getEngine().openView();
+              EngineView view = raft.getEngine().openView();
               if (!result.complete(view)) {
                 view.close();
               }
@@ -127,7 +127,7 @@ public final class StoreService {
    */
   public EngineView openLocalView() {
     requireVerified();
-    return driver.getEngine().openView();
+    return raft.getEngine().openView();
   }
 
   /** Returns the executor for the long reads of one client, which runs them one at a time. */
@@ -137,15 +137,12 @@ public final class StoreService {
 
   /** Lets {@link EngineView#getRowsAt} reach back by {@code retention}, within the memory bound. */
   public void retainRowHistory(Duration retention) {
-    driver
-        .getContext()
-        .coreLoop()
-        .execute(
-            () ->
-                driver
-                    .getReplica()
-                    .getRowHistory()
-                    .startRetention(driver.getEngine(), retention.toNanos()));
+    raft.executeOnCoreLoop(
+        driver ->
+            driver
+                .getReplica()
+                .getRowHistory()
+                .startRetention(raft.getEngine(), retention.toNanos()));
   }
 
   /**
@@ -155,7 +152,7 @@ public final class StoreService {
    */
   public <T> CompletableFuture<ProcedureResult<T>> submitProcedure(
       long clientId, int requestBytes, Procedure<T> procedure) {
-    long startNanos = driver.getContext().getNanoTime();
+    long startNanos = raft.getContext().getNanoTime();
     return callPipeline(pipeline -> pipeline.submitProcedure(clientId, requestBytes, procedure))
         .whenComplete(
             (result, exception) -> {
@@ -178,21 +175,18 @@ public final class StoreService {
   /** Completes once local views include the committed {@code revision}, or else after 2 s. */
   public CompletableFuture<@Nullable Void> waitForRevision(long revision) {
     CompletableFuture<@Nullable Void> result = new CompletableFuture<>();
-    if (driver.getEngine().getRevision() >= revision) {
+    if (raft.getEngine().getRevision() >= revision) {
       result.complete(null);
     } else {
-      driver
-          .getContext()
-          .coreLoop()
-          .execute(
-              () -> driver.getReplica().waitForRevision(revision, () -> result.complete(null)));
+      raft.executeOnCoreLoop(
+          driver -> driver.getReplica().waitForRevision(revision, () -> result.complete(null)));
     }
     return result;
   }
 
   /** Returns the revision below which adapters refuse to read history, or 0. */
   public long getCompactRevision() {
-    return driver.getReplica().getState().getCompactRevision();
+    return raft.getCompactRevision();
   }
 
   /**
@@ -219,11 +213,11 @@ public final class StoreService {
   }
 
   void recordCommit(Message reply, long startNanos) {
-    commitObserver.onCommitAnswered(reply, driver.getContext().getNanoTime() - startNanos);
+    commitObserver.onCommitAnswered(reply, raft.getContext().getNanoTime() - startNanos);
   }
 
   IndexCatalog getCatalog() {
-    try (EngineView view = driver.getEngine().openView()) {
+    try (EngineView view = raft.getEngine().openView()) {
       return view.getCatalog();
     }
   }
@@ -232,8 +226,8 @@ public final class StoreService {
     return new CommitException(ErrorCode.NOT_READY, "node " + getNodeId() + " is recovering");
   }
 
-  RaftDriver getDriver() {
-    return driver;
+  RaftHandle getRaft() {
+    return raft;
   }
 
   CommitDispatcher getCommitDispatcher() {
@@ -254,9 +248,11 @@ public final class StoreService {
 
   private <T> CompletableFuture<T> callPipeline(
       Function<CommitPipeline, CompletableFuture<T>> operation) {
-    return CompletableFuture.completedFuture(driver.getLeadership())
-        .thenComposeAsync(
-            leadership -> operation.apply(leadership.requirePipeline()),
-            driver.getContext().coreLoop());
+    CompletableFuture<Leadership> leadership = new CompletableFuture<>();
+    // Attached before the completion, so that the operation runs on the core loop.
+    CompletableFuture<T> result =
+        leadership.thenApply(Leadership::requirePipeline).thenCompose(operation);
+    raft.executeOnCoreLoop(driver -> leadership.complete(driver.getLeadership()));
+    return result;
   }
 }

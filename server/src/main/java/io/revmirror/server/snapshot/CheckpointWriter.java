@@ -94,6 +94,7 @@ public final class CheckpointWriter {
   /** Writes and closes {@code view}. The future completes once it, or a later one, is durable. */
   public CompletableFuture<Void> writeCheckpoint(
       EngineView view, SnapshotMetadata metadata, Supplier<byte[]> stateAttachment) {
+    coreLoop.checkThread();
     Request replaced = waitingRequest;
     if (replaced != null) {
       replaced.view().close();

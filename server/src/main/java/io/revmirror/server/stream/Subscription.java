@@ -55,6 +55,7 @@ public final class Subscription {
 
   /** Delivers what is available. Call it when the subscriber has become writable again. */
   public void resume() {
+    group.getLoop().checkThread();
     long feedRevision = feed.getRevision();
     int deliveredBytes = 0;
     while (revision < feedRevision && !closed && !isSuspended && subscriber.isWritable()) {
@@ -96,6 +97,7 @@ public final class Subscription {
   }
 
   void onCommit(long sessionId, long commitRevision) {
+    group.getLoop().checkThread();
     if (sessionId == awaitedSessionId && sessionId != 0) {
       awaitedRevision = Math.max(awaitedRevision, commitRevision);
     }
@@ -108,6 +110,7 @@ public final class Subscription {
   }
 
   public void close() {
+    group.getLoop().checkThread();
     closed = true;
     group.removeSubscription(this);
   }

@@ -1,0 +1,97 @@
+package io.revmirror.server.consensus;
+
+import io.revmirror.engine.Engine;
+import io.revmirror.protocol.cluster.Topology;
+import io.revmirror.protocol.runtime.Connection;
+import io.revmirror.raft.model.Membership;
+import io.revmirror.server.snapshot.SnapshotService;
+import io.revmirror.server.stream.ChangeFeed;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The thread-safe facade of a {@link RaftDriver}. The public methods of everything it returns are
+ * thread-safe too, except for the writer's side of the engine and the feed.
+ */
+public final class RaftHandle {
+  private final RaftDriver driver;
+  private final NodeContext context;
+  private final Replica replica;
+  private final ReadBarrier readBarrier;
+  private final PeerLinks peers;
+  private final ChangeFeed feed;
+  private final SnapshotService snapshotService;
+
+  private volatile Topology topology = new Topology(0, 0, List.of());
+  private volatile boolean isClusterUpgraded;
+  private volatile boolean isVerified;
+
+  RaftHandle(RaftDriver driver, ReadBarrier readBarrier, PeerLinks peers) {
+    this.driver = driver;
+    this.readBarrier = readBarrier;
+    this.peers = peers;
+    context = driver.getContext();
+    replica = driver.getReplica();
+    feed = driver.getStorage().getFeed();
+    snapshotService = driver.getStorage().getSnapshotService();
+  }
+
+  /** Runs {@code task} on the core loop, unless the node has stopped. */
+  public void executeOnCoreLoop(Consumer<RaftDriver> task) {
+    context.coreLoop().execute(() -> task.accept(driver));
+  }
+
+  /** Moves a connection from a peer to the core loop. Called from its {@code onMessage}. */
+  public void acceptPeer(int peerId, Connection connection) {
+    peers.acceptConnection(peerId, connection);
+  }
+
+  public NodeContext getContext() {
+    return context;
+  }
+
+  public ReadBarrier getReadBarrier() {
+    return readBarrier;
+  }
+
+  public ChangeFeed getFeed() {
+    return feed;
+  }
+
+  public SnapshotService getSnapshotService() {
+    return snapshotService;
+  }
+
+  /** A snapshot installation replaces the engine and closes the old one. */
+  public Engine getEngine() {
+    return replica.getState().getEngine();
+  }
+
+  public long getCompactRevision() {
+    return replica.getState().getCompactRevision();
+  }
+
+  /** The topology names this node as the leader only once commits are accepted. */
+  public Topology getTopology() {
+    return topology;
+  }
+
+  /** Returns false while the node is recovering. */
+  public boolean isVerified() {
+    return isVerified;
+  }
+
+  /** See {@link Membership#isUpgraded}. */
+  public boolean isClusterUpgraded() {
+    return isClusterUpgraded;
+  }
+
+  void setVerified(boolean verified) {
+    isVerified = verified;
+  }
+
+  void setTopology(Topology newTopology, boolean upgraded) {
+    isClusterUpgraded = upgraded;
+    topology = newTopology;
+  }
+}
