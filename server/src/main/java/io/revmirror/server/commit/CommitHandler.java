@@ -206,7 +206,9 @@ final class CommitHandler {
       }
       ChangeSet changes;
       try {
-        RecentChange conflict = readValidator.findConflict(request, memberScan);
+        // The lease has ended, so its holder must not move to a worker. Its reads are recent.
+CostMeter searchMeter = heldLease ? new CostMeter(Long.MAX_VALUE) : pending.getMeter();
+RecentChange conflict = readValidator.findConflict(request, memberScan, searchMeter);
         if (conflict != null) {
           handleConflict(
               request,

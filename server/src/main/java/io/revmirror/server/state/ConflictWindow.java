@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * which a {@link PrefixFilter} spares most key ranges.
  *
  * <p>Each search returns the newest matching change after the read revision, which must be at least
- * {@link #getFloorRevision()}. Not thread-safe.
+ * {@link #getFloorRevision()}. A search of ranges calls {@code onComparison} for each change that it compares. Not thread-safe.
  */
 public final class ConflictWindow {
   private static final Hasher64 HASHER = Hashing.komihash5_0();
@@ -78,17 +78,17 @@ public final class ConflictWindow {
         (buffer, start, end) -> Arrays.equals(buffer, start, end, key, 0, key.length));
   }
 
-  public @Nullable RecentChange findRowChange(RangeSet keys, long readRevision) {
+  public @Nullable RecentChange findRowChange(RangeSet keys, long readRevision, Runnable onComparison) {
     for (KeyRange range : keys.getRanges()) {
       if (rowPrefixes.mayHaveChanged(range, readRevision)) {
-        return ring.findInSpace(Keys.ROW_SPACE, readRevision, keys::contains);
+        return ring.findInSpace(Keys.ROW_SPACE, readRevision, createFilter(keys, onComparison));
       }
     }
     return null;
   }
 
   public @Nullable RecentChange findMemberChange(
-      IndexDefinition index, RangeSet positions, long readRevision) {
+      IndexDefinition index, RangeSet positions, long readRevision, Runnable onComparison) { ChangeRing.PositionFilter filter = createFilter(positions, onComparison);
     RecentChange newest = null;
     KeyRange searched = null;
     for (KeyRange range : positions.getRanges()) {
@@ -98,16 +98,20 @@ public final class ConflictWindow {
       int fieldLength = getFirstFieldLength(index, range.from(), 0);
       searched = KeyRange.ofPrefix(Arrays.copyOf(range.from(), fieldLength));
       if (fieldLength > range.from().length || !searched.encloses(range)) {
-        return ring.findInSpace(index.id(), readRevision, positions::contains);
+        return ring.findInSpace(index.id(), readRevision, filter);
       }
       int hash = hashPrefix(index.id(), range.from(), 0, fieldLength);
-      RecentChange change = ring.findByHash(index.id(), hash, readRevision, positions::contains);
+      RecentChange change = ring.findByHash(index.id(), hash, readRevision, filter);
       newest = RecentChange.selectLater(newest, change);
     }
     return newest;
   }
 
-  private void recordRowChange(ChangeCursor cursor) {
+  private static ChangeRing.PositionFilter createFilter(RangeSet ranges, Runnable onComparison) {
+return (buffer, start, end) -> { onComparison.run(); return ranges.contains(buffer, start, end); };
+}
+
+private void recordRowChange(ChangeCursor cursor) {
     recordChange(cursor, cursor.getKeyLength());
     rowPrefixes.recordChange(
         cursor.getBuffer(), cursor.getKeyOffset(), cursor.getKeyLength(), cursor.getRevision());

@@ -38,10 +38,11 @@ public final class ReadValidator {
    * Returns the newest change that invalidates the request's reads, or null if there is none.
    *
    * @param scan the scan that a worker made for {@code request}, if any
-   * @throws CommitException if the reads cannot be validated
-   * @throws CostLimitException if they need such a scan
+   * @param searchMeter is charged for the changes that ranges are compared with
+* @throws CommitException if the reads cannot be validated
+   * @throws CostLimitException if they need such a scan, or exceed {@code searchMeter}
    */
-  public @Nullable RecentChange findConflict(CommitRequest request, @Nullable MemberScan scan) {
+  public @Nullable RecentChange findConflict(CommitRequest request, @Nullable MemberScan scan, CostMeter searchMeter) {
     int readCount = request.readKeys().size() + request.readRanges().size();
     if (readCount == 0) {
       return null;
@@ -54,18 +55,19 @@ public final class ReadValidator {
     long readRevision = request.readRevision();
     List<ConflictWindow> windows = requireWindows(readRevision);
     RecentChange newest = findKeyChange(request.readKeys(), readRevision, windows);
-    for (var entry : groupBySpace(request.readRanges()).entrySet()) {
+    Runnable onComparison = () -> searchMeter.chargeChangeVisits(1);
+for (var entry : groupBySpace(request.readRanges()).entrySet()) {
       RangeSet ranges = new RangeSet(entry.getValue());
       int space = entry.getKey();
       RecentChange change;
       if (space == Keys.ROW_SPACE) {
-        change = findRowChange(ranges, readRevision, windows);
+        change = findRowChange(ranges, readRevision, windows, onComparison);
       } else if (isDropped(ReadRange.getIndexId(space))) {
         change = new RecentChange(space, new byte[0], pending.getRevision());
       } else if (ReadRange.isUpdateSpace(space)) {
-        change = findMemberUpdate(ReadRange.getIndexId(space), ranges, readRevision, scan);
+        change = findMemberUpdate(ReadRange.getIndexId(space), ranges, readRevision, scan, onComparison);
       } else {
-        change = findMemberChange(space, ranges, readRevision, windows);
+        change = findMemberChange(space, ranges, readRevision, windows, onComparison);
       }
       newest = RecentChange.selectLater(newest, change);
     }
@@ -110,7 +112,7 @@ public final class ReadValidator {
   }
 
   private @Nullable RecentChange findRowChange(
-      RangeSet keys, long readRevision, List<ConflictWindow> windows) {
+      RangeSet keys, long readRevision, List<ConflictWindow> windows, Runnable onComparison) {
     RecentChange newest = null;
     for (KeyRange range : keys.getRanges()) {
       newest =
@@ -118,7 +120,7 @@ public final class ReadValidator {
               newest, pending.getChanges().findChange(Keys.ROW_SPACE, range, readRevision));
     }
     for (ConflictWindow window : windows) {
-      newest = RecentChange.selectLater(newest, window.findRowChange(keys, readRevision));
+      newest = RecentChange.selectLater(newest, window.findRowChange(keys, readRevision, onComparison));
     }
     return newest;
   }
@@ -129,7 +131,7 @@ public final class ReadValidator {
   }
 
   private @Nullable RecentChange findMemberUpdate(
-      int indexId, RangeSet positions, long readRevision, @Nullable MemberScan scan) {
+      int indexId, RangeSet positions, long readRevision, @Nullable MemberScan scan, Runnable onComparison) {
     IndexDefinition index = pending.requireReadyIndex(indexId);
     MemberUpdateWindow window = pending.getUpdateWindow();
     long validatedRevision = scan == null ? readRevision : scan.getRevision();
@@ -140,7 +142,7 @@ public final class ReadValidator {
     }
     return RecentChange.selectLater(
         scan == null ? null : scan.getNewestUpdate(),
-        window.findUpdate(index, positions, validatedRevision));
+        window.findUpdate(index, positions, validatedRevision, onComparison));
   }
 
   private static CommitException createTooOldFailure(long readRevision) {
@@ -150,7 +152,7 @@ public final class ReadValidator {
   }
 
   private @Nullable RecentChange findMemberChange(
-      int indexId, RangeSet positions, long readRevision, List<ConflictWindow> windows) {
+      int indexId, RangeSet positions, long readRevision, List<ConflictWindow> windows, Runnable onComparison) {
 
     IndexDefinition index = pending.requireReadyIndex(indexId);
     RecentChange newest = null;
@@ -159,7 +161,7 @@ public final class ReadValidator {
       newest = RecentChange.selectLater(newest, change);
     }
     for (ConflictWindow window : windows) {
-      RecentChange change = window.findMemberChange(index, positions, readRevision);
+      RecentChange change = window.findMemberChange(index, positions, readRevision, onComparison);
       newest = RecentChange.selectLater(newest, change);
     }
     return newest;

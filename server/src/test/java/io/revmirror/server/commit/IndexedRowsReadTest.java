@@ -1,5 +1,7 @@
 package io.revmirror.server.commit;
 
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.engine.model.IndexDefinition;
@@ -90,7 +92,18 @@ class IndexedRowsReadTest {
     assertThat(update).isCompletedWithValue(new Committed(revision + 1));
   }
 
-  @Test
+  @Test void rangeThatIsComparedWithManyChangesIsExpensive() {
+var reader = beginWrite().readRange(Keys.ROW_SPACE, KeyRange.ofPrefix(Keys.fromString("x/a")));
+var load = session.beginTransaction();
+IntStream.range(0, 25_000).forEach(index -> load.putRow("x/" + index, ""));
+load.expectCommit();
+int evaluationCount = leader.getEvaluationCount();
+
+reader.expectCommit();
+assertThat(leader.getEvaluationCount()).isEqualTo(evaluationCount + 1);
+}
+
+@Test
   void droppedIndexConflicts() {
     var reader = beginWrite().readRows(byOwner, "acme");
     session.beginTransaction().addWrite(new Write.DropIndex("by_owner")).expectCommit();
