@@ -151,7 +151,7 @@ public final class LeaseManager {
         waiter != null;
         waiter = queue.pollPromotableWaiter()) {
       LockQueue cooling =
-          policy.isSlow(waiter.estimate) ? locks.findCoolingQueue(waiter.ranges) : null;
+          policy.isSlow(waiter.estimate) ? locks.findCoolingQueue(waiter) : null;
       if (!policy.tryAdmitWaiter(waiter.estimate, pending.getRevision(), getElapsedNanos())) {
         denyLease(waiter, /* isOverloaded= */ false);
       } else if (cooling == null) {
@@ -239,14 +239,14 @@ public final class LeaseManager {
 
   private void startCooldown(LockQueue queue, long cooldownNanos) {
     if (cooldownNanos > 0) {
-      queue.beginCooldown();
-      coreLoop.schedule(cooldownNanos, () -> endCooldown(queue));
+      queue.beginCooldown(cooldownNanos);
+      coreLoop.schedule(cooldownNanos, () -> endCooldown(queue, cooldownNanos));
     }
   }
 
-  private void endCooldown(LockQueue queue) {
+  private void endCooldown(LockQueue queue, long cooldownNanos) {
     if (!isClosed) {
-      queue.endCooldown();
+      queue.endCooldown(cooldownNanos);
       promoteNextWaiter(queue, pending.getRevision());
     }
   }

@@ -1,5 +1,6 @@
 package io.revmirror.server.lease;
 
+import java.util.Collections;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.server.scheduler.Operation;
@@ -25,7 +26,9 @@ final class LockQueue {
   /** From this length on, a wait that times out indicates overload instead of a slow holder. */
   private static final int MIN_OVERLOADED_LENGTH = 64;
 
-  private record DeferredWrite(Operation operation, RetryEstimate estimate) {}
+  private static final int MAX_COOLDOWN_TO_RETRY_RATIO = 12;
+
+private record DeferredWrite(Operation operation, RetryEstimate estimate) {}
 
   /** The key of this queue in the {@link LockTable}. */
   final ReadRange range;
@@ -37,7 +40,9 @@ final class LockQueue {
   private long meanServiceNanos = TimeUnit.MILLISECONDS.toNanos(1);
   private boolean hasPromotedWaiter;
   private long promotionNanos;
-  private int cooldownCount;
+  
+/** The durations of the current cooldowns. */
+private final List<Long> cooldownsNanos = new ArrayList<>();
 
   /** What the lock's holder read, or null while the lock is free. */
   private @Nullable KeyRange lockedRange;
@@ -89,15 +94,17 @@ final class LockQueue {
   }
 
   boolean isCoolingDown() {
-    return cooldownCount > 0;
+    return !cooldownsNanos.isEmpty(); }
+
+/** A retry is not parked for the cooldown of a much longer lease. */
+boolean hasCooldownFor(RetryEstimate estimate) {
+return isCoolingDown() && Collections.min(cooldownsNanos) < MAX_COOLDOWN_TO_RETRY_RATIO * estimate.getRetryNanos();
+}
+
+  void beginCooldown(long cooldownNanos) { cooldownsNanos.add(cooldownNanos);
   }
 
-  void beginCooldown() {
-    cooldownCount++;
-  }
-
-  void endCooldown() {
-    cooldownCount--;
+  void endCooldown(long cooldownNanos) { cooldownsNanos.remove(Long.valueOf(cooldownNanos));
   }
 
   /** Returns the requests that wait for the lock's holder. */

@@ -24,10 +24,9 @@ final class LockTable {
     return openQueue(Collections.max(ranges, Comparator.comparingInt(this::getQueueLength)));
   }
 
-  @Nullable LockQueue findCoolingQueue(Collection<ReadRange> ranges) {
-    for (ReadRange range : ranges) {
+  @Nullable LockQueue findCoolingQueue(LockWaiter waiter) { for (ReadRange range : waiter.ranges) {
       LockQueue queue = queues.get(range);
-      if (queue != null && queue.isCoolingDown()) {
+      if (queue != null && queue.hasCooldownFor(waiter.estimate)) {
         return queue;
       }
     }

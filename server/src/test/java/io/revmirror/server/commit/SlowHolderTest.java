@@ -111,7 +111,16 @@ class SlowHolderTest {
     assertThat(fast.getPercentileMillis(65)).isLessThan(10);
   }
 
-  @Test
+  @Test void slightlySlowBodiesDoNotWaitForTheCooldownOfVerySlowOnes() {
+new Series(0, FAST_LATENCY_MILLIS, "other").startAtRate(100, 10_000);
+Series medium = new Series(10, FAST_LATENCY_MILLIS, "hot").startAtRate(20, 10_000);
+new Series(300, FAST_LATENCY_MILLIS, "hot").startAtRate(0.5, 10_000);
+runUntil(15_000);
+
+assertThat(medium.getPercentileMillis(100)).isLessThan(400);
+}
+
+@Test
   void slowBodyCommitsAlthoughItOnlyReadsSeveralHotKeys() {
     List.of("a", "b", "c")
         .forEach(key -> new Series(0, FAST_LATENCY_MILLIS, key).startAtRate(50, 2000));

@@ -43,7 +43,7 @@ public final class TransactionBuffer implements SourceView {
   private final List<Guard> guards = new ArrayList<>();
 
   /** The rows that the body has received or guarded by revision, unlike those only counted. */
-  private final Set<ByteBuffer> observedKeys = new HashSet<>();
+  private final LazyKeySet observedKeys = new LazyKeySet();
 
   private final List<Write> writes = new ArrayList<>();
   private final RequestLimits limits = new RequestLimits();
@@ -74,7 +74,7 @@ public final class TransactionBuffer implements SourceView {
   @Override
   public @Nullable StoredRow getRow(byte[] key) {
     requireOpen();
-    observedKeys.add(ByteBuffer.wrap(key.clone()));
+    observedKeys.addKey(key.clone());
     writtenRows.applyIncrements(KeyRange.ofKey(key), this::readBaseRow);
     if (!writtenRows.containsKey(key)) {
       return readBaseRow(key);
@@ -110,7 +110,7 @@ public final class TransactionBuffer implements SourceView {
     }
     for (SpaceOverlay.Member member : members) {
       if (!keysOnly) {
-        observedKeys.add(ByteBuffer.wrap(member.row().key().clone()));
+        observedKeys.addKey(member.row().key().clone());
       }
       if (!visitor.visitMember(member.indexKey(), member.row())) {
         return;
@@ -128,7 +128,7 @@ public final class TransactionBuffer implements SourceView {
 
   /** Returns the current value at {@code key} if the body has observed that row, else null. */
   public byte @Nullable [] getObservedValue(byte[] key) {
-    StoredRow row = observedKeys.contains(ByteBuffer.wrap(key)) ? getRow(key) : null;
+    StoredRow row = observedKeys.containsKey(key) ? getRow(key) : null;
     return row == null ? null : row.value();
   }
 
@@ -164,7 +164,7 @@ public final class TransactionBuffer implements SourceView {
     limits.addItem(keyBytes);
     guards.add(guard);
     if (guard instanceof Guard.ModRevisionEquals revisionGuard) {
-      observedKeys.add(ByteBuffer.wrap(revisionGuard.key()));
+      observedKeys.addKey(revisionGuard.key());
     }
   }
 
