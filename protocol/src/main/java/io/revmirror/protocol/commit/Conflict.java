@@ -9,7 +9,8 @@ import io.revmirror.protocol.Message;
  *
  * @param space 0 for a row, otherwise an index id
  * @param key the row key or index position that changed
- * @param revision the revision at or after which a retry must read
+ * @param revision the revision at or after which a retry must read. With {@link
+ *     RetryTiming#acceptsPendingRevision}, it may never commit if the leader changes.
  * @param grantToken to be sent with the retry, which the leader briefly protects from other writes
  */
 public record Conflict(int space, byte[] key, long revision, long grantToken) implements Message {

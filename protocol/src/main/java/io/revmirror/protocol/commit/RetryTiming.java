@@ -11,23 +11,33 @@ import io.revmirror.engine.codec.ByteWriter;
  * @param bodyMicros how long the body of this attempt ran
  * @param latencyMicros the sender's recent median commit latency, or 0 if it is unknown
  * @param retryWindowMillis how long from now the sender would still start a retry
+ * @param acceptsPendingRevision whether a {@link Conflict} may name a revision that has not
+ *     committed yet
  */
-public record RetryTiming(int bodyMicros, int latencyMicros, int retryWindowMillis) {
+public record RetryTiming(
+    int bodyMicros, int latencyMicros, int retryWindowMillis, boolean acceptsPendingRevision) {
   /** Assumed for a client of the previous version. */
-  public static final RetryTiming UNKNOWN = new RetryTiming(0, 0, Integer.MAX_VALUE);
+  public static final RetryTiming UNKNOWN = new RetryTiming(0, 0, Integer.MAX_VALUE, false);
 
-  public static RetryTiming ofNanos(long bodyNanos, long latencyNanos, long retryWindowNanos) {
+  public static RetryTiming ofNanos(
+      long bodyNanos, long latencyNanos, long retryWindowNanos, boolean acceptsPendingRevision) {
     return new RetryTiming(
         Math.clamp(NANOSECONDS.toMicros(bodyNanos), 0, Integer.MAX_VALUE),
         Math.clamp(NANOSECONDS.toMicros(latencyNanos), 0, Integer.MAX_VALUE),
-        Math.clamp(NANOSECONDS.toMillis(retryWindowNanos), 0, Integer.MAX_VALUE));
+        Math.clamp(NANOSECONDS.toMillis(retryWindowNanos), 0, Integer.MAX_VALUE),
+        acceptsPendingRevision);
   }
 
   static RetryTiming readFrom(ByteReader reader) {
-    return new RetryTiming(reader.readVarInt(), reader.readVarInt(), reader.readVarInt());
+    return new RetryTiming(
+        reader.readVarInt(), reader.readVarInt(), reader.readVarInt(), reader.readBoolean());
   }
 
   void writeTo(ByteWriter writer) {
-    writer.writeVarInt(bodyMicros).writeVarInt(latencyMicros).writeVarInt(retryWindowMillis);
+    writer
+        .writeVarInt(bodyMicros)
+        .writeVarInt(latencyMicros)
+        .writeVarInt(retryWindowMillis)
+        .writeBoolean(acceptsPendingRevision);
   }
 }

@@ -207,8 +207,8 @@ final class CommitHandler {
       ChangeSet changes;
       try {
         // The lease has ended, so its holder must not move to a worker. Its reads are recent.
-CostMeter searchMeter = heldLease ? new CostMeter(Long.MAX_VALUE) : pending.getMeter();
-RecentChange conflict = readValidator.findConflict(request, memberScan, searchMeter);
+        CostMeter searchMeter = heldLease ? new CostMeter(Long.MAX_VALUE) : pending.getMeter();
+        RecentChange conflict = readValidator.findConflict(request, memberScan, searchMeter);
         if (conflict != null) {
           handleConflict(
               request,

@@ -150,8 +150,7 @@ public final class LeaseManager {
     for (var waiter = queue.pollPromotableWaiter();
         waiter != null;
         waiter = queue.pollPromotableWaiter()) {
-      LockQueue cooling =
-          policy.isSlow(waiter.estimate) ? locks.findCoolingQueue(waiter) : null;
+      LockQueue cooling = policy.isSlow(waiter.estimate) ? locks.findCoolingQueue(waiter) : null;
       if (!policy.tryAdmitWaiter(waiter.estimate, pending.getRevision(), getElapsedNanos())) {
         denyLease(waiter, /* isOverloaded= */ false);
       } else if (cooling == null) {
@@ -203,9 +202,11 @@ public final class LeaseManager {
     endWait(waiter);
     Iterator<ReadRange> ranges = waiter.ranges.iterator();
     lockRequest.queues().forEach(queue -> queue.acquireLock(ranges.next().range()));
-    if (!batcher.isApplied(revision)) {
-      waiter.receiver.announceRetry(revision);
+    if (waiter.estimate.acceptsPendingRevision() || batcher.isApplied(revision)) {
+      grantLease(lockRequest, revision);
+      return;
     }
+    waiter.receiver.announceRetry(revision);
     batcher.awaitRevision(
         revision, BatchWaiter.of(() -> grantLease(lockRequest, revision), waiter.receiver));
   }
@@ -214,6 +215,10 @@ public final class LeaseManager {
     LockWaiter waiter = lockRequest.waiter();
     long token = leases.addLease(lockRequest, getElapsedNanos());
     waiter.receiver.accept(createConflict(waiter.change, revision, token));
+    batcher.awaitRevision(
+        revision,
+        BatchWaiter.of(
+            () -> leases.startExpiry(token, waiter.estimate, getElapsedNanos()), _ -> {}));
   }
 
   private boolean endLease(long token) {

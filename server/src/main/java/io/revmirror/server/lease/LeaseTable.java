@@ -28,17 +28,25 @@ final class LeaseTable {
     return holdersByToken.size();
   }
 
-  /** Adds a lease for {@code holder} and returns its token. */
+  /**
+   * Adds a lease for {@code holder} and returns its token. It does not expire before {@link
+   * #startExpiry}.
+   */
   long addLease(LockRequest holder, long elapsedNanos) {
     long token = Math.max(lastToken + 1, elapsedNanos);
     lastToken = token;
-    RetryEstimate estimate = holder.waiter().estimate;
+    expiriesByToken.put(token, () -> {});
+    holdersByToken.put(token, holder);
+    return token;
+  }
+
+  /** Starts the timer of a lease, unless its retry has already arrived. */
+  void startExpiry(long token, RetryEstimate estimate, long elapsedNanos) {
     long usableNanos = estimate.deadlineNanos() - elapsedNanos + estimate.getRetryNanos();
     long leaseNanos =
         Math.clamp(usableNanos, RetryEstimate.MIN_LEASE_NANOS, estimate.getLeaseNanos());
-    expiriesByToken.put(token, coreLoop.schedule(leaseNanos, () -> onExpired.accept(token)));
-    holdersByToken.put(token, holder);
-    return token;
+    expiriesByToken.computeIfPresent(
+        token, (_, _) -> coreLoop.schedule(leaseNanos, () -> onExpired.accept(token)));
   }
 
   /** Makes the lease last until it is removed. Returns false if it has no expiry timer. */

@@ -1,11 +1,11 @@
 package io.revmirror.server.lease;
 
-import java.util.Collections;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.server.scheduler.Operation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +28,7 @@ final class LockQueue {
 
   private static final int MAX_COOLDOWN_TO_RETRY_RATIO = 12;
 
-private record DeferredWrite(Operation operation, RetryEstimate estimate) {}
+  private record DeferredWrite(Operation operation, RetryEstimate estimate) {}
 
   /** The key of this queue in the {@link LockTable}. */
   final ReadRange range;
@@ -40,9 +40,9 @@ private record DeferredWrite(Operation operation, RetryEstimate estimate) {}
   private long meanServiceNanos = TimeUnit.MILLISECONDS.toNanos(1);
   private boolean hasPromotedWaiter;
   private long promotionNanos;
-  
-/** The durations of the current cooldowns. */
-private final List<Long> cooldownsNanos = new ArrayList<>();
+
+  /** The durations of the current cooldowns. */
+  private final List<Long> cooldownsNanos = new ArrayList<>();
 
   /** What the lock's holder read, or null while the lock is free. */
   private @Nullable KeyRange lockedRange;
@@ -94,17 +94,21 @@ private final List<Long> cooldownsNanos = new ArrayList<>();
   }
 
   boolean isCoolingDown() {
-    return !cooldownsNanos.isEmpty(); }
-
-/** A retry is not parked for the cooldown of a much longer lease. */
-boolean hasCooldownFor(RetryEstimate estimate) {
-return isCoolingDown() && Collections.min(cooldownsNanos) < MAX_COOLDOWN_TO_RETRY_RATIO * estimate.getRetryNanos();
-}
-
-  void beginCooldown(long cooldownNanos) { cooldownsNanos.add(cooldownNanos);
+    return !cooldownsNanos.isEmpty();
   }
 
-  void endCooldown(long cooldownNanos) { cooldownsNanos.remove(Long.valueOf(cooldownNanos));
+  /** A retry is not parked for the cooldown of a much longer lease. */
+  boolean hasCooldownFor(RetryEstimate estimate) {
+    return isCoolingDown()
+        && Collections.min(cooldownsNanos) < MAX_COOLDOWN_TO_RETRY_RATIO * estimate.getRetryNanos();
+  }
+
+  void beginCooldown(long cooldownNanos) {
+    cooldownsNanos.add(cooldownNanos);
+  }
+
+  void endCooldown(long cooldownNanos) {
+    cooldownsNanos.remove(Long.valueOf(cooldownNanos));
   }
 
   /** Returns the requests that wait for the lock's holder. */

@@ -24,7 +24,8 @@ final class LockTable {
     return openQueue(Collections.max(ranges, Comparator.comparingInt(this::getQueueLength)));
   }
 
-  @Nullable LockQueue findCoolingQueue(LockWaiter waiter) { for (ReadRange range : waiter.ranges) {
+  @Nullable LockQueue findCoolingQueue(LockWaiter waiter) {
+    for (ReadRange range : waiter.ranges) {
       LockQueue queue = queues.get(range);
       if (queue != null && queue.hasCooldownFor(waiter.estimate)) {
         return queue;

@@ -15,7 +15,12 @@ import io.revmirror.protocol.commit.RetryTiming;
  * @param delayNanos the time outside the body: network, stream and pauses of the client
  * @param deadlineNanos after this time the client would not retry
  */
-record RetryEstimate(long arrivalNanos, long bodyNanos, long delayNanos, long deadlineNanos) {
+record RetryEstimate(
+    long arrivalNanos,
+    long bodyNanos,
+    long delayNanos,
+    long deadlineNanos,
+    boolean acceptsPendingRevision) {
   /** Covers the scheduling jitter of a healthy client. */
   static final long MIN_LEASE_NANOS = MILLISECONDS.toNanos(10);
 
@@ -31,7 +36,8 @@ record RetryEstimate(long arrivalNanos, long bodyNanos, long delayNanos, long de
         nowNanos,
         bodyNanos,
         Math.max(MICROSECONDS.toNanos(timing.latencyMicros()), lastRetryNanos - bodyNanos),
-        nowNanos + MILLISECONDS.toNanos(timing.retryWindowMillis()));
+        nowNanos + MILLISECONDS.toNanos(timing.retryWindowMillis()),
+        timing.acceptsPendingRevision());
   }
 
   long getRetryNanos() {

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * which a {@link PrefixFilter} spares most key ranges.
  *
  * <p>Each search returns the newest matching change after the read revision, which must be at least
- * {@link #getFloorRevision()}. A search of ranges calls {@code onComparison} for each change that it compares. Not thread-safe.
+ * {@link #getFloorRevision()}. A search of ranges calls {@code onComparison} for each change that
+ * it compares. Not thread-safe.
  */
 public final class ConflictWindow {
   private static final Hasher64 HASHER = Hashing.komihash5_0();
@@ -78,7 +79,8 @@ public final class ConflictWindow {
         (buffer, start, end) -> Arrays.equals(buffer, start, end, key, 0, key.length));
   }
 
-  public @Nullable RecentChange findRowChange(RangeSet keys, long readRevision, Runnable onComparison) {
+  public @Nullable RecentChange findRowChange(
+      RangeSet keys, long readRevision, Runnable onComparison) {
     for (KeyRange range : keys.getRanges()) {
       if (rowPrefixes.mayHaveChanged(range, readRevision)) {
         return ring.findInSpace(Keys.ROW_SPACE, readRevision, createFilter(keys, onComparison));
@@ -88,7 +90,8 @@ public final class ConflictWindow {
   }
 
   public @Nullable RecentChange findMemberChange(
-      IndexDefinition index, RangeSet positions, long readRevision, Runnable onComparison) { ChangeRing.PositionFilter filter = createFilter(positions, onComparison);
+      IndexDefinition index, RangeSet positions, long readRevision, Runnable onComparison) {
+    ChangeRing.PositionFilter filter = createFilter(positions, onComparison);
     RecentChange newest = null;
     KeyRange searched = null;
     for (KeyRange range : positions.getRanges()) {
@@ -108,10 +111,13 @@ public final class ConflictWindow {
   }
 
   private static ChangeRing.PositionFilter createFilter(RangeSet ranges, Runnable onComparison) {
-return (buffer, start, end) -> { onComparison.run(); return ranges.contains(buffer, start, end); };
-}
+    return (buffer, start, end) -> {
+      onComparison.run();
+      return ranges.contains(buffer, start, end);
+    };
+  }
 
-private void recordRowChange(ChangeCursor cursor) {
+  private void recordRowChange(ChangeCursor cursor) {
     recordChange(cursor, cursor.getKeyLength());
     rowPrefixes.recordChange(
         cursor.getBuffer(), cursor.getKeyOffset(), cursor.getKeyLength(), cursor.getRevision());

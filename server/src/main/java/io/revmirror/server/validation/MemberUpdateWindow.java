@@ -49,7 +49,8 @@ final class MemberUpdateWindow {
   }
 
   /** Returns the newest update after {@code readRevision}, which the window must cover. */
-  @Nullable RecentChange findUpdate(IndexDefinition index, RangeSet positions, long readRevision, Runnable onComparison) {
+  @Nullable RecentChange findUpdate(
+      IndexDefinition index, RangeSet positions, long readRevision, Runnable onComparison) {
     RecentChange update = window.findMemberChange(index, positions, readRevision, onComparison);
     return update == null
         ? null

@@ -39,10 +39,11 @@ public final class ReadValidator {
    *
    * @param scan the scan that a worker made for {@code request}, if any
    * @param searchMeter is charged for the changes that ranges are compared with
-* @throws CommitException if the reads cannot be validated
+   * @throws CommitException if the reads cannot be validated
    * @throws CostLimitException if they need such a scan, or exceed {@code searchMeter}
    */
-  public @Nullable RecentChange findConflict(CommitRequest request, @Nullable MemberScan scan, CostMeter searchMeter) {
+  public @Nullable RecentChange findConflict(
+      CommitRequest request, @Nullable MemberScan scan, CostMeter searchMeter) {
     int readCount = request.readKeys().size() + request.readRanges().size();
     if (readCount == 0) {
       return null;
@@ -56,7 +57,7 @@ public final class ReadValidator {
     List<ConflictWindow> windows = requireWindows(readRevision);
     RecentChange newest = findKeyChange(request.readKeys(), readRevision, windows);
     Runnable onComparison = () -> searchMeter.chargeChangeVisits(1);
-for (var entry : groupBySpace(request.readRanges()).entrySet()) {
+    for (var entry : groupBySpace(request.readRanges()).entrySet()) {
       RangeSet ranges = new RangeSet(entry.getValue());
       int space = entry.getKey();
       RecentChange change;
@@ -65,7 +66,8 @@ for (var entry : groupBySpace(request.readRanges()).entrySet()) {
       } else if (isDropped(ReadRange.getIndexId(space))) {
         change = new RecentChange(space, new byte[0], pending.getRevision());
       } else if (ReadRange.isUpdateSpace(space)) {
-        change = findMemberUpdate(ReadRange.getIndexId(space), ranges, readRevision, scan, onComparison);
+        change =
+            findMemberUpdate(ReadRange.getIndexId(space), ranges, readRevision, scan, onComparison);
       } else {
         change = findMemberChange(space, ranges, readRevision, windows, onComparison);
       }
@@ -120,7 +122,8 @@ for (var entry : groupBySpace(request.readRanges()).entrySet()) {
               newest, pending.getChanges().findChange(Keys.ROW_SPACE, range, readRevision));
     }
     for (ConflictWindow window : windows) {
-      newest = RecentChange.selectLater(newest, window.findRowChange(keys, readRevision, onComparison));
+      newest =
+          RecentChange.selectLater(newest, window.findRowChange(keys, readRevision, onComparison));
     }
     return newest;
   }
@@ -131,7 +134,11 @@ for (var entry : groupBySpace(request.readRanges()).entrySet()) {
   }
 
   private @Nullable RecentChange findMemberUpdate(
-      int indexId, RangeSet positions, long readRevision, @Nullable MemberScan scan, Runnable onComparison) {
+      int indexId,
+      RangeSet positions,
+      long readRevision,
+      @Nullable MemberScan scan,
+      Runnable onComparison) {
     IndexDefinition index = pending.requireReadyIndex(indexId);
     MemberUpdateWindow window = pending.getUpdateWindow();
     long validatedRevision = scan == null ? readRevision : scan.getRevision();
@@ -152,7 +159,11 @@ for (var entry : groupBySpace(request.readRanges()).entrySet()) {
   }
 
   private @Nullable RecentChange findMemberChange(
-      int indexId, RangeSet positions, long readRevision, List<ConflictWindow> windows, Runnable onComparison) {
+      int indexId,
+      RangeSet positions,
+      long readRevision,
+      List<ConflictWindow> windows,
+      Runnable onComparison) {
 
     IndexDefinition index = pending.requireReadyIndex(indexId);
     RecentChange newest = null;

@@ -1,12 +1,12 @@
 package io.revmirror.server.commit;
 
-import io.revmirror.engine.model.KeyRange;
-import io.revmirror.engine.model.Keys;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.Write;
@@ -92,18 +92,19 @@ class IndexedRowsReadTest {
     assertThat(update).isCompletedWithValue(new Committed(revision + 1));
   }
 
-  @Test void rangeThatIsComparedWithManyChangesIsExpensive() {
-var reader = beginWrite().readRange(Keys.ROW_SPACE, KeyRange.ofPrefix(Keys.fromString("x/a")));
-var load = session.beginTransaction();
-IntStream.range(0, 25_000).forEach(index -> load.putRow("x/" + index, ""));
-load.expectCommit();
-int evaluationCount = leader.getEvaluationCount();
+  @Test
+  void rangeThatIsComparedWithManyChangesIsExpensive() {
+    var reader = beginWrite().readRange(Keys.ROW_SPACE, KeyRange.ofPrefix(Keys.fromString("x/a")));
+    var load = session.beginTransaction();
+    IntStream.range(0, 25_000).forEach(index -> load.putRow("x/" + index, ""));
+    load.expectCommit();
+    int evaluationCount = leader.getEvaluationCount();
 
-reader.expectCommit();
-assertThat(leader.getEvaluationCount()).isEqualTo(evaluationCount + 1);
-}
+    reader.expectCommit();
+    assertThat(leader.getEvaluationCount()).isEqualTo(evaluationCount + 1);
+  }
 
-@Test
+  @Test
   void droppedIndexConflicts() {
     var reader = beginWrite().readRows(byOwner, "acme");
     session.beginTransaction().addWrite(new Write.DropIndex("by_owner")).expectCommit();

@@ -11,6 +11,7 @@ import io.revmirror.protocol.Message;
 import io.revmirror.protocol.admin.HotEntryStatus;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Conflict;
+import io.revmirror.protocol.commit.RetryTiming;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -98,6 +99,25 @@ class RetryLeaseTest {
 
     long revision = ((Committed) deferredWrite.resultNow()).revision();
     assertThat(largeWrite).isCompletedWithValue(new Committed(revision + 1));
+  }
+
+  @Test
+  void leaseOfAMirrorIsSentAtOnceAndExpiresOnlyAfterItsRevisionHasCommitted() {
+    var reader = addDevice(session.beginTransaction().readEntry(byOwner, "acme"));
+    var change = addDevice(session.beginTransaction()).submit();
+    var conflict = reader.reportTiming(new RetryTiming(0, 0, 9000, true)).submit();
+    assertThat(conflict).isDone();
+    var blindWrite = addDevice(session.beginTransaction()).submit();
+    leader.advanceTime(Duration.ofMillis(100));
+    assertThat(change).isNotDone();
+
+    leader.commitAll();
+    assertThat(change)
+        .isCompletedWithValue(new Committed(((Conflict) conflict.resultNow()).revision()));
+    assertThat(blindWrite).isNotDone();
+    leader.advanceTime(Duration.ofMillis(10));
+    leader.commitAll();
+    assertThat(blindWrite).isDone();
   }
 
   @Test

@@ -67,7 +67,8 @@ class SlowHolderTest {
         request.useGrant(conflict);
       }
       int windowMillis = Math.max(0, startMillis + TIMEOUT_MILLIS - nowMillis);
-      request.reportTiming(new RetryTiming(1000 * bodyMillis, 1000 * latencyMillis, windowMillis));
+      request.reportTiming(
+          new RetryTiming(1000 * bodyMillis, 1000 * latencyMillis, windowMillis, false));
       scheduleAction(
           nowMillis + bodyMillis + latencyMillis,
           () -> {
@@ -111,16 +112,17 @@ class SlowHolderTest {
     assertThat(fast.getPercentileMillis(65)).isLessThan(10);
   }
 
-  @Test void slightlySlowBodiesDoNotWaitForTheCooldownOfVerySlowOnes() {
-new Series(0, FAST_LATENCY_MILLIS, "other").startAtRate(100, 10_000);
-Series medium = new Series(10, FAST_LATENCY_MILLIS, "hot").startAtRate(20, 10_000);
-new Series(300, FAST_LATENCY_MILLIS, "hot").startAtRate(0.5, 10_000);
-runUntil(15_000);
+  @Test
+  void slightlySlowBodiesDoNotWaitForTheCooldownOfVerySlowOnes() {
+    new Series(0, FAST_LATENCY_MILLIS, "other").startAtRate(100, 10_000);
+    Series medium = new Series(10, FAST_LATENCY_MILLIS, "hot").startAtRate(20, 10_000);
+    new Series(300, FAST_LATENCY_MILLIS, "hot").startAtRate(0.5, 10_000);
+    runUntil(15_000);
 
-assertThat(medium.getPercentileMillis(100)).isLessThan(400);
-}
+    assertThat(medium.getPercentileMillis(100)).isLessThan(400);
+  }
 
-@Test
+  @Test
   void slowBodyCommitsAlthoughItOnlyReadsSeveralHotKeys() {
     List.of("a", "b", "c")
         .forEach(key -> new Series(0, FAST_LATENCY_MILLIS, key).startAtRate(50, 2000));
@@ -156,8 +158,12 @@ assertThat(medium.getPercentileMillis(100)).isLessThan(400);
   @Test
   void waiterIsAnsweredBeforeItsTimeoutAndAnUrgentWriteIsNotDeferred() {
     var holder =
-        session.beginTransaction().readKey("hot").reportTiming(new RetryTiming(500_000, 0, 9000));
-    var waiter = session.beginTransaction().readKey("hot").reportTiming(new RetryTiming(0, 0, 100));
+        session
+            .beginTransaction()
+            .readKey("hot")
+            .reportTiming(new RetryTiming(500_000, 0, 9000, false));
+    var waiter =
+        session.beginTransaction().readKey("hot").reportTiming(new RetryTiming(0, 0, 100, false));
     session.beginTransaction().putRow("hot", "").expectCommit();
     assertThat(holder.submit()).isDone();
     var reply = waiter.submit();
@@ -170,7 +176,7 @@ assertThat(medium.getPercentileMillis(100)).isLessThan(400);
         session
             .beginTransaction()
             .putRow("hot", "")
-            .reportTiming(new RetryTiming(0, 0, 100))
+            .reportTiming(new RetryTiming(0, 0, 100, false))
             .submit();
     leader.commitAll();
     assertThat(write.resultNow()).isInstanceOf(Committed.class);

@@ -1,11 +1,16 @@
 package io.revmirror.systemtests.simulation;
 
-import io.revmirror.systemtests.simulation.runtime.ApplicationThread;
-import java.util.ArrayList;
-import java.io.IOException;
-import java.util.List;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
-/** Compares the commit rate of a saturated key with its uncontended latency, in simulated time. It prints the second table of journal/slow-lease-holders.md. */
+
+import io.revmirror.systemtests.simulation.runtime.ApplicationThread;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Compares the commit rate of a saturated key with its uncontended latency, in simulated time. It
+ * prints the second table of journal/slow-lease-holders.md.
+ */
 final class HotKeyDriver {
   private static final byte[] KEY = {1};
   private static final int MEASURED_SECONDS = 3;
@@ -19,23 +24,31 @@ final class HotKeyDriver {
           List<Long> latenciesNanos = new ArrayList<>();
           startWriter(fleet, fleet.members.getFirst(), latenciesNanos);
           fleet.runInterval(MEASURED_SECONDS);
-          double medianMillis = latenciesNanos.stream().sorted().toList().get(latenciesNanos.size() / 2) / 1e6;
+          double medianMillis =
+              latenciesNanos.stream().sorted().toList().get(latenciesNanos.size() / 2) / 1e6;
           fleet.members.forEach(member -> startWriter(fleet, member, latenciesNanos));
           latenciesNanos.clear();
           fleet.runInterval(MEASURED_SECONDS);
           int commitRate = latenciesNanos.size() / MEASURED_SECONDS;
-          System.out.printf("round trip %d us, seed %d: latency %.2f ms, %d commits a second (%.0f%%)%n", roundTripMicros, seed, medianMillis, commitRate, commitRate * medianMillis / 10);
+          System.out.printf(
+              "round trip %d us, seed %d: latency %.2f ms, %d commits a second (%.0f%%)%n",
+              roundTripMicros, seed, medianMillis, commitRate, commitRate * medianMillis / 10);
         }
       }
     }
   }
 
-  private static void startWriter(SimulatedFleet fleet, SimulatedFleet.Member member, List<Long> latenciesNanos) {
-    ApplicationThread.start(member.machine().getProcess(), () -> {
-      long startNanos = fleet.scheduler.getNowNanos();
-      member.mirror().write(transaction -> transaction.put(KEY, transaction.get(KEY).orElse(KEY)));
-      latenciesNanos.add(fleet.scheduler.getNowNanos() - startNanos);
-      startWriter(fleet, member, latenciesNanos);
-    });
+  private static void startWriter(
+      SimulatedFleet fleet, SimulatedFleet.Member member, List<Long> latenciesNanos) {
+    ApplicationThread.start(
+        member.machine().getProcess(),
+        () -> {
+          long startNanos = fleet.scheduler.getNowNanos();
+          member
+              .mirror()
+              .write(transaction -> transaction.put(KEY, transaction.get(KEY).orElse(KEY)));
+          latenciesNanos.add(fleet.scheduler.getNowNanos() - startNanos);
+          startWriter(fleet, member, latenciesNanos);
+        });
   }
 }

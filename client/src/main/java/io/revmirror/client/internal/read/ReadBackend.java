@@ -25,6 +25,14 @@ public interface ReadBackend {
     return waitForRevision(revision);
   }
 
+  /**
+   * Like {@link #waitForRevision}, but {@code revision} may be uncommitted, so a leader change also
+   * ends the wait.
+   */
+  default CompletableFuture<?> waitForPendingRevision(long revision) {
+    return waitForRevision(revision);
+  }
+
   /** Completes once new views include every commit saved before this call, or fails. */
   CompletableFuture<?> waitUntilFresh();
 

@@ -67,12 +67,17 @@ public final class ReplicaBackend implements ReadBackend {
 
   @Override
   public CompletableFuture<?> waitForRevision(long revision) {
-    return waiters.waitForRevision(new StreamDemand(revision, 0));
+    return waiters.waitForRevision(new StreamDemand(revision, 0), /* isPending= */ false);
   }
 
   @Override
   public CompletableFuture<?> waitForOwnCommit(long revision, long sessionId) {
-    return waiters.waitForRevision(new StreamDemand(revision, sessionId));
+    return waiters.waitForRevision(new StreamDemand(revision, sessionId), /* isPending= */ false);
+  }
+
+  @Override
+  public CompletableFuture<?> waitForPendingRevision(long revision) {
+    return waiters.waitForRevision(new StreamDemand(revision, 0), /* isPending= */ true);
   }
 
   @Override

@@ -5,11 +5,13 @@ import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.stream.StreamDemand;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +30,10 @@ public final class ReplicaWaiters {
 
   /** Waits until a revision, or a probe sequence, has reached {@code target}. */
   private record Waiter(
-      long target, long deadlineNanos, CompletableFuture<@Nullable Void> future) {}
+      long target,
+      long deadlineNanos,
+      boolean isPending,
+      CompletableFuture<@Nullable Void> future) {}
 
   private final ClientContext context;
   private final ClusterConnections cluster;
@@ -38,6 +43,7 @@ public final class ReplicaWaiters {
   private final Queue<Waiter> revisionWaiters =
       new PriorityQueue<>(Comparator.comparingLong(Waiter::target));
   private final Queue<Waiter> freshnessWaiters = new ArrayDeque<>();
+  private @Nullable RpcConnection leader;
 
   /**
    * {@code probeRequester} returns the sequence of a probe that has yet to be sent. {@code
@@ -55,6 +61,7 @@ public final class ReplicaWaiters {
     this.probeRequester = probeRequester;
     this.waitObserver = waitObserver;
     context.addComponent(this::expireWaiters, this::expireWaiters);
+    cluster.addChangeHandler(this::onClusterChanged);
   }
 
   /** Completes once a probe sent after this call is satisfied and is not yet stale (P7). */
@@ -62,7 +69,8 @@ public final class ReplicaWaiters {
     long deadlineNanos = context.getNanoTime() + timeoutNanos;
     return context.<@Nullable Void>callOnLoop(
         future ->
-            freshnessWaiters.add(new Waiter(probeRequester.getAsLong(), deadlineNanos, future)));
+            freshnessWaiters.add(
+                new Waiter(probeRequester.getAsLong(), deadlineNanos, false, future)));
   }
 
   /** Called on the loop when the revision has risen. */
@@ -94,7 +102,7 @@ public final class ReplicaWaiters {
         && confirmation.isFreshAt(context.getNanoTime());
   }
 
-  CompletableFuture<?> waitForRevision(StreamDemand demand) {
+  CompletableFuture<?> waitForRevision(StreamDemand demand, boolean isPending) {
     long revision = demand.revision();
     if (!isBehind(revision)) {
       return CompletableFuture.allOf();
@@ -103,7 +111,7 @@ public final class ReplicaWaiters {
     return context
         .<@Nullable Void>callOnLoop(
             future -> {
-              revisionWaiters.add(new Waiter(revision, deadlineNanos, future));
+              revisionWaiters.add(new Waiter(revision, deadlineNanos, isPending, future));
               waitObserver.accept(demand, future);
               releaseRevisionWaiters();
             })
@@ -127,6 +135,15 @@ public final class ReplicaWaiters {
                   .formatted(
                       TimeUnit.NANOSECONDS.toMillis(nowNanos - replica.getConfirmedNanos())));
     };
+  }
+
+  /** A new leader may discard the pending revisions of the previous one. */
+  private void onClusterChanged() {
+    if (!Objects.equals(leader, cluster.getLeader())) {
+      leader = cluster.getLeader();
+      removeWaiters(revisionWaiters, Waiter::isPending)
+          .forEach(waiter -> waiter.future().complete(null));
+    }
   }
 
   private void expireWaiters() {

@@ -1,11 +1,12 @@
 package io.revmirror.client.internal.transaction;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+
 /** A set that hashes its keys only when a lookup needs them, which most large reads never do. */
 final class LazyKeySet {
   private final Set<ByteBuffer> hashedKeys = new HashSet<>();

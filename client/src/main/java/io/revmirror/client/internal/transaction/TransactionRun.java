@@ -76,20 +76,19 @@ final class TransactionRun<T extends @Nullable Object> {
     if (mayRunInline && !runner.backend.isBehind(floor)) {
       runAttempt(floor);
     } else {
-      scheduleAttempt(0);
+      scheduleAttempt();
     }
     return result;
   }
 
-  private void scheduleAttempt(long conflictRevision) {
+  private void scheduleAttempt() {
     long floor = Math.max(minRevision, runner.backend.getRevisionFloor());
-    runAfter(waitForRevision(floor), () -> runAttempt(Math.max(floor, conflictRevision)));
+    runAfter(limitToDeadline(runner.backend.waitForRevision(floor)), () -> runAttempt(floor));
   }
 
-  /** Completes once {@code revision} is readable, at the read timeout or at the deadline. */
-  private CompletableFuture<?> waitForRevision(long revision) {
+  private CompletableFuture<?> limitToDeadline(CompletableFuture<?> readable) {
     ClientContext context = runner.context;
-    CompletableFuture<?> readable = runner.backend.waitForRevision(revision);
+
     long remainingNanos = Math.max(0, deadlineNanos - context.getNanoTime());
     if (readable.isDone() || remainingNanos >= context.getConfig().readTimeoutNanos()) {
       return readable;
@@ -135,7 +134,8 @@ final class TransactionRun<T extends @Nullable Object> {
         RetryTiming.ofNanos(
             bodyNanos,
             runner.latencies.getMedianNanos(),
-            getRetryDeadlineNanos() - submissionNanos);
+            getRetryDeadlineNanos() - submissionNanos,
+            /* acceptsPendingRevision= */ !runner.backend.hasBlockingViews());
     Consumer<TransactionId> action = buffer.getBeforeCommitAction();
     CommitSubmission submission =
         new CommitSubmission(
@@ -157,7 +157,7 @@ final class TransactionRun<T extends @Nullable Object> {
     if (failure instanceof UnavailableException unavailable
         && unavailable.getCode() == ErrorCode.VIEW_EXPIRED
         && ++expiredViewCount <= MAX_EXPIRED_VIEW_RERUNS) {
-      rerunUnlessExpired(0, () -> unavailable);
+      rerunUnlessExpired(() -> unavailable);
     } else {
       failTransaction(failure);
     }
@@ -173,7 +173,7 @@ final class TransactionRun<T extends @Nullable Object> {
                   .makeVisible(saved.revision(), saved.transactionId().sessionId())
                   .thenRun(() -> trace.endAttempt(saved.transactionId())),
               () -> completeTransaction(value, saved));
-      case AttemptResult.Aborted aborted -> rerunUnlessExpired(0, aborted::cause);
+      case AttemptResult.Aborted aborted -> rerunUnlessExpired(aborted::cause);
       case AttemptResult.Conflicted(TransactionId transactionId, Conflict conflict) -> {
         trace.endAttempt(transactionId);
         runner.conflictCount.increment();
@@ -181,10 +181,10 @@ final class TransactionRun<T extends @Nullable Object> {
         // There is no back-off, because the leader paces contending clients by delaying its
         // replies.
         Futures.addCallback(
-            waitForRevision(conflict.revision()),
+            limitToDeadline(runner.backend.waitForPendingRevision(conflict.revision())),
             (_, _) -> {
               trace.endStage(TraceStage.CATCH_UP);
-              rerunUnlessExpired(conflict.revision(), () -> createConflictFailure(conflict));
+              rerunUnlessExpired(() -> createConflictFailure(conflict));
             });
       }
     }
@@ -195,11 +195,11 @@ final class TransactionRun<T extends @Nullable Object> {
     return deadlineNanos - (deadlineNanos - startNanos) / 10 - bodyNanos;
   }
 
-  private void rerunUnlessExpired(long conflictRevision, Supplier<RevmirrorException> failure) {
+  private void rerunUnlessExpired(Supplier<RevmirrorException> failure) {
     if (runner.context.hasPassed(getRetryDeadlineNanos())) {
       executor.execute(() -> failTransaction(failure.get()));
     } else {
-      scheduleAttempt(conflictRevision);
+      scheduleAttempt();
     }
   }
 
