@@ -49,7 +49,7 @@ record ProcessMemory(
     }
     Long dataLimit = findNumber(limitsText, "Max data size");
     if (dataLimit != null) {
-      // The JVM ignores this limit when it sizes the heap.
+      // Only the launcher sizes the heap by this limit; the JVM itself ignores it.
       long heapGrowthBytes =
           Math.max(0, Math.min(maxHeapBytes, dataLimit / 4) - committedHeapBytes);
       capacityBytes =

@@ -223,11 +223,14 @@ public final class NodeStorage {
       Supplier<byte[]> stateAttachment,
       boolean compactHistory) {
     CompactionPoint point = new CompactionPoint(metadata.position().index(), view.getRevision());
+    if (compactHistory) {
+      retention.requestCompaction(point);
+    }
     return checkpointWriter
         .writeCheckpoint(view, metadata, stateAttachment)
         .thenRun(
             () -> {
-              retention.onCheckpoint(point, compactHistory);
+              retention.onCheckpoint(point);
               if (retention.isNearQuota()) {
                 // Until this, the checkpoint and the log that it replaces both count against the
                 // quota.

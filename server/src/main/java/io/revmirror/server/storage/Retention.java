@@ -8,6 +8,9 @@ import io.revmirror.server.log.LogIndex;
 import io.revmirror.server.snapshot.CheckpointStore;
 import io.revmirror.server.stream.ChangeFeed;
 import io.revmirror.server.stream.Leases;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
@@ -32,6 +35,7 @@ final class Retention {
   private final ChangeFeed feed;
   private final Leases leases;
   private final BackgroundIo background;
+  private final NavigableMap<Long, CompactionPoint> requestedPoints = new TreeMap<>();
   private CompactionPoint compactionPoint;
   private long quotaBytes = Long.MAX_VALUE;
   private long lastRequestIndex;
@@ -59,11 +63,22 @@ final class Retention {
     feed.markCompacted(Math.min(compactionPoint.revision(), feed.getRevision()));
   }
 
+  /** Drops the history through {@code point} once a checkpoint covers it, which may be a retry. */
+  void requestCompaction(CompactionPoint point) {
+    requestedPoints.put(point.logIndex(), point);
+  }
+
   /** Takes note of a durable checkpoint of the applied state. */
-  void onCheckpoint(CompactionPoint point, boolean compactHistory) {
+  void onCheckpoint(CompactionPoint point) {
     appliedIndex = Math.max(appliedIndex, point.logIndex());
     feed.markCheckpoint(point.revision());
-    if (compactHistory && point.logIndex() >= compactionPoint.logIndex()) {
+    Map<Long, CompactionPoint> coveredPoints = requestedPoints.headMap(point.logIndex(), true);
+    coveredPoints.values().forEach(this::compactHistory);
+    coveredPoints.clear();
+  }
+
+  private void compactHistory(CompactionPoint point) {
+    if (point.logIndex() >= compactionPoint.logIndex()) {
       compactionPoint = point;
       feed.markCompacted(point.revision());
       Callable<CompactionPoint> writeTask =

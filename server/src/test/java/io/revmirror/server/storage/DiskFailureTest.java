@@ -68,6 +68,9 @@ class DiskFailureTest extends StorageTestBase {
     node.disk.setCapacityBytes(Long.MAX_VALUE);
     scheduler.runForMillis(10_000);
     assertThat(node.storage.getCheckpointFailureCount()).isZero();
+    assertThat(node.storage.getFeed().getOldestRevision())
+        .as("the retry completes the compaction")
+        .isEqualTo(40);
     node.restart();
     assertThat(node.getRevision()).isEqualTo(40);
   }
