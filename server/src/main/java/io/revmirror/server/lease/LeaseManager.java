@@ -151,7 +151,7 @@ public final class LeaseManager {
         waiter != null;
         waiter = queue.pollPromotableWaiter()) {
       LockQueue cooling = policy.isSlow(waiter.estimate) ? locks.findCoolingQueue(waiter) : null;
-      if (!policy.tryAdmitWaiter(waiter.estimate, pending.getRevision(), getElapsedNanos())) {
+      if (!policy.tryAdmitWaiter(waiter, pending.getRevision(), getElapsedNanos())) {
         denyLease(waiter, /* isOverloaded= */ false);
       } else if (cooling == null) {
         requestLocks(waiter, revision);

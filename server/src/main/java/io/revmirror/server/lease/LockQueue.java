@@ -40,6 +40,7 @@ final class LockQueue {
   private long meanServiceNanos = TimeUnit.MILLISECONDS.toNanos(1);
   private boolean hasPromotedWaiter;
   private long promotionNanos;
+  private long promotionCount;
 
   /** The durations of the current cooldowns. */
   private final List<Long> cooldownsNanos = new ArrayList<>();
@@ -120,7 +121,12 @@ final class LockQueue {
     return contenders;
   }
 
+  long getPromotionCount() {
+    return promotionCount;
+  }
+
   void beginPromotion(long nowNanos) {
+    promotionCount++;
     hasPromotedWaiter = true;
     promotionNanos = nowNanos;
   }

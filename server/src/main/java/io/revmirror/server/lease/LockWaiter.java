@@ -21,6 +21,7 @@ final class LockWaiter {
   /** The queue in which it waits to be promoted. */
   LockQueue queue;
 
+  private final long initialPromotionCount;
   private @Nullable Cancellable timeout;
 
   LockWaiter(
@@ -34,6 +35,12 @@ final class LockWaiter {
     this.change = change;
     this.receiver = receiver;
     this.queue = queue;
+    this.initialPromotionCount = queue.getPromotionCount();
+  }
+
+  /** Returns how many waiters were promoted while this one, which is not parked, has waited. */
+  long countPredecessors() {
+    return queue.getPromotionCount() - initialPromotionCount;
   }
 
   void setTimeout(Cancellable timeout) {

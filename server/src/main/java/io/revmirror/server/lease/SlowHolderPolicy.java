@@ -25,6 +25,7 @@ final class SlowHolderPolicy {
   /** Slow clients get one lease in this interval, however few commits there are. */
   private static final long GUARANTEED_LEASE_INTERVAL_NANOS = SECONDS.toNanos(1);
 
+  private static final int MIN_STANDING_QUEUE_LENGTH = 8;
   private static final int MEDIAN_STEP_DIVISOR = 32;
 
   private long medianLeaseNanos = RetryEstimate.MIN_LEASE_NANOS;
@@ -32,7 +33,10 @@ final class SlowHolderPolicy {
   /** The revision at which the commits have made up for all requests that slow clients delayed. */
   private long nextLeaseRevision;
 
+  /** Leases are charged at their end, so concurrent ones would overdraw the budget. */
   private long nextLeaseNanos;
+
+  private long guaranteedLeaseNanos;
 
   /** Moves the estimate of the median one step toward a valid request. */
   void recordCommit(RetryEstimate estimate) {
@@ -47,20 +51,25 @@ final class SlowHolderPolicy {
 
   /**
    * Returns false if the waiter must retry without a lease. That is cheap for a slow client, but
-   * not for a slow body, which therefore waits for its lease. A waiter that has queued for longer
-   * than its retry takes adds little to the wait of those behind it.
+   * not for a slow body, which therefore waits for its lease. A waiter in a standing queue adds
+   * little to the wait of those behind it.
    */
-  boolean tryAdmitWaiter(RetryEstimate estimate, long revision, long nowNanos) {
+  boolean tryAdmitWaiter(LockWaiter waiter, long revision, long nowNanos) {
+    RetryEstimate estimate = waiter.estimate;
     if (estimate.getRetryNanos() > RetryEstimate.MAX_LEASE_NANOS) {
       return false;
     }
-    if (!hasSlowClient(estimate) || nowNanos - estimate.arrivalNanos() > estimate.getLeaseNanos()) {
+    boolean isInStandingQueue =
+        waiter.countPredecessors() >= MIN_STANDING_QUEUE_LENGTH
+            && nowNanos - estimate.arrivalNanos() > estimate.getLeaseNanos();
+    if (!hasSlowClient(estimate) || isInStandingQueue) {
       return true;
     }
-    if (revision < nextLeaseRevision && nowNanos < nextLeaseNanos) {
+    if (nowNanos < (revision < nextLeaseRevision ? guaranteedLeaseNanos : nextLeaseNanos)) {
       return false;
     }
-    nextLeaseNanos = nowNanos + GUARANTEED_LEASE_INTERVAL_NANOS;
+    nextLeaseNanos = nowNanos + estimate.getRetryNanos();
+    guaranteedLeaseNanos = nowNanos + GUARANTEED_LEASE_INTERVAL_NANOS;
     return true;
   }
 

@@ -155,6 +155,24 @@ class SlowHolderTest {
     assertThat(fast.getPercentileMillis(95)).isLessThan(15);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {40, 200})
+  void slowClientsOnManyHotKeysStayOutOfTheOthersP99(int latencyMillis) {
+    List<Series> fast = new ArrayList<>();
+    List<Series> slow = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      fast.add(new Series(0, FAST_LATENCY_MILLIS, "hot" + index).startAtRate(47.5, 4000));
+      slow.add(new Series(0, latencyMillis, "hot" + index).startAtRate(2.5, 4000));
+    }
+    runUntil(4500);
+
+    List<Integer> latenciesMillis =
+        fast.stream().flatMap(series -> series.latenciesMillis.stream()).sorted().toList();
+    assertThat(latenciesMillis).hasSize(7600);
+    assertThat(latenciesMillis.get(7600 * 99 / 100)).isLessThan(15);
+    assertThat(slow).anyMatch(series -> !series.latenciesMillis.isEmpty());
+  }
+
   @Test
   void waiterIsAnsweredBeforeItsTimeoutAndAnUrgentWriteIsNotDeferred() {
     var holder =

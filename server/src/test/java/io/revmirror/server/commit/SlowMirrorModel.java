@@ -32,6 +32,7 @@ final class SlowMirrorModel {
     QUARTER_OF_THE_TIME,
     NEVER,
     BUDGET,
+    BUDGET_ONE_AT_A_TIME,
     BUDGET_WITH_RESERVE,
     BUDGET_OR_NEAR_TIMEOUT
   }
@@ -57,6 +58,7 @@ final class SlowMirrorModel {
   private final double latencyMillis;
   private final double delayMillis;
   private double nowMillis;
+  private double slowLeaseEndMillis;
   private long commitCount;
   private long nextLeaseCommitCount;
   private int slowCount;
@@ -156,6 +158,8 @@ final class SlowMirrorModel {
       case QUARTER_OF_THE_TIME -> nowMillis >= waiter.key().cooldownEndMillis;
       case NEVER -> false;
       case BUDGET -> commitCount >= nextLeaseCommitCount;
+      case BUDGET_ONE_AT_A_TIME ->
+          commitCount >= nextLeaseCommitCount && nowMillis >= slowLeaseEndMillis;
       case BUDGET_WITH_RESERVE ->
           nextLeaseCommitCount - commitCount
               <= (nowMillis - waiter.startMillis() > 0.8 * TIMEOUT_MILLIS ? 64 * 256 : 0);
@@ -170,6 +174,9 @@ final class SlowMirrorModel {
     key.isLeased = true;
     key.arrivalsMillis.clear();
     double leaseMillis = beginAttempt(holder);
+    if (holder.isSlow()) {
+      slowLeaseEndMillis = nowMillis + leaseMillis;
+    }
     scheduleEvent(
         leaseMillis,
         () -> {

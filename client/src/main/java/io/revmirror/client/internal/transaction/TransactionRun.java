@@ -133,7 +133,7 @@ final class TransactionRun<T extends @Nullable Object> {
     RetryTiming timing =
         RetryTiming.ofNanos(
             bodyNanos,
-            runner.latencies.getMedianNanos(),
+            runner.getMedianLatencyNanos(),
             getRetryDeadlineNanos() - submissionNanos,
             /* acceptsPendingRevision= */ !runner.backend.hasBlockingViews());
     Consumer<TransactionId> action = buffer.getBeforeCommitAction();
@@ -212,7 +212,7 @@ final class TransactionRun<T extends @Nullable Object> {
     runner.commitCount.increment();
     long nowNanos = runner.context.getNanoTime();
     runner.totalCommitNanos.add(nowNanos - startNanos);
-    runner.latencies.recordLatency(nowNanos - submissionNanos);
+    runner.recordLatency(nowNanos - submissionNanos);
     result.complete(
         new CommitResult<>(value, saved.revision(), saved.transactionId(), attemptCount));
   }

@@ -8,6 +8,7 @@ import io.revmirror.client.CommitStatistics;
 import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.cluster.RecentLatencies;
 import io.revmirror.client.internal.commit.CommitSender;
 import io.revmirror.client.internal.read.ReadBackend;
 import io.revmirror.engine.model.TransactionId;
@@ -19,19 +20,28 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts the transactions and resolutions of one client, and counts them. Thread-safe. */
 public final class TransactionRunner {
+  private static final int LATENCY_WINDOW_SIZE = 8;
+
   final ClientContext context;
   final ReadBackend backend;
   final CommitSender sender;
-  final RecentLatencies latencies = new RecentLatencies();
+
   final LongAdder commitCount = new LongAdder();
   final LongAdder totalCommitNanos = new LongAdder();
   final LongAdder conflictCount = new LongAdder();
   final LongAdder failureCount = new LongAdder();
 
+  /** The times of saved attempts from submission to visibility. */
+  private final RecentLatencies latencies = new RecentLatencies(LATENCY_WINDOW_SIZE);
+
   public TransactionRunner(ClientContext context, ReadBackend backend, CommitSender sender) {
     this.context = context;
     this.backend = backend;
     this.sender = sender;
+    // The first commits include connecting and class loading, and must not decide the median.
+    for (int index = 0; index < LATENCY_WINDOW_SIZE; index++) {
+      latencies.addSample(0);
+    }
   }
 
   public <T extends @Nullable Object> CommitResult<T> runBlocking(
@@ -72,5 +82,13 @@ public final class TransactionRunner {
     CompletableFuture<?> visibility = backend.waitForOwnCommit(revision, ownSessionId);
     sender.trackVisibility(visibility);
     return visibility.thenRun(() -> backend.raiseRevisionFloor(revision));
+  }
+
+  synchronized void recordLatency(long latencyNanos) {
+    latencies.addSample(latencyNanos);
+  }
+
+  synchronized long getMedianLatencyNanos() {
+    return latencies.getMedianNanos();
   }
 }
