@@ -50,11 +50,8 @@ final class LeaderWrites {
     }
 
     return store
-        .waitForRevision(TxnRevisions.findMaxReadRevision(request.getTxn()))
-        .thenCompose(
-            _ ->
-                store.submitProcedure(
-                    request.getClientId(), requestBytes.length, createProcedure(request.getTxn())))
+        .submitProcedure(
+            request.getClientId(), requestBytes.length, createProcedure(request.getTxn()))
         .thenCompose(result -> encodeResult(request, result));
   }
 
@@ -65,6 +62,11 @@ final class LeaderWrites {
         TxnResponse response = transactionExecutor.apply(request, draft).build();
         var _ = response.getSerializedSize(); // Memoized, so the core loop need not compute it.
         return response;
+      }
+
+      @Override
+      public long getMinRevision() {
+        return TxnRevisions.findMaxReadRevision(request);
       }
 
       @Override

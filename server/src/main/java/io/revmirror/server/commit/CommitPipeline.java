@@ -148,9 +148,21 @@ public final class CommitPipeline {
   /** Runs {@code procedure}. The future fails with a {@link CommitException} or what it threw. */
   public <T> CompletableFuture<ProcedureResult<T>> submitProcedure(
       long clientId, int requestBytes, Procedure<T> procedure) {
+    return submitProcedure(clientId, requestBytes, environment.nanoTime(), procedure);
+  }
+
+  /** Runs a procedure whose timeout has been running since {@code submitNanos}. */
+  public <T> CompletableFuture<ProcedureResult<T>> submitProcedure(
+      long clientId, int requestBytes, long submitNanos, Procedure<T> procedure) {
     ProcedureCall<T> call =
         new ProcedureCall<>(
-            clientId, requestBytes, procedure, pending, batcher, config.maxCommitBytes());
+            clientId,
+            requestBytes,
+            submitNanos,
+            procedure,
+            pending,
+            batcher,
+            config.maxCommitBytes());
     scheduler.enqueue(clientId, call);
     return call.getFuture();
   }

@@ -1,5 +1,7 @@
 package io.revmirror.server.commit;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.revmirror.server.validation.CommitDraft;
 
 /**
@@ -11,7 +13,18 @@ import io.revmirror.server.validation.CommitDraft;
  */
 @FunctionalInterface
 public interface Procedure<T> {
+  /**
+   * The time after its submission within which a procedure is decided or refused. It has no id to
+   * fence, so only this keeps an abandoned one from overwriting its caller's later writes.
+   */
+  long TIMEOUT_NANOS = SECONDS.toNanos(4);
+
   T execute(CommitDraft draft);
+
+  /** Returns a committed revision that local views should include before it runs, or 0. */
+  default long getMinRevision() {
+    return 0;
+  }
 
   /** Returns whether the outcome can differ between commit revisions in the inclusive range. */
   default boolean dependsOnRevision(long minRevision, long maxRevision) {

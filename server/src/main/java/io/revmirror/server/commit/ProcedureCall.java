@@ -28,6 +28,7 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
   private final int maxCommitBytes;
   private final long clientId;
   private final int requestBytes;
+  private final long submitNanos;
   private @Nullable T value;
   private long evaluatedRevision;
   private Runnable completion = () -> {};
@@ -36,10 +37,12 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
   ProcedureCall(
       long clientId,
       int requestBytes,
+      long submitNanos,
       Procedure<T> procedure,
       PendingState pending,
       Batcher batcher,
       int maxCommitBytes) {
+    this.submitNanos = submitNanos;
     this.clientId = clientId;
     this.requestBytes = requestBytes;
     this.procedure = procedure;
@@ -60,6 +63,11 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
   @Override
   public long getEstimatedNanos() {
     return requestBytes;
+  }
+
+  @Override
+  public boolean isExpired(long nowNanos) {
+    return nowNanos - submitNanos > Procedure.TIMEOUT_NANOS;
   }
 
   @Override

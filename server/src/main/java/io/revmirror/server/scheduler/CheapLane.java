@@ -62,6 +62,10 @@ final class CheapLane extends Lane<Operation> {
       operation.execute();
       return CostMeter.OPERATION_NANOS;
     }
+    if (write.isExpired(nowNanos)) {
+      write.refuse(OVERLOADED);
+      return CostMeter.OPERATION_NANOS;
+    }
     meter.restart(CostMeter.MAX_INLINE_NANOS);
     try {
       if (write.isExpensive()) {

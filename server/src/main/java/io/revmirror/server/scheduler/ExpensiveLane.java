@@ -32,6 +32,9 @@ final class ExpensiveLane extends Lane<WriteOperation> {
   /** A repetition is outdated only if it reads further rows, or if its view expires. */
   private static final int MAX_EVALUATION_COUNT = 8;
 
+  /** A transaction needs the core loop to be validated, and again to be committed. */
+  private static final int CORE_LOOP_PASS_COUNT = 2;
+
   private static final class Run {
     final Flow<WriteOperation> flow;
     final WriteOperation operation;
@@ -153,7 +156,7 @@ final class ExpensiveLane extends Lane<WriteOperation> {
     currentRun = null;
     pending.endEvaluation();
     long decisionStartNanos = environment.nanoTime();
-    if (isCurrent) {
+    if (isCurrent && !run.operation.isExpired(decisionStartNanos)) {
       pending.getMeter().restart(Long.MAX_VALUE);
       run.operation.decide(evaluation::getChanges);
     } else {
@@ -162,7 +165,11 @@ final class ExpensiveLane extends Lane<WriteOperation> {
     long applyNanos = pending.getRevision() > baseRevision ? evaluation.getApplyNanos() : 0;
     long decisionNanos = environment.nanoTime() - decisionStartNanos;
     // The time covers what the cost model misses. One long sample may be a pause of the process.
-    chargeRun(run, Math.max(applyNanos, Math.min(decisionNanos, run.flow.lastDecisionNanos)));
+    chargeRun(
+        run,
+        Math.max(
+            applyNanos,
+            CORE_LOOP_PASS_COUNT * Math.min(decisionNanos, run.flow.lastDecisionNanos)));
     run.flow.lastDecisionNanos = decisionNanos;
     blockedOperations.forEach(scheduler::enqueueWithPriority);
     blockedOperations.clear();

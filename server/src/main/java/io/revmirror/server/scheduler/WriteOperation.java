@@ -22,6 +22,11 @@ public interface WriteOperation extends Operation {
     return getEstimatedNanos() > CostMeter.MAX_INLINE_NANOS;
   }
 
+  /** Returns whether the operation must be refused, because its caller may have abandoned it. */
+  default boolean isExpired(long nowNanos) {
+    return false;
+  }
+
   /** Returns what the operation would change in {@code state}. It may run on any thread. */
   ChangeSet evaluate(PendingState state);
 

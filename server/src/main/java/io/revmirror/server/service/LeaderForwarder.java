@@ -15,6 +15,7 @@ import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.rpc.RpcConnectionCache;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.server.commit.Procedure;
 import io.revmirror.server.consensus.FailureReplies;
 import io.revmirror.server.consensus.NodeContext;
 import io.revmirror.server.consensus.RaftHandle;
@@ -31,15 +32,16 @@ import java.util.function.Function;
  * recipient answered {@code NOT_LEADER} or that its lease had expired.
  *
  * <p>Safety: a request has no id that a retry could fence. So the leader accepts it only with a
- * recent lease, and the sender reports an unknown outcome only once that lease has expired or a
- * later term has a leader. A request that the network still holds at that point never executes.
+ * recent lease, and the sender reports an unknown outcome only once that lease and then the
+ * procedure's timeout have expired, or a later term has a leader. A request that the network or the
+ * leader's queue still holds at that point never executes.
  */
 final class LeaderForwarder {
   private static final long FAILOVER_TIMEOUT_NANOS = SECONDS.toNanos(2);
   private static final long CONNECT_TIMEOUT_NANOS = SECONDS.toNanos(1);
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(7);
   private static final long LEASE_NANOS = SECONDS.toNanos(2);
-  private static final long CLOCK_DRIFT_NANOS = LEASE_NANOS / 10;
+  private static final long CLOCK_DRIFT_NANOS = (LEASE_NANOS + Procedure.TIMEOUT_NANOS) / 10;
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
   private static final long CALL_OVERHEAD_BYTES = 1 << 10;
 
@@ -129,7 +131,8 @@ final class LeaderForwarder {
         handleForwarded(request, this::onReply);
       } else {
         Lease lease = latestLease;
-        long expiryNanos = context.getNanoTime() + LEASE_NANOS + CLOCK_DRIFT_NANOS;
+        long expiryNanos =
+            context.getNanoTime() + LEASE_NANOS + Procedure.TIMEOUT_NANOS + CLOCK_DRIFT_NANOS;
         DiskTasks.handleResult(
             connections.call(
                 leader.endpoint(),

@@ -153,7 +153,12 @@ public final class StoreService {
   public <T> CompletableFuture<ProcedureResult<T>> submitProcedure(
       long clientId, int requestBytes, Procedure<T> procedure) {
     long startNanos = raft.getContext().getNanoTime();
-    return callPipeline(pipeline -> pipeline.submitProcedure(clientId, requestBytes, procedure))
+    return waitForRevision(procedure.getMinRevision())
+        .thenCompose(
+            _ ->
+                callPipeline(
+                    pipeline ->
+                        pipeline.submitProcedure(clientId, requestBytes, startNanos, procedure)))
         .whenComplete(
             (result, exception) -> {
               if (exception == null) {

@@ -11,6 +11,7 @@ import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.MirrorProgress;
 import io.revmirror.protocol.commit.Write;
+import io.revmirror.server.validation.CommitException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -115,6 +116,21 @@ class FlowControlTest {
     }
 
     assertThat(leader.getView().getRow(Keys.fromString("flood")).version()).isBetween(1000L, 5000L);
+  }
+
+  @Test
+  void procedureNeverCommitsAfterItsTimeout() {
+    leader.setEvaluationTime(Duration.ofNanos(Procedure.TIMEOUT_NANOS + 1));
+    Procedure<Boolean> put =
+        draft -> {
+          draft.putRow(Keys.fromString("late"), Keys.fromString(WIDE_VALUE));
+          return true;
+        };
+    var result = leader.getPipeline().submitProcedure(1, 0, put);
+    runFor(4100);
+
+    assertThat(((CommitException) result.exceptionNow()).getCode()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(leader.getValue("late")).isNull();
   }
 
   private void runFor(int durationMillis) {
