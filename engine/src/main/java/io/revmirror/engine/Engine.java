@@ -4,7 +4,6 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.store.OffHeapEngine;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /**
  * A multi-version, off-heap copy of the rows and indexes, used by store nodes and mirrors alike.
@@ -33,16 +32,16 @@ public interface Engine extends AutoCloseable {
    *     hash; nothing changes
    */
   default void apply(ChangeBatch batch) {
-    applyBatches(List.of(batch), _ -> {});
+    applyBatches(List.of(batch));
   }
 
   /**
    * Like {@link #apply} for each of {@code batches}, but overlaps their cache misses. If one does
    * not follow its predecessor, none is applied.
    *
-   * @param onApplied receives the writer view after each batch, and must not change the engine
+   * @return the {@link EngineView#getDigest() digest} after each batch
    */
-  void applyBatches(List<ChangeBatch> batches, Consumer<EngineView> onApplied);
+  long[] applyBatches(List<ChangeBatch> batches);
 
   /** Makes the applied state visible to new views, and reclaims memory in proportion. */
   void publish();

@@ -12,7 +12,6 @@ import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.TransactionId;
-import java.util.ArrayList;
 import java.util.ConcurrentModificationException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -66,19 +65,16 @@ class EngineApplyTest {
   }
 
   @Test
-  void listOfBatchesReportsEachStateOrChangesNothing() {
+  void listOfBatchesReportsEachDigestOrChangesNothing() {
     ChangeBatch first = createPut(2, applied.getHistoryHash());
     ChangeBatch second = createPut(3, first.getHistoryHash());
-    List<Long> revisions = new ArrayList<>();
-    Consumer<EngineView> onApplied =
-        view -> {
-          assertThat(view.getDigest()).isEqualTo(view.recomputeDigest());
-          revisions.add(view.getModRevision(OTHER_KEY));
-        };
+
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> engine.applyBatches(List.of(first, first), onApplied));
-    engine.applyBatches(List.of(first, second), onApplied);
-    assertThat(revisions).containsExactly(3L, 4L);
+        .isThrownBy(() -> engine.applyBatches(List.of(first, first)));
+    long[] digests = engine.applyBatches(List.of(first, second));
+
+    assertThat(digests).hasSize(2).doesNotHaveDuplicates().endsWith(applied.recomputeDigest());
+    assertThat(applied.getModRevision(OTHER_KEY)).isEqualTo(4);
   }
 
   private static ChangeBatch createPut(long baseRevision, long baseHistoryHash) {
@@ -115,6 +111,13 @@ class EngineApplyTest {
                 .deleteRow(OTHER_KEY));
     assertThat(applied.countIndex(1, KeyRange.ALL)).isOne();
     assertThat(applied.getDigest()).isEqualTo(digest);
+  }
+
+  @Test
+  void indexKeyThatExtendsAnotherIsRefused() {
+    assertThatThrownBy(
+            () -> applyCommit(commit -> commit.addIndexMember(1, new byte[] {4, 4}, KEY)))
+        .isInstanceOf(MalformedDataException.class);
   }
 
   @Test

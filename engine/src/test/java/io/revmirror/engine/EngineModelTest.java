@@ -35,7 +35,7 @@ class EngineModelTest {
         ChangeBatch smallBatch = history.takeBatch();
         ChangeBatch emptyBatch = history.takeBatch();
         history.commitRandomChanges(deleteProbability < 1 ? 150 : 600, deleteProbability);
-        engine.applyBatches(List.of(smallBatch, emptyBatch, history.takeBatch()), _ -> {});
+        engine.applyBatches(List.of(smallBatch, emptyBatch, history.takeBatch()));
         assertRandomReads(history, engine.getWriterView(), random);
         if (random.nextInt(4) > 0) {
           engine.publish();
@@ -108,6 +108,53 @@ class EngineModelTest {
         assertRandomReads(history, engine.getWriterView(), random);
       }
       history.getModel().assertMatches(engine.openView());
+    }
+  }
+
+  /** Edits of one group then meet in the same leaves, empty them and fill them again. */
+  @ParameterizedTest(name = "seed {0}, {1}")
+  @CsvSource({"10,DECIMAL", "11,NESTED_PREFIXES", "12,RANDOM_BINARY"})
+  void groupsOfBatchesWithDenseAndRedundantChangesMatchTheModel(long seed, KeyShape keyShape) {
+    RandomHistory history = new RandomHistory(seed, keyShape, 1500);
+    SplittableRandom random = new SplittableRandom(seed);
+    List.of(1, 2, 3).forEach(history::commitCreateIndex);
+    try (Engine engine = Engine.createEmpty(1, 0);
+        Engine reference = Engine.createEmpty(1, 0)) {
+      for (int step = 0; step < 60; step++) {
+        List<ChangeBatch> batches = new ArrayList<>();
+        long[] expectedDigests = new long[1 + random.nextInt(8)];
+        int firstKey = random.nextInt(1000);
+        for (int index = 0; index < expectedDigests.length; index++) {
+          commitKeyRange(history, firstKey, random);
+          batches.add(history.takeBatch());
+          reference.apply(batches.getLast());
+          expectedDigests[index] = reference.getWriterView().recomputeDigest();
+        }
+
+        assertThat(engine.applyBatches(batches)).isEqualTo(expectedDigests);
+
+        engine.retainRowHistoryFrom(engine.getRevision() - 500);
+        engine.publish();
+        history.getModel().assertMatches(engine.getWriterView());
+        assertRandomReads(history, engine.getWriterView(), random);
+      }
+    }
+  }
+
+  private static void commitKeyRange(RandomHistory history, int firstKey, SplittableRandom random) {
+    int keyCount = random.nextInt(1 << random.nextInt(10));
+    boolean isDeletion = random.nextBoolean();
+    boolean isDescending = random.nextBoolean();
+    for (int index = 0; index < keyCount; index++) {
+      int keyNumber = firstKey + (isDescending ? keyCount - index : index);
+      if (isDeletion) {
+        history.commitDelete(keyNumber);
+      } else {
+        history.commitPut(keyNumber, random.nextInt(3));
+      }
+      if (random.nextInt(10) == 0) {
+        history.commitRedundantChanges(keyNumber);
+      }
     }
   }
 

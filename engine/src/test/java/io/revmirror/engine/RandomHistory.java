@@ -75,6 +75,25 @@ public final class RandomHistory {
     commitChanges(() -> writeRow(keyShape.createKey(keyNumber), null));
   }
 
+  /** Adds the members that the row has already, and removes one that it does not have. */
+  public void commitRedundantChanges(int keyNumber) {
+    byte[] key = keyShape.createKey(keyNumber);
+    StoredRow row = model.rows.get(key);
+    commitChanges(
+        () ->
+            model.indexes.forEach(
+                (indexId, members) -> {
+                  for (byte[] indexKey : deriveIndexKeys(indexId, nextValue(1))) {
+                    if (!members.containsKey(Keys.concat(indexKey, key))) {
+                      builder.removeIndexMember(indexId, indexKey, key);
+                    }
+                  }
+                  if (row != null) {
+                    addMembers(indexId, row);
+                  }
+                }));
+  }
+
   /** Creates and fills an index; {@link #deriveIndexKeys} says how its id sets its shape. */
   public void commitCreateIndex(int indexId) {
     commitChanges(

@@ -27,7 +27,8 @@ public final class ChangeCursor {
 
   private long revision;
   private long commitEnd;
-  private TransactionId transactionId = TransactionId.NONE;
+  private long sessionId;
+  private long sequence;
 
   private ChangeType type = ChangeType.PUT_ROW;
   private int indexId;
@@ -54,7 +55,8 @@ public final class ChangeCursor {
       return false;
     }
     int changeBytes = reader.readInt();
-    transactionId = TransactionId.readFrom(reader);
+    sessionId = reader.readLong();
+    sequence = reader.readVarLong();
     commitEnd = (long) reader.getPosition() + changeBytes;
     revision++;
     return true;
@@ -105,7 +107,7 @@ public final class ChangeCursor {
   }
 
   public TransactionId getTransactionId() {
-    return transactionId;
+    return new TransactionId(sessionId, sequence);
   }
 
   public ChangeType getType() {

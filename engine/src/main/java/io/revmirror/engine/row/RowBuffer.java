@@ -4,6 +4,7 @@ import io.revmirror.engine.memory.BlockAllocator;
 
 /** A reusable heap buffer for reading row versions one after another. */
 public final class RowBuffer {
+  private final RowSlice slice = new RowSlice();
   private byte[] buffer = new byte[256];
 
   /** Returns a copy of {@code version} that is valid until the next call. */
@@ -12,6 +13,6 @@ public final class RowBuffer {
     if (blockBytes > buffer.length) {
       buffer = new byte[Math.max(blockBytes, 2 * buffer.length)];
     }
-    return RowVersion.copySlice(version, buffer);
+    return RowVersion.copySlice(version, buffer, slice);
   }
 }

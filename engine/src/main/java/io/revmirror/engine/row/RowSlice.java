@@ -3,24 +3,89 @@ package io.revmirror.engine.row;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.model.Limits;
 
-/** A row whose key and value are slices of a borrowed {@code buffer}. */
-public record RowSlice(
-    byte[] buffer,
-    int keyOffset,
-    int keyLength,
-    int valueOffset,
-    int valueLength,
-    long createRevision,
-    long modRevision,
-    long version) {
+/** A row whose key and value are slices of a borrowed {@code buffer}. Reusable. */
+public final class RowSlice {
+  private static final byte[] NO_BYTES = new byte[0];
 
-  public RowSlice {
+  private byte[] buffer = NO_BYTES;
+  private int keyOffset;
+  private int keyLength;
+  private int valueOffset;
+  private int valueLength;
+  private long createRevision;
+  private long modRevision;
+  private long version;
+
+  public RowSlice() {}
+
+  public RowSlice(
+      byte[] buffer,
+      int keyOffset,
+      int keyLength,
+      int valueOffset,
+      int valueLength,
+      long createRevision,
+      long modRevision,
+      long version) {
+    setData(buffer, keyOffset, keyLength, valueOffset, valueLength)
+        .setRevisions(createRevision, modRevision, version);
+  }
+
+  public RowSlice setData(
+      byte[] buffer, int keyOffset, int keyLength, int valueOffset, int valueLength) {
     if (keyLength > Limits.MAX_KEY_BYTES || valueLength > Limits.MAX_VALUE_BYTES) {
       throw createSizeError(keyLength, valueLength);
     }
+    if (this.buffer != buffer) { // Avoids the garbage collector's write barrier.
+      this.buffer = buffer;
+    }
+    this.keyOffset = keyOffset;
+    this.keyLength = keyLength;
+    this.valueOffset = valueOffset;
+    this.valueLength = valueLength;
+    return this;
+  }
+
+  public RowSlice setRevisions(long createRevision, long modRevision, long version) {
     if (((createRevision | modRevision | version) >>> RowVersion.MAX_NUMBER_BITS) != 0) {
       throw createRevisionError(createRevision, modRevision, version);
     }
+    this.createRevision = createRevision;
+    this.modRevision = modRevision;
+    this.version = version;
+    return this;
+  }
+
+  public byte[] buffer() {
+    return buffer;
+  }
+
+  public int keyOffset() {
+    return keyOffset;
+  }
+
+  public int keyLength() {
+    return keyLength;
+  }
+
+  public int valueOffset() {
+    return valueOffset;
+  }
+
+  public int valueLength() {
+    return valueLength;
+  }
+
+  public long createRevision() {
+    return createRevision;
+  }
+
+  public long modRevision() {
+    return modRevision;
+  }
+
+  public long version() {
+    return version;
   }
 
   private static MalformedDataException createRevisionError(

@@ -1,12 +1,9 @@
 package io.revmirror.engine.store;
 
-import io.revmirror.engine.tree.Tree;
 import io.revmirror.engine.tree.TreeRelocator;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Queue;
 import java.util.function.IntUnaryOperator;
-import java.util.function.Supplier;
 
 /**
  * Returns fragmented memory to the operating system, in steps of some microseconds that the writer
@@ -28,12 +25,10 @@ final class Compactor {
   private static final int MAX_MEAN_STEP_BYTES = 32 << 10;
 
   private final EngineMemory memory;
-  private final Supplier<List<Tree>> currentTrees;
   private final Queue<Task> tasks = new ArrayDeque<>();
 
-  Compactor(EngineMemory memory, Supplier<List<Tree>> currentTrees) {
+  Compactor(EngineMemory memory) {
     this.memory = memory;
-    this.currentTrees = currentTrees;
   }
 
   /** Continues the pass in progress, or begins one if it is due. Returns whether any step ran. */
@@ -70,19 +65,11 @@ final class Compactor {
       tasks.add(memory.allocator()::withdrawFreeBlocks);
       tasks.add(createTableTask(memory.hashTable()::relocateNextSegment));
       tasks.add(createTableTask(memory.rowIds()::relocateNextPage));
-      tasks.add(this::addTreeTasks);
+      tasks.add(
+          new TreeRelocator(memory.allocator(), memory.nodes(), memory.roots())::relocateNextNodes);
     }
     tasks.add(versions::relocateHistory);
     return true;
-  }
-
-  /** Runs after the withdrawal, because a tree created before its end can need relocation too. */
-  private boolean addTreeTasks() {
-    for (Tree tree : currentTrees.get()) {
-      TreeRelocator relocator = new TreeRelocator(memory.allocator(), memory.nodes(), tree);
-      tasks.add(relocator::relocateNextNodes);
-    }
-    return false;
   }
 
   private static Task createTableTask(IntUnaryOperator relocateNextBlock) {

@@ -11,7 +11,6 @@ import io.revmirror.engine.reclaim.Pin;
 import io.revmirror.engine.row.RowVersion;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /**
  * Publication and lifecycle of an {@link Engine}.
@@ -53,7 +52,7 @@ public final class OffHeapEngine implements Engine {
   OffHeapEngine(EngineMemory memory, StateWriter writer) {
     this.memory = memory;
     this.writer = writer;
-    compactor = new Compactor(memory, writer::listTrees);
+    compactor = new Compactor(memory);
     memoryGuard = new ResourceGuard("engine", memory::freeAll);
     publishedState = writer.captureState();
     writerPin = memory.pins().pinEpoch(Pin.MAX_EPOCH);
@@ -64,22 +63,20 @@ public final class OffHeapEngine implements Engine {
   /** See {@link Engine#createEmpty}. */
   public static Engine createEmpty(long revision, long historyHash) {
     EngineMemory memory = EngineMemory.create(0);
-    RowWriter rows = new RowWriter(memory, memory.createTreeEditor().createEmptyTree(), 0, 0);
-    IndexWriter indexes = new IndexWriter(memory, IndexCatalog.EMPTY);
-    return new OffHeapEngine(memory, new StateWriter(memory, rows, indexes, revision, historyHash));
+    var rows = new StateWriter.InitialRows(memory.nodes().createEmptyTree(), 0, 0);
+    return new OffHeapEngine(
+        memory, new StateWriter(memory, rows, IndexCatalog.EMPTY, revision, historyHash));
   }
 
   @Override
-  public synchronized void applyBatches(List<ChangeBatch> batches, Consumer<EngineView> onApplied) {
+  public synchronized long[] applyBatches(List<ChangeBatch> batches) {
     requireWritable();
-    writer.beginBatches(batches);
-    for (ChangeBatch batch : batches) {
-      hasPartialBatch = true;
-      writer.applyBatch(batch);
-      writerView.setState(writer.captureState());
-      hasPartialBatch = false;
-      onApplied.accept(writerView);
-    }
+    writer.requireContinuation(batches);
+    hasPartialBatch = true;
+    long[] digests = writer.applyBatches(batches);
+    writerView.setState(writer.captureState());
+    hasPartialBatch = false;
+    return digests;
   }
 
   @Override
@@ -177,7 +174,7 @@ public final class OffHeapEngine implements Engine {
   void requireWholeBatches() {
     if (hasPartialBatch) {
       throw new IllegalStateException(
-          "the engine failed to apply the batch after revision " + writerView.getRevision());
+          "the engine failed to apply a batch after revision " + writerView.getRevision());
     }
   }
 
@@ -205,7 +202,7 @@ public final class OffHeapEngine implements Engine {
     long retainedBytes = memoryUsage.retainedBytes();
     if (forceReclamation || memory.reclaimer().isStepDue()) {
       long compactionSteps = forceReclamation ? IDLE_COMPACTION_STEPS : countDueCompactionSteps();
-      hasWork |= memory.reclaimer().runStep(writer::disposeGarbage, maxBytes);
+      hasWork |= writer.reclaimGarbage(maxBytes);
       long retiredBytes = memory.reclaimer().computeRetiredBytes();
       if (retiredBytes <= maxBytes / COMPACTION_RETENTION_DIVISOR) {
         hasWork |= compactor.runSteps(compactionSteps);

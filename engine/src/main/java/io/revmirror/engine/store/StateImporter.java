@@ -73,24 +73,24 @@ public final class StateImporter {
       long revision, long historyHash, IndexCatalog catalog, long expectedDigest) {
     mergeAllocators();
     memory.hashTable().finishLoad();
-    RowWriter rows =
-        new RowWriter(
-            memory,
+    var rows =
+        new StateWriter.InitialRows(
             buildTree(Keys.ROW_SPACE),
             chunksByIndex.values().stream().mapToLong(ImportedChunk::rowDigest).sum(),
             chunksByIndex.values().stream().mapToLong(ImportedChunk::dataBytes).sum());
-    IndexWriter indexes = new IndexWriter(memory, catalog);
+    StateWriter writer = new StateWriter(memory, rows, catalog, revision, historyHash);
+    IndexWriter indexes = writer.getIndexes();
     for (int indexId : indexes.getIndexIds()) {
       indexes.setInitialTree(indexId, buildTree(indexId), computeIndexDigest(indexId));
     }
-    long digest = rows.getDigest() + indexes.getDigest();
+    long digest = writer.getDigest();
     if (digest != expectedDigest) {
       throw new MalformedDataException(
           "snapshot of revision %d has digest %016x, expected %016x"
               .formatted(revision, digest, expectedDigest));
     }
     isEngineBuilt = true;
-    return new OffHeapEngine(memory, new StateWriter(memory, rows, indexes, revision, historyHash));
+    return new OffHeapEngine(memory, writer);
   }
 
   /** Frees all that the engine has not taken over. Must be called exactly once, last. */

@@ -18,16 +18,56 @@ public final class NodeStore {
     this.reclaimer = reclaimer;
   }
 
-  long makeWritable(long node) {
-    return isUnpublished(node) ? node : replaceByCopy(node);
+  public long createEmptyTree() {
+    int sizeBytes = TreeNode.getEntryOffset(1);
+    long leaf = allocateLeaf(sizeBytes, 0);
+    TreeNode.setEntry(leaf, 0, 0, sizeBytes);
+    return leaf;
+  }
+
+  NodeBuilder createBuilder() {
+    return new NodeBuilder(allocator);
+  }
+
+  long getUnpublishedEpoch() {
+    return reclaimer.getUnpublishedEpoch();
+  }
+
+  /** Returns an unpublished leaf of which only the header is initialized. */
+  long allocateLeaf(int sizeBytes, int runCount) {
+    long leaf = TreeNode.allocateNode(allocator, sizeBytes);
+    TreeNode.setHeader(leaf, getUnpublishedEpoch(), 0, runCount);
+    return leaf;
+  }
+
+  /**
+   * Returns {@code branch}, or its replacement, with a child of {@code memberDelta} more members.
+   */
+  long replaceChild(long branch, int entry, long child, int memberDelta) {
+    // A published branch is only retired, and so stays readable.
+    long target = isUnpublished(branch) ? branch : replaceByCopy(branch);
+    TreeNode.replaceChild(branch, target, entry, child, memberDelta);
+    return target;
+  }
+
+  boolean canResizeInPlace(long node, int sizeBytes) {
+    return isUnpublished(node)
+        && BlockAllocator.getBlockBytes(node) / NativeMemory.CACHE_LINE_BYTES
+            == TreeNode.countCacheLines(sizeBytes);
+  }
+
+  /** Returns an unpublished node of {@code sizeBytes} that has the first bytes of {@code node}. */
+  long copyStart(long node, int copiedBytes, int sizeBytes) {
+    long copy = TreeNode.allocateNode(allocator, sizeBytes);
+    NativeMemory.copyBytes(node, copy, copiedBytes);
+    TreeNode.setFirstEpoch(copy, getUnpublishedEpoch());
+    return copy;
   }
 
   /** Returns an unpublished copy of {@code node}, which is discarded. */
   long replaceByCopy(long node) {
     int sizeBytes = TreeNode.getSizeBytes(node);
-    long copy = TreeNode.allocateNode(allocator, sizeBytes);
-    NativeMemory.copyBytes(node, copy, sizeBytes);
-    TreeNode.setFirstEpoch(copy, reclaimer.getUnpublishedEpoch());
+    long copy = copyStart(node, sizeBytes, sizeBytes);
     discardNode(node);
     return copy;
   }
@@ -40,7 +80,7 @@ public final class NodeStore {
     }
   }
 
-  boolean isUnpublished(long node) {
+  private boolean isUnpublished(long node) {
     return TreeNode.getFirstEpoch(node) == reclaimer.getUnpublishedEpoch();
   }
 }

@@ -1,17 +1,25 @@
 package io.revmirror.engine.tree;
 
-import java.util.Arrays;
+/** A point in a tree's order, as the start of {@code buffer}: an index key, then a row key. */
+final class Position {
+  byte[] buffer;
+  int length;
 
-/** A point in a tree's order, as a slice of {@code buffer}: an index key, then a row key. */
-public record Position(byte[] buffer, int offset, int length) {
-  public static Position of(byte[] bytes) {
-    return new Position(bytes, 0, bytes.length);
+  private Position(byte[] bytes) {
+    buffer = bytes;
+    length = bytes.length;
   }
 
-  boolean isAbove(Position other) {
-    int otherEnd = other.offset + other.length;
-    return Arrays.compareUnsigned(
-            buffer, offset, offset + length, other.buffer, other.offset, otherEnd)
-        > 0;
+  static Position of(byte[] bytes) {
+    return new Position(bytes);
+  }
+
+  /** Overwrites the buffer with a copy of a slice of {@code source}. */
+  void copyFrom(byte[] source, int offset, int newLength) {
+    if (newLength > buffer.length) {
+      buffer = new byte[2 * newLength];
+    }
+    System.arraycopy(source, offset, buffer, 0, newLength);
+    length = newLength;
   }
 }

@@ -6,10 +6,11 @@ import io.revmirror.engine.row.RowVersion;
 
 /**
  * Searches one run of a leaf for a position. Leaves hold no row keys, so each comparison costs two
- * dependent cache misses: the id table entry, then the row.
+ * dependent cache misses: the id table entry, then the row. Reusable.
  *
  * <p>A round narrows the range to one gap between evenly spaced pivots. Its steps are separate, so
- * that the misses of all pivots overlap, also across several searches.
+ * that the misses of all pivots overlap, also across several searches. Outcomes of comparisons are
+ * applied as masks, because a branch on them would be mispredicted half of the time.
  */
 final class RunSearch {
   /** Two rounds of this many pivots search a full leaf. */
@@ -18,42 +19,50 @@ final class RunSearch {
   /** A pivot count that makes the last member of the range the only pivot. */
   static final int LAST_MEMBER_ONLY = 0;
 
+  private final Position position;
   private final RowIdTable rowIds;
-  private final long payload;
-  private final byte[] buffer;
-  private final int keyOffset;
-  private final int keyLength;
-  private final int runEndRank;
+  private long payload;
+  private int keyOffset;
+  private int runEndRank;
 
   // The result is from lowRank to highRank, inclusive.
   private int lowRank;
   private int highRank;
-  private int stride;
 
-  RunSearch(long leaf, int run, Position position, RowIdTable rowIds) {
+  // The pivots of the current round.
+  private int stride;
+  private int pivotOffset;
+  private int pivotCount;
+
+  RunSearch(Position position, RowIdTable rowIds) {
+    this.position = position;
     this.rowIds = rowIds;
-    int indexKeyLength = TreeNode.getKeyLength(leaf, run);
+  }
+
+  void beginSearch(long leaf, int run) {
     payload = TreeNode.getPayloadAddress(leaf);
-    buffer = position.buffer();
-    keyOffset = position.offset() + indexKeyLength;
-    keyLength = position.length() - indexKeyLength;
+    keyOffset = TreeNode.getKeyLength(leaf, run);
     runEndRank = TreeNode.getFirstRank(leaf, run + 1);
     lowRank = TreeNode.getFirstRank(leaf, run);
     highRank = runEndRank;
   }
 
-  /** Runs the remaining rounds, and returns the number of the leaf's members below the position. */
-  int findRank() {
-    while (!isDone()) {
-      long[] pivots = new long[MAX_PIVOT_COUNT];
+  /** Runs the remaining rounds, with space for {@link #MAX_PIVOT_COUNT} {@code pivots}. */
+  void finishSearch(long[] pivots) {
+    while (getCandidateCount() > 0) {
       rowIds.prefetchKeys(pivots, choosePivots(MAX_PIVOT_COUNT, pivots, 0));
-      comparePivots();
+      comparePivots(pivots);
     }
-    return lowRank;
   }
 
-  boolean isDone() {
-    return lowRank == highRank;
+  /** Returns the number of members that may be on either side of the position. */
+  int getCandidateCount() {
+    return highRank - lowRank;
+  }
+
+  /** Returns the number of the leaf's members below the position, once the search is done. */
+  int getRank() {
+    return lowRank;
   }
 
   /** Returns how many members of the run are at or above the position, once the search is done. */
@@ -66,41 +75,53 @@ final class RunSearch {
     int likelyRank = runEndRank - successorCount;
     for (int rank = likelyRank - 1; rank <= likelyRank; rank++) {
       if (rank >= lowRank && rank < highRank) {
-        narrowAt(rank);
+        narrowAt(rank, rowIds.getNewestVersion(getRowId(rank)));
       }
     }
   }
 
   /** Begins a round: stores its pivots' row ids from {@code offset} on, and returns their end. */
   int choosePivots(int maxPivotCount, long[] pivots, int offset) {
-    int memberCount = highRank - lowRank;
-    stride =
-        maxPivotCount == LAST_MEMBER_ONLY ? memberCount : memberCount / (maxPivotCount + 1) + 1;
+    int candidateCount = getCandidateCount();
+    pivotOffset = offset;
+    if (maxPivotCount <= 1) {
+      stride = maxPivotCount == LAST_MEMBER_ONLY ? candidateCount : (candidateCount >>> 1) + 1;
+      pivotCount = 1;
+      pivots[offset] = getRowId(lowRank + stride - 1);
+      return offset + 1;
+    }
+    stride = candidateCount / (maxPivotCount + 1) + 1;
     int endOffset = offset;
-    for (long rank = lowRank + stride - 1L; rank < highRank; rank += stride) {
+    for (int rank = lowRank + stride - 1; rank < highRank; rank += stride) {
       pivots[endOffset++] = getRowId(rank);
     }
+    pivotCount = endOffset - offset;
     return endOffset;
   }
 
-  void comparePivots() {
-    for (int pivotCount = (highRank - lowRank) / stride; pivotCount > 0; ) {
-      int lowerCount = pivotCount >>> 1;
-      boolean isBelow = narrowAt(lowRank + (lowerCount + 1) * stride - 1);
-      pivotCount = isBelow ? pivotCount - lowerCount - 1 : lowerCount;
-    }
+  /** Ends a round, once the row ids in {@code pivots} have been replaced by their versions. */
+  void comparePivots(long[] pivots) {
+    int first = pivotOffset;
+    int count = pivotCount;
+    do {
+      int lowerCount = count >>> 1;
+      int belowMask = narrowAt(lowRank + (lowerCount + 1) * stride - 1, pivots[first + lowerCount]);
+      first += (lowerCount + 1) & belowMask;
+      count = (count + belowMask) >>> 1;
+    } while (count > 0);
   }
 
-  /** Returns whether the member at {@code rank} is below the position. */
-  private boolean narrowAt(int rank) {
-    long version = rowIds.getNewestVersion(getRowId(rank));
-    boolean isBelow = RowVersion.compareKey(version, buffer, keyOffset, keyLength) < 0;
-    lowRank = isBelow ? rank + 1 : lowRank;
-    highRank = isBelow ? highRank : rank;
-    return isBelow;
+  /** Returns -1 if the member at {@code rank} is below the position, and otherwise 0. */
+  private int narrowAt(int rank, long version) {
+    int order =
+        RowVersion.compareKey(version, position.buffer, keyOffset, position.length - keyOffset);
+    int belowMask = order >> (Integer.SIZE - 1);
+    lowRank += (rank + 1 - lowRank) & belowMask;
+    highRank += (rank - highRank) & ~belowMask;
+    return belowMask;
   }
 
-  private int getRowId(long rank) {
-    return NativeMemory.getInt(payload + rank * Integer.BYTES);
+  private int getRowId(int rank) {
+    return NativeMemory.getInt(payload + (long) rank * Integer.BYTES);
   }
 }

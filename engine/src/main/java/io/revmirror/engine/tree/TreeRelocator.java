@@ -5,31 +5,34 @@ import io.revmirror.engine.memory.NativeMemory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the nodes of one tree out of the evacuating regions, in order of position. The tree may be
+ * Copies the nodes of the trees out of the evacuating regions, in order of position. A tree may be
  * edited between steps: a node that an edit leaves alone keeps its range of positions, and a new
  * node is not allocated in such a region.
  */
 public final class TreeRelocator {
   private final BlockAllocator allocator;
   private final NodeStore nodes;
-  private final Tree tree;
-  private byte @Nullable [] nextPosition = new byte[0];
+  private final TreeRoots roots;
+  private int tree;
+  private byte @Nullable [] nextPosition;
 
-  public TreeRelocator(BlockAllocator allocator, NodeStore nodes, Tree tree) {
+  public TreeRelocator(BlockAllocator allocator, NodeStore nodes, TreeRoots roots) {
     this.allocator = allocator;
     this.nodes = nodes;
-    this.tree = tree;
+    this.roots = roots;
   }
 
-  /** Handles the leaves of one branch and the path to it. Returns false if none remained. */
+  /** Handles the leaves of one branch and the path to it, and returns whether nodes remain. */
   public boolean relocateNextNodes() {
-    byte[] position = nextPosition;
-    if (position == null || tree.root == NativeMemory.NULL) {
-      return false;
-    }
+    Position position = Position.of(nextPosition == null ? new byte[0] : nextPosition);
     nextPosition = null;
-    tree.root = relocatePath(tree.root, Position.of(position));
-    return true;
+    if (roots.getRoot(tree) != NativeMemory.NULL) {
+      roots.setRoot(tree, relocatePath(roots.getRoot(tree), position));
+    }
+    if (nextPosition == null) {
+      tree++;
+    }
+    return tree < roots.getTreeLimit();
   }
 
   private long relocatePath(long node, Position position) {
@@ -54,11 +57,8 @@ public final class TreeRelocator {
   }
 
   private long setChild(long branch, int entry, long child) {
-    if (TreeNode.getChild(branch, entry) == child) {
-      return branch;
-    }
-    long writableBranch = nodes.makeWritable(branch);
-    TreeNode.replaceChild(writableBranch, entry, child, 0);
-    return writableBranch;
+    return TreeNode.getChild(branch, entry) == child
+        ? branch
+        : nodes.replaceChild(branch, entry, child, 0);
   }
 }

@@ -5,7 +5,6 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.disk.DiskTasks;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -135,17 +134,17 @@ final class EngineWriter {
 
   /** Runs on the worker. */
   private long[] writeGroup(List<Entry> group) {
-    Deque<Long> stateDigests = new ArrayDeque<>(List.of(engine.getWriterView().getDigest()));
-    engine.applyBatches(
-        group.stream().map(Entry::batch).filter(Objects::nonNull).toList(),
-        view -> stateDigests.add(view.getDigest()));
+    long digest = engine.getWriterView().getDigest();
+    long[] batchDigests =
+        engine.applyBatches(group.stream().map(Entry::batch).filter(Objects::nonNull).toList());
     engine.publish();
     long[] entryDigests = new long[group.size()];
+    int batchIndex = 0;
     for (int index = 0; index < entryDigests.length; index++) {
       if (group.get(index).batch() != null) {
-        stateDigests.removeFirst();
+        digest = batchDigests[batchIndex++];
       }
-      entryDigests[index] = stateDigests.getFirst();
+      entryDigests[index] = digest;
     }
     return entryDigests;
   }

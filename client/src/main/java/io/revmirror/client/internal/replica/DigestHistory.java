@@ -1,6 +1,5 @@
 package io.revmirror.client.internal.replica;
 
-import io.revmirror.engine.EngineView;
 import io.revmirror.protocol.read.ProbeReply;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -12,11 +11,11 @@ final class DigestHistory {
 
   private final Deque<ProbeReply> states = new ArrayDeque<>();
 
-  void recordState(EngineView view) {
+  void recordState(long revision, long historyHash, long digest) {
     if (states.size() == CAPACITY) {
       states.removeLast();
     }
-    states.addFirst(new ProbeReply(view.getRevision(), view.getHistoryHash(), view.getDigest()));
+    states.addFirst(new ProbeReply(revision, historyHash, digest));
   }
 
   /** Returns the reply that a store with equal content gives at {@code revision}, if known. */

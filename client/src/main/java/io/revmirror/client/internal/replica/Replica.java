@@ -6,6 +6,7 @@ import io.revmirror.client.MirrorState;
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.read.StalenessBound;
 import io.revmirror.engine.Engine;
+import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.read.ProbeReply;
 import java.util.ArrayDeque;
@@ -92,7 +93,8 @@ public final class Replica {
 
   public void installEngine(Engine loaded) {
     context.checkLoopThread();
-    digestHistory.recordState(loaded.getWriterView());
+    EngineView view = loaded.getWriterView();
+    digestHistory.recordState(view.getRevision(), view.getHistoryHash(), view.getDigest());
     engine = loaded;
   }
 
@@ -100,7 +102,11 @@ public final class Replica {
   public void applyBatches(List<ChangeBatch> batches) {
     context.checkLoopThread();
     Engine current = requireNonNull(engine);
-    current.applyBatches(batches, digestHistory::recordState);
+    long[] digests = current.applyBatches(batches);
+    for (int index = 0; index < digests.length; index++) {
+      ChangeBatch batch = batches.get(index);
+      digestHistory.recordState(batch.getRevision(), batch.getHistoryHash(), digests[index]);
+    }
     current.publish();
     if (confirmation != null) {
       batches.forEach(observer::onPublished);

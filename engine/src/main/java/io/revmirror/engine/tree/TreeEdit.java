@@ -1,0 +1,63 @@
+package io.revmirror.engine.tree;
+
+import io.revmirror.engine.row.RowIdTable;
+
+/** A queued insertion or removal, and what a {@link LockstepSearch} found for it. Reusable. */
+final class TreeEdit {
+  /** The route holds one entry for each of up to {@link TreeNode#MAX_HEIGHT} levels. */
+  private static final int ROUTE_ENTRY_BITS =
+      Integer.numberOfTrailingZeros(TreeNode.MAX_CHILD_COUNT);
+
+  final Position position = Position.of(new byte[64]);
+  final RunSearch runSearch;
+  int tree;
+  int indexKeyLength;
+  int rowId;
+  boolean isInsertion;
+  int changeIndex;
+
+  /** The node that the search has reached, and its height. */
+  long node;
+
+  int height;
+
+  /** The result of {@link TreeSearch#findRun} in the leaf. */
+  int run;
+
+  private long route;
+
+  TreeEdit(RowIdTable rowIds) {
+    runSearch = new RunSearch(position, rowIds);
+  }
+
+  void beginAt(long root) {
+    node = root;
+    height = TreeNode.getHeight(root);
+    route = 0;
+  }
+
+  void descendTo(int entry) {
+    node = TreeNode.getChild(node, entry);
+    height--;
+    route = (route << ROUTE_ENTRY_BITS) | entry;
+  }
+
+  /** Returns the entry that the finished search followed in its branch of {@code branchHeight}. */
+  int getRouteEntry(int branchHeight) {
+    return (int) (route >>> ((branchHeight - 1) * ROUTE_ENTRY_BITS))
+        & (TreeNode.MAX_CHILD_COUNT - 1);
+  }
+
+  /** Finds the run in {@code leaf}, and returns whether {@link #runSearch} has begun. */
+  boolean beginLeafSearch(long leaf) {
+    run =
+        indexKeyLength == 0 && TreeNode.hasOnlyEmptyKey(leaf)
+            ? 0
+            : TreeSearch.findRun(leaf, position);
+    if (!isInsertion || run < 0) {
+      return false;
+    }
+    runSearch.beginSearch(leaf, run);
+    return true;
+  }
+}

@@ -1,0 +1,81 @@
+package io.revmirror.engine.benchmark;
+
+import io.revmirror.engine.Engine;
+import io.revmirror.engine.EngineView;
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.model.KeyRange;
+import java.lang.reflect.Method;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Drives one build of the engine, in whose class loader it is defined, and so has only JDK types in
+ * its interface. For an operation and its input, it returns the work to be timed, whose result is
+ * equal in all builds.
+ */
+public final class EngineDriver implements BiFunction<String, List<byte[]>, LongSupplier> {
+  private static final int HISTORY_REVISIONS = Integer.getInteger("historyRevisions", 0);
+
+  private final Engine engine = Engine.createEmpty(1, 0);
+  private final Method applyBatches =
+      Arrays.stream(Engine.class.getMethods())
+          .filter(method -> method.getName().equals("applyBatches"))
+          .findAny()
+          .orElseThrow();
+  private long checksum;
+
+  @Override
+  public LongSupplier apply(String operation, List<byte[]> input) {
+    return switch (operation) {
+      case "get" -> () -> readAll(input, false);
+      case "lookup" -> () -> readAll(input, true);
+      case "memory" -> () -> engine.getMemoryUsage().allocatedBytes();
+      default -> prepareGroup(input.stream().map(ChangeBatch::decode).toList());
+    };
+  }
+
+  private LongSupplier prepareGroup(List<ChangeBatch> batches) {
+    // Version 0.2.0 takes a callback as a second argument.
+    Consumer<EngineView> onApplied = _ -> {};
+    Object[] arguments =
+        Arrays.copyOf(new Object[] {batches, onApplied}, applyBatches.getParameterCount());
+    return () -> {
+      try {
+        applyBatches.invoke(engine, arguments);
+      } catch (ReflectiveOperationException e) {
+        throw new IllegalStateException("applyBatches failed", e);
+      }
+      if (HISTORY_REVISIONS > 0) {
+        engine.retainRowHistoryFrom(engine.getRevision() - HISTORY_REVISIONS);
+      }
+      engine.publish();
+      return engine.getWriterView().getDigest();
+    };
+  }
+
+  private long readAll(List<byte[]> keys, boolean isLookup) {
+    for (byte[] key : keys) {
+      try (EngineView view = engine.openView()) {
+        if (isLookup) {
+          view.scanIndex(
+              ApplyWorkloads.OWNER_INDEX_ID,
+              KeyRange.ofPrefix(key),
+              false,
+              10,
+              (_, row) -> addToChecksum(row.value()));
+        } else {
+          addToChecksum(view.getValue(key));
+        }
+      }
+    }
+    return checksum;
+  }
+
+  private boolean addToChecksum(byte[] value) {
+    checksum = 31 * checksum + (value == null ? 0 : value[0]);
+    return true;
+  }
+}
