@@ -18,7 +18,7 @@ public final class ReadMessages {
           new MessageType<>(58, CatalogRequest.class, CatalogRequest::readFrom),
           new MessageType<>(59, CatalogReply.class, CatalogReply::readFrom),
           new MessageType<>(60, CloseView.class, CloseView::readFrom),
-          new MessageType<>(70, DelayProbe.class, _ -> new DelayProbe()));
+          new MessageType<>(70, DelayProbe.class, DelayProbe::readFrom));
 
   private ReadMessages() {}
 }

@@ -22,7 +22,7 @@ import io.revmirror.raft.model.Membership;
 /**
  * The wire encoding of Raft messages: a type, the term, then the other fields in declaration order.
  */
-final class RaftMessageCodec {
+public final class RaftMessageCodec {
   private static final int HEADER_CAPACITY_BYTES = 96;
 
   /** Constants may only be appended. */
@@ -41,7 +41,7 @@ final class RaftMessageCodec {
 
   private RaftMessageCodec() {}
 
-  static byte[] encode(RaftMessage message) {
+  public static byte[] encode(RaftMessage message) {
     ByteWriter writer =
         switch (message) {
           case AppendRequest request -> writeAppendRequest(request);
@@ -81,7 +81,7 @@ final class RaftMessageCodec {
   }
 
   /** Reverses {@link #encode}, or throws a {@code MalformedDataException}. */
-  static RaftMessage decode(byte[] bytes) {
+  public static RaftMessage decode(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
     Type type = reader.readEnum(Type.values());
     long term = reader.readVarLong();

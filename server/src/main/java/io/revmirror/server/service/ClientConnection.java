@@ -86,7 +86,7 @@ final class ClientConnection {
           new TraceResponder(raft, connection.getEventLoop(), timeline)
               .answerRequest(trace, inFlight.beginRequest(requestId, 0, true));
       case Probe probe -> answerProbe(probe, inFlight.beginRequest(requestId, 0));
-      case DelayProbe probe -> answerDelayProbe(probe, inFlight.beginRequest(requestId, 0));
+      case DelayProbe _ -> answerDelayProbe(inFlight.beginRequest(requestId, 0));
       case ViewRequest read ->
           views.handleRequest(
               read, inFlight.beginRequest(requestId, ViewReader.estimateBytes(read)));
@@ -178,8 +178,8 @@ final class ClientConnection {
             receiver::accept);
   }
 
-  private void answerDelayProbe(DelayProbe probe, Consumer<Message> receiver) {
-    raft.getReadBarrier().waitUntilCurrent(() -> receiver.accept(probe), receiver::accept);
+  private void answerDelayProbe(Consumer<Message> receiver) {
+    raft.getReadBarrier().waitUntilCurrent(() -> receiver.accept(new DelayProbe(raft.getEngine().getRevision())), receiver::accept);
   }
 
   /**

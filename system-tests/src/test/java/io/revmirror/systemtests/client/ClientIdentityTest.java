@@ -1,5 +1,6 @@
 package io.revmirror.systemtests.client;
 
+import io.revmirror.protocol.read.DelayProbe;
 import static io.revmirror.systemtests.client.ClientFixture.TEXT;
 import static io.revmirror.systemtests.client.ClientFixture.TIMEOUT;
 import static io.revmirror.systemtests.client.ClientFixture.assertFailsWith;
@@ -117,11 +118,11 @@ class ClientIdentityTest {
       CompletableFuture<Message> reconnection = new CompletableFuture<>();
       environment.setInterceptor(
           message -> {
-            if (hasLowerTerm ? message instanceof Welcome : message instanceof CatalogReply) {
+            if (hasLowerTerm ? message instanceof Welcome : message instanceof DelayProbe) {
               reconnection.complete(message);
             }
-            return !hasLowerTerm && message instanceof CatalogReply reply
-                ? new CatalogReply(1, reply.catalog())
+            return !hasLowerTerm && message instanceof DelayProbe
+                ? new DelayProbe(1)
                 : message;
           });
       fixture.cluster.startNode(1);

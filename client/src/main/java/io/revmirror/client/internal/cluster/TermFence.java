@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.cluster;
 
+import io.revmirror.protocol.read.DelayProbe;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.internal.Futures;
@@ -23,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 final class TermFence {
   private static final long CHECK_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
-  /** The views of reads are numbered from 1. */
-  private static final long CHECK_VIEW_ID = Long.MAX_VALUE;
 
   private final Runnable changeHandler;
   private final Set<RpcConnection> pendingChecks = new HashSet<>();
@@ -73,10 +72,9 @@ final class TermFence {
     } else if (pendingChecks.add(connection)) {
       Futures.addCallback(
           connection.call(
-              new CatalogRequest(CHECK_VIEW_ID), CatalogReply.class, CHECK_TIMEOUT_NANOS),
+              new DelayProbe(), DelayProbe.class, CHECK_TIMEOUT_NANOS),
           (reply, _) -> {
             pendingChecks.remove(connection);
-            connection.push(new CloseView(CHECK_VIEW_ID));
             if (reply != null && topology.term() > acceptedTerm) {
               onRevisionRead(topology, reply.revision(), minRevision);
             }
