@@ -21,6 +21,6 @@ public record DelayProbe(long revision) implements Message {
 
   @Override
   public void writeTo(ByteWriter writer) {
- writer.writeVarLong(revision);
-}
+    writer.writeVarLong(revision);
+  }
 }

@@ -2,6 +2,8 @@ package io.revmirror.server.consensus;
 
 import io.revmirror.protocol.cluster.PeerPing;
 import io.revmirror.raft.RaftNode;
+import io.revmirror.raft.model.Member;
+import io.revmirror.server.placement.AdvantageCounter;
 import io.revmirror.server.placement.DelayMatrix;
 import io.revmirror.server.placement.DelayWindow;
 import io.revmirror.server.placement.ReplacementBackoff;
@@ -16,7 +18,8 @@ import org.slf4j.LoggerFactory;
  * to the core loop.
  *
  * <p>The leader acts first, because its transfer leaves no outcome unknown. If it is too slow for
- * that, the successor starts the election by itself.
+ * that, the successor starts the election by itself. A leader that is only moderately slower gets
+ * several seconds to recover, and then always transfers.
  */
 final class LeaderPlacement {
   private static final int TAKEOVER_DELAY_TICKS = 5;
@@ -31,6 +34,8 @@ final class LeaderPlacement {
   private final DelayMatrix matrix = new DelayMatrix(RaftDriver.TICK_NANOS);
   private final DelayWindow localLag;
   private final ReplacementBackoff backoff = new ReplacementBackoff();
+  private final ReplacementBackoff moderateBackoff = new ReplacementBackoff();
+  private final AdvantageCounter advantages = new AdvantageCounter();
   private long tickCount;
   private long nextAttemptTick;
   private long lastIndex;
@@ -60,19 +65,33 @@ final class LeaderPlacement {
       PeerPing ping = new PeerPing(delays);
       links.values().forEach(link -> link.sendPing(ping));
     }
+    compareVoters();
+  }
 
+  private void compareVoters() {
     int leaderId = raft.getLeaderId();
     DelayMatrix.Ranking ranking = matrix.rankVoters(raft.getMembership(), leaderId);
     raft.setSlowIds(ranking.slowIds());
-    if (isActionDue(backoff.countTick(leaderId, ranking), ranking.successorId())
-        && tickCount >= nextAttemptTick
-        && raft.tryReplaceLeader(ranking.successorId())) {
+    int successorId = ranking.successorId();
+    long overdueTicks = backoff.countTick(leaderId, successorId != Member.NONE, ranking.slowIds());
+    int fasterId = advantages.countTick(raft.getTerm(), ranking.fasterIds());
+    long moderateTicks =
+        moderateBackoff.countTick(leaderId, !ranking.fasterIds().isEmpty(), ranking.slowIds());
+    if (isActionDue(overdueTicks, successorId)) {
+      replaceLeader(leaderId, successorId);
+    } else if (raft.isLeader()
+        && fasterId != Member.NONE
+        && moderateTicks > 0
+        && successorId == Member.NONE) {
+      replaceLeader(leaderId, fasterId);
+    }
+  }
+
+  private void replaceLeader(int leaderId, int successorId) {
+    if (tickCount >= nextAttemptTick && raft.tryReplaceLeader(successorId)) {
       nextAttemptTick = tickCount + RETRY_INTERVAL_TICKS;
       LOGGER.warn(
-          "Node {} moves leadership from slow node {} to node {}",
-          nodeId,
-          leaderId,
-          ranking.successorId());
+          "Node {} moves leadership from slow node {} to node {}", nodeId, leaderId, successorId);
     }
   }
 

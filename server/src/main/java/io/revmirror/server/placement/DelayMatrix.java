@@ -3,6 +3,7 @@ package io.revmirror.server.placement;
 import io.revmirror.protocol.cluster.PeerPing;
 import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,10 +27,12 @@ public final class DelayMatrix {
    * @param slowIds the voters whose quorum delay or local lag is clearly above that of the others
    * @param successorId the lowest id of a voter that is not slow and would commit clearly faster
    *     than the leader, or {@link Member#NONE}
+   * @param fasterIds the voters that are not slow and at least moderately faster than the leader
    */
-  public record Ranking(Set<Integer> slowIds, int successorId) {}
+  public record Ranking(Set<Integer> slowIds, int successorId, List<Integer> fasterIds) {}
 
   private static final int SLOW_FACTOR = 2;
+  private static final int MODERATE_MARGIN_DIVISOR = 10;
 
   private final Map<Integer, List<PeerPing.Delay>> delaysByReporter = new HashMap<>();
   private final long resolutionNanos;
@@ -57,19 +60,28 @@ public final class DelayMatrix {
     }
     long majorityLagNanos = -membership.getMajorityValue(id -> -getLagNanos(id));
     Set<Integer> slowIds = new HashSet<>();
+    List<Integer> fasterIds = new ArrayList<>();
     int successorId = Member.NONE;
     for (int index = 0; index < quorumNanos.length; index++) {
       int id = voters.get(index).id();
       if (isClearlySlower(quorumNanos[index], bestNanos)
           || isClearlySlower(getLagNanos(id), majorityLagNanos)) {
         slowIds.add(id);
-      } else if (isClearlySlower(leaderNanos, quorumNanos[index])
+        continue;
+      }
+      if (2 * leaderNanos > 3 * quorumNanos[index]
+          && getNearestNanos(voters, leaderId)
+              > SLOW_FACTOR * getNearestNanos(voters, id)
+                  + resolutionNanos / MODERATE_MARGIN_DIVISOR) {
+        fasterIds.add(id);
+      }
+      if (isClearlySlower(leaderNanos, quorumNanos[index])
           && leaderNanos > SLOW_FACTOR * getQuorumNanos(membership, id, PeerPing.Delay::peakNanos)
           && (successorId == Member.NONE || id < successorId)) {
         successorId = id;
       }
     }
-    return new Ranking(slowIds, successorId);
+    return new Ranking(slowIds, successorId, fasterIds);
   }
 
   private boolean isClearlySlower(long delayNanos, long referenceNanos) {
@@ -78,14 +90,23 @@ public final class DelayMatrix {
 
   private long getQuorumNanos(
       Membership membership, int id, ToLongFunction<PeerPing.Delay> statistic) {
-    // The worse report counts, because a node measures nothing while it is suspended.
     return -membership.getMajorityValue(
-        peerId ->
-            id == peerId
-                ? 0
-                : -Math.max(
-                    getReportedNanos(id, peerId, statistic),
-                    getReportedNanos(peerId, id, statistic)));
+        peerId -> id == peerId ? 0 : -getRoundTripNanos(id, peerId, statistic));
+  }
+
+  /** The round trip to the nearest peer has the least share of other machines' delays. */
+  private long getNearestNanos(List<Member> voters, int id) {
+    return voters.stream()
+        .filter(peer -> peer.id() != id)
+        .mapToLong(peer -> getRoundTripNanos(id, peer.id(), PeerPing.Delay::sustainedNanos))
+        .min()
+        .orElse(0);
+  }
+
+  /** The worse report counts, because a node measures nothing while it is suspended. */
+  private long getRoundTripNanos(int id, int peerId, ToLongFunction<PeerPing.Delay> statistic) {
+    return Math.max(
+        getReportedNanos(id, peerId, statistic), getReportedNanos(peerId, id, statistic));
   }
 
   private long getLagNanos(int id) {

@@ -179,7 +179,10 @@ final class ClientConnection {
   }
 
   private void answerDelayProbe(Consumer<Message> receiver) {
-    raft.getReadBarrier().waitUntilCurrent(() -> receiver.accept(new DelayProbe(raft.getEngine().getRevision())), receiver::accept);
+    raft.getReadBarrier()
+        .waitUntilCurrent(
+            () -> receiver.accept(new DelayProbe(raft.getEngine().getRevision())),
+            receiver::accept);
   }
 
   /**

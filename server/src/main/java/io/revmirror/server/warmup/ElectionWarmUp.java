@@ -73,10 +73,17 @@ final class ElectionWarmUp {
 
   private static RaftNode createNode(int id) {
     Membership membership =
-        Membership.of(NODE_IDS.stream().map(memberId -> new Member(memberId, "node" + memberId, true)).toList());
+        Membership.of(
+            NODE_IDS.stream()
+                .map(memberId -> new Member(memberId, "node" + memberId, true))
+                .toList());
     LogPosition base = new LogPosition(1, 1);
     RecoveredState state =
-        new RecoveredState(new HardState(1, Member.NONE, false), new SnapshotMetadata(base, membership), new LogSummary(base), null);
+        new RecoveredState(
+            new HardState(1, Member.NONE, false),
+            new SnapshotMetadata(base, membership),
+            new LogSummary(base),
+            null);
     return new RaftNode(RaftConfig.createDefault(id, NODE_IDS), state, new SplittableRandom(id), 0);
   }
 }

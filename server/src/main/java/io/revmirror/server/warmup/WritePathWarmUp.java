@@ -61,7 +61,10 @@ public final class WritePathWarmUp {
             batch -> loop.execute(() -> applyBatch(batch)));
   }
 
-  /** Runs on a new event loop, after an {@link ElectionWarmUp}. The future gives the revision that the private engine reached. */
+  /**
+   * Runs on a new event loop, after an {@link ElectionWarmUp}. The future gives the revision that
+   * the private engine reached.
+   */
   public static CompletableFuture<Long> start(Environment environment) {
     WritePathWarmUp warmUp = new WritePathWarmUp(environment);
     CompletableFuture<Long> closed = warmUp.result.whenComplete((_, _) -> warmUp.close());

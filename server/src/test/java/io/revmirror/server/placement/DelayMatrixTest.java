@@ -6,6 +6,7 @@ import io.revmirror.protocol.cluster.PeerPing;
 import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
 import io.revmirror.server.placement.DelayMatrix.Ranking;
+import java.util.List;
 import java.util.Set;
 import java.util.function.ToDoubleBiFunction;
 import java.util.stream.IntStream;
@@ -13,13 +14,14 @@ import org.junit.jupiter.api.Test;
 
 /** Node 1 leads. A node's report about itself is its local lag. */
 class DelayMatrixTest {
-  private static final Ranking NO_SLOW_NODE = new Ranking(Set.of(), Member.NONE);
+  private static final Ranking NO_SLOW_NODE = new Ranking(Set.of(), Member.NONE, List.of());
 
   @Test
   void slowLeaderHasASuccessorEvenIfItMeasuresNoDelay() {
     for (int voterCount : new int[] {3, 4, 5, 7}) {
       assertThat(rankVoters(voterCount, (from, to) -> from != 1 && to == 1 ? 23 : 3))
-          .isEqualTo(new Ranking(Set.of(1), 2));
+          .isEqualTo(
+              new Ranking(Set.of(1), 2, IntStream.rangeClosed(2, voterCount).boxed().toList()));
     }
   }
 
@@ -27,7 +29,7 @@ class DelayMatrixTest {
   void slowFollowerDoesNotMakeTheLeaderSlow() {
     for (int voterCount : new int[] {3, 4, 5}) {
       assertThat(rankVoters(voterCount, (from, to) -> from == 2 || to == 2 ? 200 : 1))
-          .isEqualTo(new Ranking(Set.of(2), Member.NONE));
+          .isEqualTo(new Ranking(Set.of(2), Member.NONE, List.of()));
     }
   }
 
@@ -35,8 +37,18 @@ class DelayMatrixTest {
   void slowNetworkAndBusyLeaderMakeNoNodeSlow() {
     assertThat(rankVoters(5, (from, to) -> from == 1 || to == 1 ? 200 : 100))
         .isEqualTo(NO_SLOW_NODE);
-    assertThat(rankVoters(5, (from, to) -> from == 1 || to == 1 ? 12 : 2)).isEqualTo(NO_SLOW_NODE);
-    assertThat(rankVoters(5, (from, to) -> from == 1 || to == 1 ? 8 : 0.2)).isEqualTo(NO_SLOW_NODE);
+    assertThat(rankVoters(5, (from, to) -> from == 1 || to == 1 ? 6 : 3)).isEqualTo(NO_SLOW_NODE);
+    assertThat(rankVoters(5, (from, to) -> from == 1 || to == 1 ? 1.2 : 0.2))
+        .isEqualTo(NO_SLOW_NODE);
+  }
+
+  @Test
+  void moderatelySlowLeaderHasFasterVotersButNoSuccessor() {
+    double[] hostMillis = {0, 5.4, 3.9, 1, 2.2, 1};
+    assertThat(rankVoters(5, (from, to) -> hostMillis[from] + hostMillis[to]))
+        .isEqualTo(new Ranking(Set.of(), Member.NONE, List.of(3, 5)));
+    assertThat(rankVoters(5, (from, to) -> from == 1 || to == 1 ? 8 : 0.2))
+        .isEqualTo(new Ranking(Set.of(), Member.NONE, List.of(2, 3, 4, 5)));
   }
 
   @Test
@@ -48,9 +60,9 @@ class DelayMatrixTest {
   @Test
   void nodeWithASlowDiskIsNoSuccessorButMayRemainTheLeader() {
     assertThat(rankVoters(5, (from, to) -> to == 1 || (from == 2 && to == 2) ? 50 : 1))
-        .isEqualTo(new Ranking(Set.of(1, 2), 3));
+        .isEqualTo(new Ranking(Set.of(1, 2), 3, List.of(3, 4, 5)));
     assertThat(rankVoters(5, (from, to) -> from == 1 && to == 1 ? 50 : 1))
-        .isEqualTo(new Ranking(Set.of(1), Member.NONE));
+        .isEqualTo(new Ranking(Set.of(1), Member.NONE, List.of()));
   }
 
   @Test

@@ -2,8 +2,6 @@ package io.revmirror.server.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.revmirror.raft.model.Member;
-import io.revmirror.server.placement.DelayMatrix.Ranking;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -12,14 +10,13 @@ import org.junit.jupiter.api.Test;
 
 class ReplacementBackoffTest {
   private static final int TICKS_PER_SECOND = 100;
-  private static final Ranking NO_SLOW_NODE = new Ranking(Set.of(), Member.NONE);
 
   private final ReplacementBackoff backoff = new ReplacementBackoff();
   private int leaderId = 1;
 
   @Test
   void overloadThatSlowsEveryLeaderCausesExponentiallyFewerMoves() {
-    assertThat(listMoveSeconds(1000, second -> second >= 10)).containsExactly(10, 138, 394, 906);
+    assertThat(listMoveSeconds(1000, second -> second >= 10)).containsExactly(10, 90, 730);
   }
 
   @Test
@@ -39,11 +36,11 @@ class ReplacementBackoffTest {
   @Test
   void movesFromMachinesThatStaySlowAreNeverHeldLonger() {
     for (int moveCount = 0; moveCount < 10; moveCount++) {
-      Ranking formerLeaderSlow = new Ranking(Set.of(3 - leaderId), Member.NONE);
+
       for (int tick = 0; tick < 2 * TICKS_PER_SECOND; tick++) {
-        assertThat(backoff.countTick(leaderId, formerLeaderSlow)).isZero();
+        assertThat(backoff.countTick(leaderId, false, Set.of(3 - leaderId))).isZero();
       }
-      assertThat(backoff.countTick(leaderId, createSlowLeaderRanking())).isOne();
+      assertThat(backoff.countTick(leaderId, true, Set.of(leaderId))).isOne();
       leaderId = 3 - leaderId;
     }
   }
@@ -52,16 +49,11 @@ class ReplacementBackoffTest {
     List<Integer> moveSeconds = new ArrayList<>();
     for (int tick = 0; tick < seconds * TICKS_PER_SECOND; tick++) {
       int second = tick / TICKS_PER_SECOND;
-      Ranking ranking = isOverloaded.test(second) ? createSlowLeaderRanking() : NO_SLOW_NODE;
-      if (backoff.countTick(leaderId, ranking) > 0) {
+      if (backoff.countTick(leaderId, isOverloaded.test(second), Set.of()) > 0) {
         moveSeconds.add(second);
-        leaderId = ranking.successorId();
+        leaderId = 3 - leaderId;
       }
     }
     return moveSeconds;
-  }
-
-  private Ranking createSlowLeaderRanking() {
-    return new Ranking(Set.of(leaderId), 3 - leaderId);
   }
 }

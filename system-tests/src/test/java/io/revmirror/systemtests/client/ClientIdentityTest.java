@@ -1,6 +1,5 @@
 package io.revmirror.systemtests.client;
 
-import io.revmirror.protocol.read.DelayProbe;
 import static io.revmirror.systemtests.client.ClientFixture.TEXT;
 import static io.revmirror.systemtests.client.ClientFixture.TIMEOUT;
 import static io.revmirror.systemtests.client.ClientFixture.assertFailsWith;
@@ -19,7 +18,7 @@ import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.cluster.Welcome;
 import io.revmirror.protocol.commit.Committed;
-import io.revmirror.protocol.read.CatalogReply;
+import io.revmirror.protocol.read.DelayProbe;
 import io.revmirror.systemtests.client.ClientFixture.ClientKind;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -121,9 +120,7 @@ class ClientIdentityTest {
             if (hasLowerTerm ? message instanceof Welcome : message instanceof DelayProbe) {
               reconnection.complete(message);
             }
-            return !hasLowerTerm && message instanceof DelayProbe
-                ? new DelayProbe(1)
-                : message;
+            return !hasLowerTerm && message instanceof DelayProbe ? new DelayProbe(1) : message;
           });
       fixture.cluster.startNode(1);
       fixture.cluster.waitUntilReady();

@@ -1,7 +1,5 @@
 package io.revmirror.systemtests.simulation;
 
-import java.util.stream.IntStream;
-import java.util.function.ToDoubleFunction;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -11,6 +9,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 
 /**
  * Prints for each fault how soon the leader changes, in simulated time. The arguments are the
@@ -19,10 +19,11 @@ import java.util.function.BiConsumer;
 record SlowLeaderTable(int nodeCount, int seedCount, int seconds) {
   private static final int STEP_MILLIS = 5;
   private static final long FAULT_NANOS = SECONDS.toNanos(3600);
- private static final int ONSET_MILLIS = 2000;
- private static final int MIRROR_COUNT = 6;
+  private static final int ONSET_MILLIS = 2000;
+  private static final int MIRROR_COUNT = 6;
 
- private record Result(int changeMillis, double slowestMillis, double beforeMillis, double afterMillis) {}
+  private record Result(
+      int changeMillis, double slowestMillis, double beforeMillis, double afterMillis) {}
 
   static void main(String[] arguments) throws IOException {
     new SlowLeaderTable(
@@ -38,18 +39,23 @@ record SlowLeaderTable(int nodeCount, int seedCount, int seconds) {
     printRow("Leader killed", (_, leader) -> leader.killProcess());
     printRow("Leader paused", (_, leader) -> leader.getProcess().pauseFor(FAULT_NANOS));
     for (Degradation degradation : Degradation.values()) {
-      printRow("Leader: " + degradation, (_, leader) -> degradation.degradeMachine(leader, FAULT_NANOS));
+      printRow(
+          "Leader: " + degradation, (_, leader) -> degradation.degradeMachine(leader, FAULT_NANOS));
     }
     for (int millis : List.of(20, 200)) {
       long delayNanos = MILLISECONDS.toNanos(millis);
       printRow(
           "All nodes: " + millis + " ms each way for 1.5 s",
-          (fleet, _) -> fleet.network.addFixedDelay(listNodes(fleet), listNodes(fleet), delayNanos, MILLISECONDS.toNanos(1500)));
+          (fleet, _) ->
+              fleet.network.addFixedDelay(
+                  listNodes(fleet), listNodes(fleet), delayNanos, MILLISECONDS.toNanos(1500)));
     }
     for (double percent : List.of(0.1, 0.5, 3.0)) {
       printRow(
           "All nodes: " + percent + "% loss",
-          (fleet, _) -> fleet.network.addPacketLoss(listNodes(fleet), listNodes(fleet), percent / 100, FAULT_NANOS));
+          (fleet, _) ->
+              fleet.network.addPacketLoss(
+                  listNodes(fleet), listNodes(fleet), percent / 100, FAULT_NANOS));
     }
   }
 
@@ -60,15 +66,20 @@ record SlowLeaderTable(int nodeCount, int seedCount, int seconds) {
   private void printRow(String name, BiConsumer<SimulatedFleet, Machine> fault) throws IOException {
     List<Result> results = new ArrayList<>();
     for (int seed = 0; seed < seedCount; seed++) {
-      try (SimulatedFleet fleet = new SimulatedFleet(seed, nodeCount, MIRROR_COUNT, MILLISECONDS.toNanos(2))) {
+      try (SimulatedFleet fleet =
+          new SimulatedFleet(seed, nodeCount, MIRROR_COUNT, MILLISECONDS.toNanos(2))) {
         results.add(measureFault(fleet, fault));
       }
     }
     List<Result> changes = results.stream().filter(result -> result.changeMillis() > 0).toList();
     System.out.printf(
-        "| %s | %d | %s | %s | %s | %s |%n", name, changes.size(),
-        formatCell(changes, Result::changeMillis), formatCell(results, Result::slowestMillis),
-        formatCell(results, Result::beforeMillis), formatCell(results, Result::afterMillis));
+        "| %s | %d | %s | %s | %s | %s |%n",
+        name,
+        changes.size(),
+        formatCell(changes, Result::changeMillis),
+        formatCell(results, Result::slowestMillis),
+        formatCell(results, Result::beforeMillis),
+        formatCell(results, Result::afterMillis));
   }
 
   private Result measureFault(SimulatedFleet fleet, BiConsumer<SimulatedFleet, Machine> fault) {
@@ -84,7 +95,10 @@ record SlowLeaderTable(int nodeCount, int seedCount, int seconds) {
         changeMillis = millis;
       }
       if (millis == ONSET_MILLIS) {
-        slowestNanos = fleet.members.stream().flatMap(member -> member.latenciesNanos().stream()).reduce(0L, Math::max);
+        slowestNanos =
+            fleet.members.stream()
+                .flatMap(member -> member.latenciesNanos().stream())
+                .reduce(0L, Math::max);
         fleet.runInterval(0);
       }
     }
@@ -94,6 +108,8 @@ record SlowLeaderTable(int nodeCount, int seedCount, int seconds) {
   /** Formats the median and the maximum. */
   private static String formatCell(List<Result> results, ToDoubleFunction<Result> column) {
     double[] values = results.stream().mapToDouble(column).sorted().toArray();
-    return values.length == 0 ? "" : "%.1f / %.1f".formatted(values[values.length / 2], values[values.length - 1]);
+    return values.length == 0
+        ? ""
+        : "%.1f / %.1f".formatted(values[values.length / 2], values[values.length - 1]);
   }
 }

@@ -53,6 +53,21 @@ class SlowLeaderTest {
   }
 
   @Test
+  void moderatelySlowLeaderIsReplacedOnlyIfThatLasts() {
+    List<Machine> leader = List.of(fleet.getNodeMachine(leaderId));
+    long delayNanos = MILLISECONDS.toNanos(4);
+    fleet.network.addFixedDelay(
+        leader, fleet.network.getMachines(), delayNanos, SECONDS.toNanos(3));
+    assertLeaderStays(leaderId, 8);
+
+    fleet.network.addFixedDelay(leader, fleet.network.getMachines(), delayNanos, FAULT_NANOS);
+    assertLeaderStays(leaderId, 4);
+    fleet.runInterval(2);
+
+    assertThat(findLeaderId(fleet, NODE_COUNT)).isNotIn(0, leaderId);
+  }
+
+  @Test
   void leaderStaysWhileAFollowerIsSlow() {
     Machine follower = fleet.getNodeMachine(fleet.getFollowerIds().getFirst());
     for (Degradation degradation : Degradation.values()) {

@@ -1,13 +1,10 @@
 package io.revmirror.client.internal.cluster;
 
-import io.revmirror.protocol.read.DelayProbe;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.internal.Futures;
 import io.revmirror.protocol.cluster.Topology;
-import io.revmirror.protocol.read.CatalogReply;
-import io.revmirror.protocol.read.CatalogRequest;
-import io.revmirror.protocol.read.CloseView;
+import io.revmirror.protocol.read.DelayProbe;
 import io.revmirror.protocol.rpc.RpcConnection;
 import java.util.HashSet;
 import java.util.Set;
@@ -23,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class TermFence {
   private static final long CHECK_TIMEOUT_NANOS = SECONDS.toNanos(2);
-
 
   private final Runnable changeHandler;
   private final Set<RpcConnection> pendingChecks = new HashSet<>();
@@ -71,8 +67,7 @@ final class TermFence {
       acceptLeader(topology);
     } else if (pendingChecks.add(connection)) {
       Futures.addCallback(
-          connection.call(
-              new DelayProbe(), DelayProbe.class, CHECK_TIMEOUT_NANOS),
+          connection.call(new DelayProbe(), DelayProbe.class, CHECK_TIMEOUT_NANOS),
           (reply, _) -> {
             pendingChecks.remove(connection);
             if (reply != null && topology.term() > acceptedTerm) {
