@@ -125,7 +125,7 @@ final class PeerLink {
   }
 
   boolean isUnused() {
-    return endpoint == null && dialed == null && accepted == null;
+    return endpoint == null && getConnections().findAny().isEmpty();
   }
 
   /** Returns whether the peer is connected, and runs the current protocol version. */

@@ -292,16 +292,21 @@ public final class ClusterConnections {
     return answers;
   }
 
-  /** Prefers a topology with a leader, then a higher term, then the leader's own report. */
+  /** Prefers a topology with a leader, then a higher term, then the leader's own report. A node that is catching up may name a leader without listing its endpoint. */
   private @Nullable Topology findNewestTopology() {
     return streamConnectedLinks()
         .filter(link -> !link.getTopology().members().isEmpty())
         .max(
             Comparator.<NodeLink, Boolean>comparing(link -> link.getTopology().leaderId() != 0)
                 .thenComparingLong(link -> link.getTopology().term())
-                .thenComparing(link -> link.getTopology().leaderId() == link.getNodeId()))
+                .thenComparing(link -> link.getTopology().leaderId() == link.getNodeId())
+.thenComparing(link -> listsLeader(link.getTopology())))
         .map(NodeLink::getTopology)
         .orElse(null);
+  }
+
+  private static boolean listsLeader(Topology topology) {
+    return topology.members().stream().anyMatch(member -> member.id() == topology.leaderId());
   }
 
   private @Nullable RpcConnection findLeader(Topology newest) {
