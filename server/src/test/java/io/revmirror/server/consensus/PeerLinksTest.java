@@ -1,4 +1,7 @@
 package io.revmirror.server.consensus;
+import io.revmirror.raft.model.LogPosition;
+import io.revmirror.raft.message.VoteResponse;
+import io.revmirror.raft.message.VoteKind;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -119,6 +122,21 @@ class PeerLinksTest {
 
     dialNode(PEER_HELLO, 3, LOGGED_INCARNATION).waitForVoteRequest();
     assertThat(first.closure).succeedsWithin(TIMEOUT);
+  }
+
+  @Test
+  void answersUnlistedPeerWhoseFirstStateArrivesAfterSeveralTicks() throws IOException {
+    startNode(true);
+    Recorder peer = new Recorder();
+    Connection connection = environment.getNetwork().connect(node.getEndpoint(), loop, peer);
+    connection.send(1, Hello.forPeer(CLUSTER_ID, 3));
+    peer.waitForMessage(PeerState.class);
+    // Node 1 redials node 2 on a tick.
+    long dialCount = listener.getMessages(Hello.class).count();
+    await().atMost(TIMEOUT).until(() -> listener.getMessages(Hello.class).count() > dialCount);
+    sendHeartbeats(connection, new PeerState(List.of(1, 2, 3), peerEndpoint, 1, 1, 0, 0, 0));
+    connection.send(Connection.PUSH_REQUEST_ID, new RaftPayload(RaftMessageCodec.encode(new VoteRequest(1, VoteKind.PRE_VOTE, 1, new LogPosition(0, 0)))));
+    assertThat(RaftMessageCodec.decode(peer.waitForMessage(RaftPayload.class).bytes())).isInstanceOf(VoteResponse.class);
   }
 
   private void startNode(boolean isUpgraded) throws IOException {

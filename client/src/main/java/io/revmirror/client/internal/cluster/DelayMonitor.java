@@ -146,7 +146,7 @@ public final class DelayMonitor {
       scheduleRound(
           current, slowNodes.get(Math.floorMod(slot / RECOVERY_INTERVAL_SLOTS, slowNodes.size())));
     } else if (trialNode != null) {
-      scheduleRound(current, trialNode);
+      continueTrial(trialNode, current.isLeader() ? fastNodes : List.of(current));
     } else if (decisivePeer != null
         && fastNodes.contains(decisivePeer)
         && (current.getDelayScore().isUndecided() || decisivePeer.getDelayScore().isUndecided())) {
@@ -157,6 +157,11 @@ public final class DelayMonitor {
       slotsSinceRound = 0;
       scheduleRound(current, fastNodes.get(Math.floorMod(routineRoundCount++, fastNodes.size())));
     }
+  }
+
+  /** The leader is no reference, since its probes take a round trip less. Without one, the trial ends. */
+  private void continueTrial(NodeLink candidate, List<NodeLink> references) {
+    references.stream().filter(link -> !link.equals(candidate)).findFirst().ifPresentOrElse(reference -> scheduleRound(reference, candidate), () -> trialRoundCount = TRIAL_ROUND_COUNT);
   }
 
   private List<NodeLink> listAlternatives(boolean isSlow) {

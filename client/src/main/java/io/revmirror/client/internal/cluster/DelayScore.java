@@ -20,10 +20,9 @@ final class DelayScore {
   /** Limits the weight of one comparison, so that a node must lose at least three. */
   private static final int MAX_RATIO = 8;
 
-  /** A smaller difference is not worth an uneven load on the followers. */
-  private static final double MIN_RATIO = 1.5;
-
+  /** Cancels a round trip of 1.6 times the median, which is not worth an uneven load. */
   private static final double DECAY = 0.25;
+
   private static final double ELEVATED_SCORE = 0.25;
   private static final double SLOW_SCORE = 8;
   private static final double MAX_SCORE = 16 * SLOW_SCORE;
@@ -43,8 +42,12 @@ final class DelayScore {
   }
 
   static boolean isClearlySlower(long ownNanos, long peerNanos, long noiseNanos) {
-    return getRatio(ownNanos, peerNanos, noiseNanos) >= MIN_RATIO;
+    return getIncrement(getRatio(ownNanos, peerNanos, noiseNanos)) > 0;
   }
+
+  private static double getIncrement(double ratio) {
+ return StrictMath.log(ratio) / StrictMath.log(2) - DECAY;
+ }
 
   private static double getRatio(long ownNanos, long peerNanos, long noiseNanos) {
     return Math.clamp(
@@ -54,10 +57,8 @@ final class DelayScore {
   /** {@code noiseNanos} is added to both round trips, which discounts differences of that size. */
   void addComparison(long ownNanos, long peerNanos, long noiseNanos, long nowNanos) {
     double ratio = getRatio(ownNanos, peerNanos, noiseNanos);
-    double evidence =
-        Math.max(ratio, 1 / ratio) < MIN_RATIO ? 0 : StrictMath.log(ratio) / StrictMath.log(2);
     outliers.addComparison(ratio == MAX_RATIO, ratio == 1.0 / MAX_RATIO);
-    score = Math.clamp(score + evidence - DECAY, 0, scoreLimit);
+    score = Math.clamp(score + getIncrement(ratio), 0, scoreLimit);
     if (!isSlow && score >= SLOW_SCORE) {
       boolean isRelapse =
           recoveredNanos.isPresent()

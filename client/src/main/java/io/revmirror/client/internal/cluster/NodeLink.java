@@ -120,6 +120,10 @@ public final class NodeLink implements RpcListener {
     return topology;
   }
 
+  boolean isLeader() {
+ return topology.leaderId() == nodeId;
+ }
+
   DelayScore getDelayScore() {
     return delayScore;
   }

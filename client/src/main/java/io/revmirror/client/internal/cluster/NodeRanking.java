@@ -39,11 +39,10 @@ final class NodeRanking {
 
   private static Tier getTier(NodeLink link, long nowNanos) {
     long suspicionAgeNanos = getSuspicionAgeNanos(link, nowNanos);
-    int leaderId = link.getTopology().leaderId();
-    if (leaderId == 0 || suspicionAgeNanos < RECENT_SUSPICION_NANOS) {
+    if (link.getTopology().leaderId() == 0 || suspicionAgeNanos < RECENT_SUSPICION_NANOS) {
       return Tier.FAILING;
     }
-    if (leaderId == link.getNodeId()) {
+    if (link.isLeader()) {
       return Tier.LEADER;
     }
     if (link.getDelayScore().isSlow()) {

@@ -53,7 +53,7 @@ class DelayScoreTest {
   void delayOfBothNodesAndSmallDifferencesAreNoEvidence() {
     for (int index = 0; index < 1000; index++) {
       addComparison(520, 500);
-      addComparison(2 * ROUND_TRIP_MILLIS, ROUND_TRIP_MILLIS);
+      addComparison(1.5 * ROUND_TRIP_MILLIS, ROUND_TRIP_MILLIS);
       assertThat(score.isSlow() || score.isUndecided()).isFalse();
     }
   }
