@@ -1,7 +1,4 @@
 package io.revmirror.server.consensus;
-import io.revmirror.raft.model.LogPosition;
-import io.revmirror.raft.message.VoteResponse;
-import io.revmirror.raft.message.VoteKind;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -20,7 +17,10 @@ import io.revmirror.protocol.runtime.ConnectionHandler;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.runtime.SystemEnvironment;
+import io.revmirror.raft.message.VoteKind;
 import io.revmirror.raft.message.VoteRequest;
+import io.revmirror.raft.message.VoteResponse;
+import io.revmirror.raft.model.LogPosition;
 import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
 import io.revmirror.server.NodeConfig;
@@ -135,8 +135,13 @@ class PeerLinksTest {
     long dialCount = listener.getMessages(Hello.class).count();
     await().atMost(TIMEOUT).until(() -> listener.getMessages(Hello.class).count() > dialCount);
     sendHeartbeats(connection, new PeerState(List.of(1, 2, 3), peerEndpoint, 1, 1, 0, 0, 0));
-    connection.send(Connection.PUSH_REQUEST_ID, new RaftPayload(RaftMessageCodec.encode(new VoteRequest(1, VoteKind.PRE_VOTE, 1, new LogPosition(0, 0)))));
-    assertThat(RaftMessageCodec.decode(peer.waitForMessage(RaftPayload.class).bytes())).isInstanceOf(VoteResponse.class);
+    connection.send(
+        Connection.PUSH_REQUEST_ID,
+        new RaftPayload(
+            RaftMessageCodec.encode(
+                new VoteRequest(1, VoteKind.PRE_VOTE, 1, new LogPosition(0, 0)))));
+    assertThat(RaftMessageCodec.decode(peer.waitForMessage(RaftPayload.class).bytes()))
+        .isInstanceOf(VoteResponse.class);
   }
 
   private void startNode(boolean isUpgraded) throws IOException {

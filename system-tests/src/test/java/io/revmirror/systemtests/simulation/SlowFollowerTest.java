@@ -59,8 +59,15 @@ class SlowFollowerTest {
   @Test
   void mirrorsLeaveFollowerWithOverTwiceTheRoundTrip() {
     int nodeId = fleet.findBusiestFollower();
-    fleet.network.addFixedDelay(List.of(fleet.getNodeMachine(nodeId)), fleet.network.getMachines(), ROUND_TRIP_NANOS * 7 / 5, FAULT_DURATION_NANOS);
-    assertThat(fleet.scheduler.runUntil(() -> !fleet.getSourceNodeIds().contains(nodeId), SECONDS.toNanos(20))).isTrue();
+    fleet.network.addFixedDelay(
+        List.of(fleet.getNodeMachine(nodeId)),
+        fleet.network.getMachines(),
+        ROUND_TRIP_NANOS * 7 / 5,
+        FAULT_DURATION_NANOS);
+    assertThat(
+            fleet.scheduler.runUntil(
+                () -> !fleet.getSourceNodeIds().contains(nodeId), SECONDS.toNanos(20)))
+        .isTrue();
   }
 
   @Test

@@ -292,7 +292,10 @@ public final class ClusterConnections {
     return answers;
   }
 
-  /** Prefers a topology with a leader, then a higher term, then the leader's own report. A node that is catching up may name a leader without listing its endpoint. */
+  /**
+   * Prefers a topology with a leader, then a higher term, then the leader's own report. A node that
+   * is catching up may name a leader without listing its endpoint.
+   */
   private @Nullable Topology findNewestTopology() {
     return streamConnectedLinks()
         .filter(link -> !link.getTopology().members().isEmpty())
@@ -300,7 +303,7 @@ public final class ClusterConnections {
             Comparator.<NodeLink, Boolean>comparing(link -> link.getTopology().leaderId() != 0)
                 .thenComparingLong(link -> link.getTopology().term())
                 .thenComparing(link -> link.getTopology().leaderId() == link.getNodeId())
-.thenComparing(link -> listsLeader(link.getTopology())))
+                .thenComparing(link -> listsLeader(link.getTopology())))
         .map(NodeLink::getTopology)
         .orElse(null);
   }

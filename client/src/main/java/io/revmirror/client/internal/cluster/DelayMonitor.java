@@ -159,9 +159,17 @@ public final class DelayMonitor {
     }
   }
 
-  /** The leader is no reference, since its probes take a round trip less. Without one, the trial ends. */
+  /**
+   * The leader is no reference, since its probes take a round trip less. Without one, the trial
+   * ends.
+   */
   private void continueTrial(NodeLink candidate, List<NodeLink> references) {
-    references.stream().filter(link -> !link.equals(candidate)).findFirst().ifPresentOrElse(reference -> scheduleRound(reference, candidate), () -> trialRoundCount = TRIAL_ROUND_COUNT);
+    references.stream()
+        .filter(link -> !link.equals(candidate))
+        .findFirst()
+        .ifPresentOrElse(
+            reference -> scheduleRound(reference, candidate),
+            () -> trialRoundCount = TRIAL_ROUND_COUNT);
   }
 
   private List<NodeLink> listAlternatives(boolean isSlow) {

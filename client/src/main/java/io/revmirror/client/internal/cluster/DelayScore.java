@@ -46,8 +46,8 @@ final class DelayScore {
   }
 
   private static double getIncrement(double ratio) {
- return StrictMath.log(ratio) / StrictMath.log(2) - DECAY;
- }
+    return StrictMath.log(ratio) / StrictMath.log(2) - DECAY;
+  }
 
   private static double getRatio(long ownNanos, long peerNanos, long noiseNanos) {
     return Math.clamp(

@@ -121,8 +121,8 @@ public final class NodeLink implements RpcListener {
   }
 
   boolean isLeader() {
- return topology.leaderId() == nodeId;
- }
+    return topology.leaderId() == nodeId;
+  }
 
   DelayScore getDelayScore() {
     return delayScore;
