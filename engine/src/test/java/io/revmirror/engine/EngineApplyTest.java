@@ -156,7 +156,8 @@ class EngineApplyTest {
   private long applyCommit(Consumer<ChangeBatchBuilder> changes) {
     var builder = new ChangeBatchBuilder(applied.getRevision(), applied.getHistoryHash());
     changes.accept(builder.beginCommit(TransactionId.NONE));
-    engine.apply(builder.endCommit().build());
+    assertThat(engine.applyBatches(List.of(builder.endCommit().build())))
+        .containsExactly(applied.recomputeDigest());
     return applied.getDigest();
   }
 }

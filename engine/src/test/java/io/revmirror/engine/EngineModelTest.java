@@ -118,6 +118,7 @@ class EngineModelTest {
     RandomHistory history = new RandomHistory(seed, keyShape, 1500);
     SplittableRandom random = new SplittableRandom(seed);
     List.of(1, 2, 3).forEach(history::commitCreateIndex);
+    int oldestIndexId = 1;
     try (Engine engine = Engine.createEmpty(1, 0);
         Engine reference = Engine.createEmpty(1, 0)) {
       for (int step = 0; step < 60; step++) {
@@ -126,6 +127,10 @@ class EngineModelTest {
         int firstKey = random.nextInt(1000);
         for (int index = 0; index < expectedDigests.length; index++) {
           commitKeyRange(history, firstKey, random);
+          if (random.nextInt(15) == 0) {
+            history.commitDropIndex(oldestIndexId);
+            history.commitCreateIndex(oldestIndexId++ + 3);
+          }
           batches.add(history.takeBatch());
           reference.apply(batches.getLast());
           expectedDigests[index] = reference.getWriterView().recomputeDigest();
