@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.commit;
 
+import org.jspecify.annotations.Nullable;
 import io.revmirror.client.CommitOutcome;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.internal.ClientContext;
@@ -40,6 +41,8 @@ public final class CommitSender {
   private final SendWindow smallWindow = new SendWindow(SMALL_WINDOW_BYTES);
   private final SendWindow largeWindow = new SendWindow(LARGE_WINDOW_BYTES);
   private final LoadShedder shedder;
+private final TransitCounter transit;
+private @Nullable RpcConnection lastLeader;
   private long pendingBytes;
 
   public CommitSender(
@@ -48,12 +51,15 @@ public final class CommitSender {
     this.context = context;
     this.cluster = cluster;
     this.shedder = new LoadShedder(context.getNanoTime());
+this.transit = new TransitCounter(shedder, cluster);
     context.addComponent(this::onTick, this::abortCalls);
     cluster.addChangeHandler(this::retryCalls);
   }
 
   public CompletableFuture<AttemptResult> submitAttempt(CommitSubmission submission) {
-    if (!holdsLease(submission) && shedder.shouldRefuse(context.getNanoTime())) {
+// A commit without reads loses nothing by waiting.
+boolean hasReads = submission.payload().readRevision() != 0;
+    if (hasReads && !holdsLease(submission) && shedder.shouldRefuse(context.getNanoTime())) {
       return CompletableFuture.failedFuture(
           Failures.fromCode(
               ErrorCode.OVERLOADED, "this client starts commits faster than it can process them"));
@@ -94,18 +100,25 @@ public final class CommitSender {
   }
 
   private void startAttempt(CommitSubmission submission, CompletableFuture<AttemptResult> future) {
-    shedder.recordDequeue();
     CommitAttempt attempt =
         new CommitAttempt(context, cluster, sessionOpener, streamedOutcomes, submission, future);
     if (!tryAddCall(attempt, submission.payload().byteCount())) {
+shedder.recordDequeue();
       return;
     }
     long requestBytes = estimateRequestBytes(submission.payload());
-    SendWindow window = requestBytes < MIN_LARGE_REQUEST_BYTES ? smallWindow : largeWindow;
+    boolean isSmall = requestBytes < MIN_LARGE_REQUEST_BYTES;
+if (!isSmall) {
+shedder.recordDequeue();
+}
+SendWindow window = isSmall ? smallWindow : largeWindow;
     Runnable start =
         () -> {
           Futures.addCallback(future, (_, _) -> window.releaseBytes(requestBytes));
           attempt.start();
+if (isSmall) {
+transit.addCommit(future);
+}
         };
     if (holdsLease(submission)) {
       // The window may be full of requests that wait for this very lease.
@@ -119,7 +132,12 @@ public final class CommitSender {
         requestBytes,
         nowNanos + (submission.deadlineNanos() - nowNanos) / 2,
         start,
-        () -> attempt.abort(createOverloadFailure()));
+        () -> {
+if (isSmall) {
+shedder.recordDequeue();
+}
+attempt.abort(createOverloadFailure());
+});
   }
 
   private boolean tryAddCall(LeaderCall<?> call, int byteCount) {
@@ -160,6 +178,10 @@ public final class CommitSender {
   private void advanceCalls() {
     RpcConnection leader = cluster.getLeader();
     long nowNanos = context.getNanoTime();
+if (leader == null || !leader.equals(lastLeader)) {
+lastLeader = leader;
+shedder.restartBurst(nowNanos);
+}
     pendingCalls.stream()
         .filter(call -> !call.isAwaitingReply(leader, nowNanos))
         .toList()

@@ -4,17 +4,18 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
- * Refuses new commits while the client itself cannot keep up, which the leader does not see. It
- * counts the commits that wait for the event loop or for the mirror to apply them. Those that wait
- * at the leader, for example for a hot key, are not counted. Thread-safe.
+ * Refuses new transactions while queues that the leader does not see would age their reads until
+ * most conflict. It counts the commits on their way to validation, and those that the mirror has
+ * yet to apply, but not those that wait for a hot key. Thread-safe.
  *
- * <p>The limit is what left those queues in the last interval, so by Little's law a commit waits
- * for about one interval. A burst or a stall may exceed the limit for a second.
+ * <p>By Little's law, the limit is the recent throughput of those queues times the target delay. A
+ * burst or a stall may exceed it for a second.
  */
 final class LoadShedder {
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long MAX_BURST_NANOS = SECONDS.toNanos(1);
-  private static final int MIN_QUEUE_LIMIT = 64;
+  private static final int MIN_QUEUE_LIMIT = 256;
+private static final long TARGET_DELAY_NANOS = MILLISECONDS.toNanos(20);
 
   private int queuedCount;
   private int dequeuedCount;
@@ -38,10 +39,15 @@ final class LoadShedder {
     dequeuedCount++;
   }
 
+/** Allows for the backlog of a leader change. */
+synchronized void restartBurst(long nowNanos) {
+excessStartNanos = nowNanos;
+}
+
   synchronized boolean shouldRefuse(long nowNanos) {
     long elapsedNanos = nowNanos - intervalStartNanos;
     if (elapsedNanos >= INTERVAL_NANOS) {
-      queueLimit = Math.max(MIN_QUEUE_LIMIT, dequeuedCount * INTERVAL_NANOS / elapsedNanos);
+      queueLimit = Math.max(MIN_QUEUE_LIMIT, dequeuedCount * TARGET_DELAY_NANOS / elapsedNanos);
       dequeuedCount = 0;
       intervalStartNanos = nowNanos;
     }

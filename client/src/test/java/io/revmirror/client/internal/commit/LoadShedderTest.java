@@ -28,7 +28,7 @@ class LoadShedderTest {
     servedCount = 0;
     runLoad(1000, 30, 10);
     assertThat(servedCount).isEqualTo(10_000);
-    assertThat(queuedCount).isLessThanOrEqualTo(1000);
+    assertThat(queuedCount).isLessThanOrEqualTo(256);
 
     refusedCount = 0;
     runLoad(1000, 5, 10);
