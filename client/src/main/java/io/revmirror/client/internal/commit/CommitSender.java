@@ -1,6 +1,5 @@
 package io.revmirror.client.internal.commit;
 
-import org.jspecify.annotations.Nullable;
 import io.revmirror.client.CommitOutcome;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.internal.ClientContext;
@@ -15,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the operations that wait for the leader, and advances them on every tick and leader change.
@@ -41,8 +41,8 @@ public final class CommitSender {
   private final SendWindow smallWindow = new SendWindow(SMALL_WINDOW_BYTES);
   private final SendWindow largeWindow = new SendWindow(LARGE_WINDOW_BYTES);
   private final LoadShedder shedder;
-private final TransitCounter transit;
-private @Nullable RpcConnection lastLeader;
+  private final TransitCounter transit;
+  private @Nullable RpcConnection lastLeader;
   private long pendingBytes;
 
   public CommitSender(
@@ -51,14 +51,14 @@ private @Nullable RpcConnection lastLeader;
     this.context = context;
     this.cluster = cluster;
     this.shedder = new LoadShedder(context.getNanoTime());
-this.transit = new TransitCounter(shedder, cluster);
+    this.transit = new TransitCounter(shedder, cluster);
     context.addComponent(this::onTick, this::abortCalls);
     cluster.addChangeHandler(this::retryCalls);
   }
 
   public CompletableFuture<AttemptResult> submitAttempt(CommitSubmission submission) {
-// A commit without reads loses nothing by waiting.
-boolean hasReads = submission.payload().readRevision() != 0;
+    // A commit without reads loses nothing by waiting.
+    boolean hasReads = submission.payload().readRevision() != 0;
     if (hasReads && !holdsLease(submission) && shedder.shouldRefuse(context.getNanoTime())) {
       return CompletableFuture.failedFuture(
           Failures.fromCode(
@@ -103,22 +103,22 @@ boolean hasReads = submission.payload().readRevision() != 0;
     CommitAttempt attempt =
         new CommitAttempt(context, cluster, sessionOpener, streamedOutcomes, submission, future);
     if (!tryAddCall(attempt, submission.payload().byteCount())) {
-shedder.recordDequeue();
+      shedder.recordDequeue();
       return;
     }
     long requestBytes = estimateRequestBytes(submission.payload());
     boolean isSmall = requestBytes < MIN_LARGE_REQUEST_BYTES;
-if (!isSmall) {
-shedder.recordDequeue();
-}
-SendWindow window = isSmall ? smallWindow : largeWindow;
+    if (!isSmall) {
+      shedder.recordDequeue();
+    }
+    SendWindow window = isSmall ? smallWindow : largeWindow;
     Runnable start =
         () -> {
           Futures.addCallback(future, (_, _) -> window.releaseBytes(requestBytes));
           attempt.start();
-if (isSmall) {
-transit.addCommit(future);
-}
+          if (isSmall) {
+            transit.addCommit(future);
+          }
         };
     if (holdsLease(submission)) {
       // The window may be full of requests that wait for this very lease.
@@ -133,11 +133,11 @@ transit.addCommit(future);
         nowNanos + (submission.deadlineNanos() - nowNanos) / 2,
         start,
         () -> {
-if (isSmall) {
-shedder.recordDequeue();
-}
-attempt.abort(createOverloadFailure());
-});
+          if (isSmall) {
+            shedder.recordDequeue();
+          }
+          attempt.abort(createOverloadFailure());
+        });
   }
 
   private boolean tryAddCall(LeaderCall<?> call, int byteCount) {
@@ -178,10 +178,10 @@ attempt.abort(createOverloadFailure());
   private void advanceCalls() {
     RpcConnection leader = cluster.getLeader();
     long nowNanos = context.getNanoTime();
-if (leader == null || !leader.equals(lastLeader)) {
-lastLeader = leader;
-shedder.restartBurst(nowNanos);
-}
+    if (leader == null || !leader.equals(lastLeader)) {
+      lastLeader = leader;
+      shedder.restartBurst(nowNanos);
+    }
     pendingCalls.stream()
         .filter(call -> !call.isAwaitingReply(leader, nowNanos))
         .toList()

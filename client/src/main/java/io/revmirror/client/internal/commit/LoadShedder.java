@@ -15,7 +15,7 @@ final class LoadShedder {
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long MAX_BURST_NANOS = SECONDS.toNanos(1);
   private static final int MIN_QUEUE_LIMIT = 256;
-private static final long TARGET_DELAY_NANOS = MILLISECONDS.toNanos(20);
+  private static final long TARGET_DELAY_NANOS = MILLISECONDS.toNanos(20);
 
   private int queuedCount;
   private int dequeuedCount;
@@ -39,10 +39,10 @@ private static final long TARGET_DELAY_NANOS = MILLISECONDS.toNanos(20);
     dequeuedCount++;
   }
 
-/** Allows for the backlog of a leader change. */
-synchronized void restartBurst(long nowNanos) {
-excessStartNanos = nowNanos;
-}
+  /** Allows for the backlog of a leader change. */
+  synchronized void restartBurst(long nowNanos) {
+    excessStartNanos = nowNanos;
+  }
 
   synchronized boolean shouldRefuse(long nowNanos) {
     long elapsedNanos = nowNanos - intervalStartNanos;

@@ -1,16 +1,17 @@
 package io.revmirror.client.internal.commit;
 
-import io.revmirror.client.internal.cluster.ClusterConnections;
-import java.util.concurrent.CompletableFuture;
-import io.revmirror.protocol.Message;
-import io.revmirror.engine.model.TransactionId;
-import io.revmirror.protocol.rpc.RpcConnection;
-import io.revmirror.protocol.commit.ResolveRequest;
 import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.cluster.ClusterConnections;
+import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.commit.ResolveRequest;
+import io.revmirror.protocol.rpc.RpcConnection;
+import java.util.concurrent.CompletableFuture;
+
 /**
- * Counts the commits that have yet to reach the leader's validation, wherever they are queued.
- * They arrive in order, so any reply shows that all earlier ones have, although these may still
- * wait for a lock. Without replies, a request that has no effect provokes one. Loop-confined.
+ * Counts the commits that have yet to reach the leader's validation, wherever they are queued. They
+ * arrive in order, so any reply shows that all earlier ones have, although these may still wait for
+ * a lock. Without replies, a request that has no effect provokes one. Loop-confined.
  */
 final class TransitCounter {
   private static final int MAX_UNPROBED_COUNT = 128;
@@ -30,7 +31,8 @@ final class TransitCounter {
   void addCommit(CompletableFuture<?> result) {
     long commitNumber = ++sentCount;
     Futures.addCallback(result, (_, _) -> recordArrival(commitNumber));
-    RpcConnection leader = isProbing || sentCount - arrivedCount < MAX_UNPROBED_COUNT ? null : cluster.getLeader();
+    RpcConnection leader =
+        isProbing || sentCount - arrivedCount < MAX_UNPROBED_COUNT ? null : cluster.getLeader();
     if (leader != null) {
       isProbing = true;
       Futures.addCallback(
