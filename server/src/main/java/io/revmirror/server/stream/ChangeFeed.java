@@ -1,5 +1,6 @@
 package io.revmirror.server.stream;
 
+import java.util.function.LongSupplier;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.ErrorCode;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeFeed implements History {
   private record Head(long revision, long historyHash) {}
 
+  private final LongSupplier nanoClock;
   private final DurableLog log;
   private final Leases leases;
   private final BandwidthBudget budget;
@@ -41,12 +43,13 @@ public final class ChangeFeed implements History {
   private volatile long checkpointRevision;
 
   public ChangeFeed(
-      DurableLog log,
+      LongSupplier nanoClock, DurableLog log,
       Leases leases,
       BandwidthBudget budget,
       Executor readers,
       EventLoop timerLoop,
       long bufferBytes) {
+    this.nanoClock = nanoClock;
     this.log = log;
     this.leases = leases;
     this.budget = budget;
@@ -60,7 +63,8 @@ public final class ChangeFeed implements History {
     recentBatches.clear();
     storedRevision = oldestRevision;
     checkpointRevision = revision;
-    advanceHead(revision, historyHash);
+    head = new Head(revision, historyHash);
+    groups.forEach(SubscriberGroup::scheduleDelivery);
   }
 
   /** Continues from an installed checkpoint. Subscribers behind it get {@code COMPACTED}. */
@@ -72,7 +76,8 @@ public final class ChangeFeed implements History {
   public void appendBatch(ChangeBatch batch) {
     if (batch.hasCommits()) {
       recentBatches.addBatch(batch);
-      advanceHead(batch.getRevision(), batch.getHistoryHash());
+      head = new Head(batch.getRevision(), batch.getHistoryHash());
+      groups.forEach(group -> group.onBatch(batch));
     }
   }
 
@@ -156,6 +161,18 @@ public final class ChangeFeed implements History {
     return batches;
   }
 
+  long getNanoTime() {
+    return nanoClock.getAsLong();
+  }
+
+  int getSubscriptionCount() {
+    int count = 0;
+    for (SubscriberGroup group : groups) {
+      count += group.getSubscriptionCount();
+    }
+    return count;
+  }
+
   void renewLease(long revision) {
     leases.renewLease(revision);
   }
@@ -210,11 +227,6 @@ public final class ChangeFeed implements History {
     boolean isMismatch =
         revision == current.revision() && request.historyHash() != current.historyHash();
     return isMismatch ? ConnectionSubscriber.createMismatchFailure(revision) : null;
-  }
-
-  private void advanceHead(long revision, long historyHash) {
-    head = new Head(revision, historyHash);
-    groups.forEach(SubscriberGroup::scheduleDelivery);
   }
 
   private synchronized SubscriberGroup getGroup(EventLoop loop) {

@@ -1,24 +1,28 @@
 package io.revmirror.server.stream;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.protocol.runtime.EventLoop;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * The subscriptions of one loop. However many batches are appended, it has one queued task.
  *
- * <p>A delivery costs a system call here and a thread wake-up in the mirror, whatever its size. So
- * after a delivery to all subscribers, batches coalesce for a short interval, except for the
- * subscribers that wait for them. The first batch after an idle interval goes to all at once.
+ * <p>A delivery costs a packet and a thread wake-up in the mirror, whatever its size. So batches
+ * coalesce for a short interval after each delivery to a subscriber, unless it waits for them. A
+ * new batch wakes the loop only if some subscriber should get it now; a timer serves the others.
  */
 final class SubscriberGroup {
-  private static final long COALESCING_NANOS_PER_SUBSCRIBER = MILLISECONDS.toNanos(1);
-  private static final long MAX_COALESCING_NANOS = MILLISECONDS.toNanos(20);
+  private static final long COALESCING_NANOS_PER_SUBSCRIBER = MICROSECONDS.toNanos(330);
+  private static final long MIN_COALESCING_NANOS = MILLISECONDS.toNanos(2);
+  private static final long MAX_COALESCING_NANOS = MILLISECONDS.toNanos(12);
 
   /** Coalescing a batch this large saves little, and the next commit would wait behind it. */
   private static final int MIN_UNCOALESCED_BYTES = 32 << 10;
@@ -26,12 +30,16 @@ final class SubscriberGroup {
   private final ChangeFeed feed;
   private final EventLoop loop;
   private final List<Subscription> subscriptions = new CopyOnWriteArrayList<>();
+  private final Map<Long, Subscription> subscriptionsBySession = new ConcurrentHashMap<>();
   private final AtomicBoolean isScheduled = new AtomicBoolean();
-
   private final FrameCompressor compressor = new FrameCompressor(subscriptions::size);
-  private boolean isCoalescing;
-  private boolean hasCoalescedBatches;
-  private long scannedRevision;
+
+  /** The lowest revision that has to wake the loop. Without a timer, any new one does. */
+  private volatile long wakeUpRevision;
+
+  private volatile long lastLargeRevision;
+  private boolean isTimerPending;
+  private long timerRevision;
 
   SubscriberGroup(ChangeFeed feed, EventLoop loop) {
     this.feed = feed;
@@ -46,69 +54,96 @@ final class SubscriberGroup {
     return compressor;
   }
 
+  int getSubscriptionCount() {
+    return subscriptions.size();
+  }
+
   void addSubscription(Subscription subscription) {
     subscriptions.add(subscription);
   }
 
-  void removeSubscription(Subscription subscription) {
+  void removeSubscription(Subscription subscription, long sessionId) {
     subscriptions.remove(subscription);
+    subscriptionsBySession.remove(sessionId, subscription);
+  }
+
+  /** Exempts the commits of {@code newSessionId} from coalescing for {@code subscription}. */
+  void replaceSession(Subscription subscription, long oldSessionId, long newSessionId) {
+    subscriptionsBySession.remove(oldSessionId, subscription);
+    subscriptionsBySession.put(newSessionId, subscription);
+  }
+
+  /** Arranges for a delivery once the feed has {@code revision}. */
+  void awaitRevision(long revision) {
+    setWakeUpRevision(Math.min(wakeUpRevision, revision));
+  }
+
+  /** Called on the core loop after the feed has appended {@code batch}. */
+  void onBatch(ChangeBatch batch) {
+    boolean isAwaited = batch.getRevision() >= wakeUpRevision;
+    if (batch.getBytes().length >= MIN_UNCOALESCED_BYTES) {
+      lastLargeRevision = batch.getRevision();
+      isAwaited = true;
+    }
+    ChangeCursor cursor = batch.openCursor();
+    while (!subscriptionsBySession.isEmpty() && cursor.nextCommit()) {
+      Subscription owner = subscriptionsBySession.get(cursor.getTransactionId().sessionId());
+      if (owner != null) {
+        owner.setOwnRevision(cursor.getRevision());
+        isAwaited = true;
+      }
+    }
+    if (isAwaited) {
+      scheduleDelivery();
+    }
   }
 
   /** Thread-safe. */
   void scheduleDelivery() {
     if (!subscriptions.isEmpty() && isScheduled.compareAndSet(false, true)) {
-      loop.execute(this::deliverBatches);
+      loop.execute(
+          () -> {
+            isScheduled.set(false);
+            deliverBatches();
+          });
     }
   }
 
   private void deliverBatches() {
-    isScheduled.set(false);
-    if (isCoalescing) {
-      deliverToWaitingSubscribers();
-    } else {
-      deliverToAllSubscribers();
-    }
-  }
-
-  private void deliverToAllSubscribers() {
-    isCoalescing = true;
-    hasCoalescedBatches = false;
-    scannedRevision = feed.getRevision();
-    long intervalNanos =
-        Math.min(subscriptions.size() * COALESCING_NANOS_PER_SUBSCRIBER, MAX_COALESCING_NANOS);
-    loop.schedule(intervalNanos, this::endCoalescing);
-    subscriptions.forEach(Subscription::resume);
-  }
-
-  private void endCoalescing() {
-    isCoalescing = false;
-    if (hasCoalescedBatches) {
-      deliverToAllSubscribers();
-    }
-  }
-
-  private void deliverToWaitingSubscribers() {
-    hasCoalescedBatches = true;
-    boolean hasLargeBatch = false;
     long feedRevision = feed.getRevision();
-    while (scannedRevision < feedRevision) {
-      ChangeBatch batch = feed.findRecentBatch(scannedRevision);
-      if (batch == null) {
-        break;
-      }
-      announceCommits(batch);
-      hasLargeBatch |= batch.getBytes().length >= MIN_UNCOALESCED_BYTES;
-      scannedRevision = batch.getRevision();
+    long intervalNanos =
+        Math.clamp(
+            feed.getSubscriptionCount() * COALESCING_NANOS_PER_SUBSCRIBER,
+            MIN_COALESCING_NANOS,
+            MAX_COALESCING_NANOS);
+    for (Subscription subscription : subscriptions) {
+      subscription.resumeIfAwaited(lastLargeRevision);
     }
-    subscriptions.forEach(hasLargeBatch ? Subscription::resume : Subscription::resumeIfAwaited);
+    long cutoffNanos = feed.getNanoTime() - intervalNanos;
+    boolean isCoalescing = false;
+    long awaitedRevision = Long.MAX_VALUE;
+    for (Subscription subscription : subscriptions) {
+      isCoalescing |= !subscription.tryResumeIfIdleSince(cutoffNanos);
+      awaitedRevision = Math.min(awaitedRevision, subscription.findDemandAfter(feedRevision));
+    }
+    if (!isTimerPending && (isCoalescing || feedRevision != timerRevision)) {
+      isTimerPending = true;
+      timerRevision = feedRevision;
+      loop.schedule(intervalNanos / 2, this::onTimer);
+    }
+    setWakeUpRevision(isTimerPending ? awaitedRevision : feedRevision + 1);
   }
 
-  private void announceCommits(ChangeBatch batch) {
-    ChangeCursor cursor = batch.openCursor();
-    while (cursor.nextCommit()) {
-      for (Subscription subscription : subscriptions) {
-        subscription.onCommit(cursor.getTransactionId().sessionId(), cursor.getRevision());
-      }
+  private void onTimer() {
+    isTimerPending = false;
+    deliverBatches();
+  }
+
+  /** The core loop may have appended {@code revision} before it could see the new value. */
+  private void setWakeUpRevision(long revision) {
+    wakeUpRevision = revision;
+    if (feed.getRevision() >= revision) {
+      scheduleDelivery();
     }
   }
 }

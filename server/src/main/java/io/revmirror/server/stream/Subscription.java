@@ -38,7 +38,13 @@ public final class Subscription {
   private final Queue<ChangeBatch> batchesFromLog = new ArrayDeque<>();
   private LongConsumer deliveryListener = _ -> {};
   private long revision;
+  private long deliveryNanos;
+  private volatile long ownRevision;
+
+  // The highest and the second highest revision that the subscriber has demanded.
   private long awaitedRevision;
+  private long secondAwaitedRevision;
+
   private long awaitedSessionId;
   private long logReadCount;
   private long minLagRevisions = Long.MAX_VALUE;
@@ -51,6 +57,7 @@ public final class Subscription {
     this.group = group;
     this.revision = afterRevision;
     this.subscriber = subscriber;
+    deliveryNanos = feed.getNanoTime();
   }
 
   /** Delivers what is available. Call it when the subscriber has become writable again. */
@@ -75,6 +82,7 @@ public final class Subscription {
       }
     }
     if (deliveredBytes > 0) {
+      deliveryNanos = feed.getNanoTime();
       deliveryListener.accept(revision);
     }
     if (revision >= feedRevision) {
@@ -89,30 +97,59 @@ public final class Subscription {
 
   /** Exempts the batches that {@code demand} names from coalescing. */
   public void addDemand(StreamDemand demand) {
-    if (demand.sessionId() != 0) {
+    group.getLoop().checkThread();
+    if (demand.sessionId() != 0 && !closed) {
+      group.replaceSession(this, awaitedSessionId, demand.sessionId());
       awaitedSessionId = demand.sessionId();
     }
-    awaitedRevision = Math.max(awaitedRevision, demand.revision());
-    resumeIfAwaited();
-  }
-
-  void onCommit(long sessionId, long commitRevision) {
-    group.getLoop().checkThread();
-    if (sessionId == awaitedSessionId && sessionId != 0) {
-      awaitedRevision = Math.max(awaitedRevision, commitRevision);
+    if (demand.revision() != awaitedRevision) {
+      secondAwaitedRevision = Math.max(secondAwaitedRevision, Math.min(awaitedRevision, demand.revision()));
+      awaitedRevision = Math.max(awaitedRevision, demand.revision());
     }
-  }
-
-  void resumeIfAwaited() {
-    if (revision < awaitedRevision) {
+    if (demand.revision() > feed.getRevision()) {
+      group.awaitRevision(demand.revision());
+    } else if (demand.revision() > revision) {
       resume();
     }
+  }
+
+  /** Records, on the core loop, the last commit of the subscriber's session. */
+  void setOwnRevision(long commitRevision) {
+    ownRevision = commitRevision;
+  }
+
+  /** Resumes if the subscriber lacks {@code urgentRevision}, or an available one that it awaits. */
+  void resumeIfAwaited(long urgentRevision) {
+    if (revision < Math.max(urgentRevision, ownRevision)
+        || findDemandAfter(revision) <= feed.getRevision()) {
+      resume();
+    }
+  }
+
+  /** Returns false if batches have to wait because of a delivery after {@code cutoffNanos}. */
+  boolean tryResumeIfIdleSince(long cutoffNanos) {
+    if (deliveryNanos - cutoffNanos > 0) {
+      return revision >= feed.getRevision();
+    }
+    resume();
+    return true;
+  }
+
+  /**
+   * Returns a lower bound on the next awaited revision after {@code afterRevision}, or the maximum
+   * if there is none. It is exact unless several are awaited.
+   */
+  long findDemandAfter(long afterRevision) {
+    if (secondAwaitedRevision > afterRevision) {
+      return afterRevision + 1;
+    }
+    return awaitedRevision > afterRevision ? awaitedRevision : Long.MAX_VALUE;
   }
 
   public void close() {
     group.getLoop().checkThread();
     closed = true;
-    group.removeSubscription(this);
+    group.removeSubscription(this, awaitedSessionId);
   }
 
   private void readFromLog() {
