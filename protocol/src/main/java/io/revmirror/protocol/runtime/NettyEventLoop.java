@@ -26,7 +26,7 @@ final class NettyEventLoop implements EventLoop {
         new LoopExecutor(
             threadFactory,
             isPolling
-                ? new PollingStrategy(this::hasDueTasks, System::nanoTime)
+                ? new PollingStrategy(this::hasDueTasks, System::nanoTime, ProcessorLoad.ofThisMachine())
                 : DefaultSelectStrategyFactory.INSTANCE.newSelectStrategy());
   }
 
