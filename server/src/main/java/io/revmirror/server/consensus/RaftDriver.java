@@ -43,6 +43,7 @@ public final class RaftDriver {
   private final ReadBarrier readBarrier;
   private final SnapshotInstaller installer;
   private final PeerLinks peers;
+  private final PiggybackQueue outbox;
   private final NodeTimeline timeline;
   private final QuotaMonitor quotaMonitor;
   private final RaftHandle handle;
@@ -76,6 +77,7 @@ public final class RaftDriver {
             context.coreLoop());
     peers =
         new PeerLinks(context, raft, replica.getDigestMonitor(), quotaMonitor, this::scheduleDrain);
+    outbox = new PiggybackQueue(context.coreLoop(), context::getNanoTime, peers::sendMessages);
     handle = new RaftHandle(this, readBarrier, peers);
   }
 
@@ -185,7 +187,7 @@ public final class RaftDriver {
       storage.write(output.write());
     }
     timeline.recordSync(raft.getDurableIndex());
-    peers.sendMessages(output.messages());
+    outbox.sendMessages(output.messages(), raft.isLeader());
     output.logReads().forEach(this::readLog);
 
     leadership.closePipelineIfDeposed();
@@ -207,6 +209,7 @@ public final class RaftDriver {
 
   private void onApplied(ChangeBatch batch) {
     timeline.recordApply(replica.getAppliedIndex(), batch.getRevision());
+    outbox.recordAppliedBatch(batch.getCommitCount());
     leadership.onApplied(batch);
   }
 

@@ -12,7 +12,7 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 
 /** A clock and an event loop that move only when a test tells them to. */
-final class ManualRuntime implements Environment, EventLoop {
+public final class ManualRuntime implements Environment, EventLoop {
   private record Task(long dueNanos, long sequence, Runnable action) {}
 
   private final PriorityQueue<Task> tasks =
@@ -23,7 +23,7 @@ final class ManualRuntime implements Environment, EventLoop {
   private long taskCount;
 
   /** Runs every task that is due within {@code duration}, each at its own time. */
-  void advanceTime(Duration duration) {
+  public void advanceTime(Duration duration) {
     long endNanos = nowNanos + duration.toNanos();
     while (!tasks.isEmpty() && tasks.peek().dueNanos() <= endNanos) {
       Task task = tasks.remove();
