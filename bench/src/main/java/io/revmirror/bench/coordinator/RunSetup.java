@@ -44,7 +44,7 @@ final class RunSetup {
   }
 
   Coordinator startCoordinator() throws Exception {
-    Dataset dataset = new Dataset(options.seed, options.recordCount);
+    Dataset dataset = options.createDataset();
     Path directory =
         options.directory != null
             ? Files.createDirectories(options.directory)

@@ -91,6 +91,10 @@ public final class ScenarioOptions {
     return mirrorCount;
   }
 
+  public Dataset createDataset() {
+    return new Dataset(seed, recordCount);
+  }
+
   public int getRecordCount() {
     return recordCount;
   }

@@ -42,6 +42,13 @@ final class EchoLoad {
     recorder.putValues(ROUND_TRIP_NANOS, samples.toLongArray());
   }
 
+  static long[] collectAnsweredNanos(PhaseResult result) {
+    return result
+        .getValues(WorkerRole.MIRROR, ROUND_TRIP_NANOS)
+        .filter(nanos -> nanos != EchoClient.FAILED)
+        .toArray();
+  }
+
   static Latencies collectLatencies(PhaseResult result) {
     Latencies latencies = new Latencies();
     for (long nanos : result.getValues(WorkerRole.MIRROR, ROUND_TRIP_NANOS).toArray()) {

@@ -1,8 +1,10 @@
 package io.revmirror.bench.fleet;
 
 import io.revmirror.bench.coordinator.Coordinator;
+import io.revmirror.bench.coordinator.PhaseResult;
 import io.revmirror.bench.coordinator.ScenarioCommand;
 import io.revmirror.bench.coordinator.ScenarioOptions;
+import io.revmirror.bench.data.Dataset;
 import io.revmirror.bench.report.Progress;
 import io.revmirror.bench.report.Report;
 import io.revmirror.bench.worker.WorkerRole;
@@ -11,6 +13,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -62,7 +66,9 @@ public final class FleetCommand extends ScenarioCommand {
     List<Report> phases = new ArrayList<>();
     for (int rate : rates) {
       FleetWorkload workload = new FleetWorkload(rate, getOptions().getReadRate());
-      Report phase = FleetReport.createReport(workload, coordinator.runPhase(List.of(workload)));
+      PhaseResult result = coordinator.runPhase(List.of(workload));
+      Report phase = FleetReport.createReport(workload, result);
+      addBound(phase, result, getOptions().createDataset(), rate);
       phase.putValue("within_capacity", FleetReport.isWithinCapacity(phase));
       Progress.printLine(
           phase.formatFields(
@@ -71,6 +77,7 @@ public final class FleetCommand extends ScenarioCommand {
               "p50_ms",
               "p99_ms",
               "propagation_p99_ms",
+              "bound_p99_ms",
               "echo_p99_ms",
               "start_delay_p99_ms",
               "leader_changes",
@@ -82,6 +89,17 @@ public final class FleetCommand extends ScenarioCommand {
     }
     coordinator.compareContent();
     return phases.size() == 1 ? phases.getFirst() : summarizePhases(phases);
+  }
+
+  private static void addBound(Report report, PhaseResult result, Dataset dataset, int rate) {
+    long[] roundTripNanos = EchoLoad.collectAnsweredNanos(result);
+    if (roundTripNanos.length > 0) {
+      RandomGenerator random = new SplittableRandom(result.phase().seed());
+      TransactionPlanner planner = new TransactionPlanner(dataset, random, rate);
+      new QueueingBound(random, roundTripNanos, result.floor().syncNanos())
+          .simulateLoad(rate, () -> planner.samplePlan(0).getWrittenRowIds())
+          .addToReport(report, "bound_");
+    }
   }
 
   /** Reports the phase with the highest rate within capacity, or else the first, and lists all. */

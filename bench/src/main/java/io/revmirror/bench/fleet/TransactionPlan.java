@@ -4,6 +4,7 @@ import io.revmirror.bench.data.Dataset;
 import io.revmirror.bench.data.RecordType;
 import io.revmirror.bench.data.TableLayout;
 import io.revmirror.bench.worker.RecordingTransaction;
+import java.util.List;
 
 /**
  * The random choices of one transaction, fixed before its first attempt. Every transaction reads a
@@ -31,6 +32,10 @@ record TransactionPlan(
       this.entryType = entryType;
       this.share = share;
     }
+  }
+
+  List<Integer> getWrittenRowIds() {
+    return List.of(deviceId, kind == Kind.GRANT_OR_REVOKE ? permissionId : routeId);
   }
 
   void runAttempt(Dataset dataset, RecordingTransaction transaction) {

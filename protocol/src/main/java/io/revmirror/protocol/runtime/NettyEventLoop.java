@@ -26,7 +26,8 @@ final class NettyEventLoop implements EventLoop {
         new LoopExecutor(
             threadFactory,
             isPolling
-                ? new PollingStrategy(this::hasDueTasks, System::nanoTime, ProcessorLoad.ofThisMachine())
+                ? new PollingStrategy(
+                    this::hasDueTasks, System::nanoTime, ProcessorLoad.ofThisMachine())
                 : DefaultSelectStrategyFactory.INSTANCE.newSelectStrategy());
   }
 

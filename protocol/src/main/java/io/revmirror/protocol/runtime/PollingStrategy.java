@@ -8,9 +8,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
- * Polls before a loop sleeps, but only while its events are frequent and the machine has processors to spare. A sleeping loop costs each
- * sender a system call, and on a virtual machine it resumes late and with cold caches. Polling
- * yields the processor to any other runnable thread. See journal/latency-breakdown.md.
+ * Polls before a loop sleeps, but only while its events are frequent and the machine has processors
+ * to spare. A sleeping loop costs each sender a system call, and on a virtual machine it resumes
+ * late and with cold caches. Polling yields the processor to any other runnable thread. See
+ * journal/latency-breakdown.md.
  */
 final class PollingStrategy implements SelectStrategy {
   private static final long MAX_POLL_NANOS = MICROSECONDS.toNanos(1500);
@@ -39,7 +40,8 @@ final class PollingStrategy implements SelectStrategy {
     long idleNanos = clock.getAsLong();
     meanIntervalNanos += (idleNanos - lastIdleNanos - meanIntervalNanos) / SMOOTHING_FACTOR;
     lastIdleNanos = idleNanos;
-    while (meanIntervalNanos < MAX_MEAN_INTERVAL_NANOS && load.hasSpareProcessors(idleNanos)
+    while (meanIntervalNanos < MAX_MEAN_INTERVAL_NANOS
+        && load.hasSpareProcessors(idleNanos)
         && clock.getAsLong() - idleNanos < MAX_POLL_NANOS) {
       int readyCount = selectNow.get();
       if (readyCount > 0 || hasDueTasks.getAsBoolean()) {

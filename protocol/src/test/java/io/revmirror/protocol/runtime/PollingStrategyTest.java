@@ -12,7 +12,9 @@ class PollingStrategyTest {
   private double processorLoad;
   private int pollCount;
   private boolean hasDueTasks;
-  private final PollingStrategy strategy = new PollingStrategy(() -> hasDueTasks, () -> nowNanos, new ProcessorLoad(() -> processorLoad, 0));
+  private final PollingStrategy strategy =
+      new PollingStrategy(
+          () -> hasDueTasks, () -> nowNanos, new ProcessorLoad(() -> processorLoad, 0));
 
   @Test
   void sleepsAtOnceWhenEventsAreRare() throws Exception {

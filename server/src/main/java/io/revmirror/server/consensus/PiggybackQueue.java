@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * While batches follow each other closely, holds the messages that no commit waits for until they
- * can share the packets of the next batch. These are the rounds that confirm reads, and the leader's
- * own sync notices. The order of all messages is kept. Confined to the core loop.
+ * can share the packets of the next batch. These are the rounds that confirm reads, and the
+ * leader's own sync notices. The order of all messages is kept. Confined to the core loop.
  */
 final class PiggybackQueue {
   static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(2);

@@ -105,8 +105,14 @@ public final class NodeStorage {
     BandwidthBudget budget =
         new BandwidthBudget(environment::nanoTime, config.snapshotBytesPerSecond());
     feed =
-        new ChangeFeed(environment::nanoTime,
-            log, leases, budget, threads.readers(), threads.loop(), config.feedBufferBytes());
+        new ChangeFeed(
+            environment::nanoTime,
+            log,
+            leases,
+            budget,
+            threads.readers(),
+            threads.loop(),
+            config.feedBufferBytes());
     startFeed(feed, log.getIndex(), files.checkpoint());
     Runnable requestCheckpoint = () -> runOnCoreLoop(listener::onCheckpointNeeded);
     checkpointWriter =

@@ -1,6 +1,5 @@
 package io.revmirror.server.stream;
 
-import java.util.function.LongSupplier;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.ErrorCode;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +43,8 @@ public final class ChangeFeed implements History {
   private volatile long checkpointRevision;
 
   public ChangeFeed(
-      LongSupplier nanoClock, DurableLog log,
+      LongSupplier nanoClock,
+      DurableLog log,
       Leases leases,
       BandwidthBudget budget,
       Executor readers,

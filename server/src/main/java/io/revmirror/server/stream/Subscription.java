@@ -103,7 +103,8 @@ public final class Subscription {
       awaitedSessionId = demand.sessionId();
     }
     if (demand.revision() != awaitedRevision) {
-      secondAwaitedRevision = Math.max(secondAwaitedRevision, Math.min(awaitedRevision, demand.revision()));
+      secondAwaitedRevision =
+          Math.max(secondAwaitedRevision, Math.min(awaitedRevision, demand.revision()));
       awaitedRevision = Math.max(awaitedRevision, demand.revision());
     }
     if (demand.revision() > feed.getRevision()) {

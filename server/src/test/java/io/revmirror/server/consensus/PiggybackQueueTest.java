@@ -1,12 +1,12 @@
 package io.revmirror.server.consensus;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.raft.message.OutboundMessage;
 import io.revmirror.raft.message.ReadIndexRequest;
 import io.revmirror.raft.message.SyncNotice;
 import io.revmirror.server.commit.ManualRuntime;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
