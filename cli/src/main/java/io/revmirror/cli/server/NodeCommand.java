@@ -81,7 +81,7 @@ public abstract class NodeCommand extends Subcommand {
   @Option(
       names = "--snapshot-bytes-per-second",
       paramLabel = "N",
-      description = "Budget for serving snapshots and history. Default: 100 MB/s.")
+      description = "Limit for serving snapshots and history. Default: what commits leave free.")
   @Nullable Long snapshotBytesPerSecond;
 
   @Option(

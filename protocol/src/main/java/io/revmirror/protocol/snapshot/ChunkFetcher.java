@@ -5,6 +5,7 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Queue;
 
 /**
@@ -34,6 +35,7 @@ final class ChunkFetcher {
   private final int peerPort;
   private final Listener listener;
   private final Queue<Integer> deferredIndexes = new ArrayDeque<>();
+  private final BitSet missingIndexes = new BitSet();
 
   ChunkFetcher(
       NodeSources nodes,
@@ -51,17 +53,21 @@ final class ChunkFetcher {
   }
 
   void fetchChunk(int chunkIndex) {
+    missingIndexes.set(chunkIndex);
     requestFromNode(chunkIndex, peerPort != 0);
   }
 
   /** Repeats the requests that had no source or were refused as overload. */
   void retryDeferredChunks() {
     for (int remaining = deferredIndexes.size(); remaining > 0; remaining--) {
-      fetchChunk(deferredIndexes.remove());
+      requestFromNode(deferredIndexes.remove(), peerPort != 0);
     }
   }
 
   private void requestFromNode(int chunkIndex, boolean allowRedirect) {
+    if (!missingIndexes.get(chunkIndex)) {
+      return;
+    }
     if (!nodes.hasSource()) {
       deferredIndexes.add(chunkIndex);
       return;
@@ -77,19 +83,24 @@ final class ChunkFetcher {
     nodes.requestChunk(request, (node, reply) -> onNodeReply(request, node, reply));
   }
 
+  private void deliverChunk(FetchedChunk chunk) {
+    if (missingIndexes.get(chunk.index())) {
+      missingIndexes.clear(chunk.index());
+      listener.onChunk(chunk);
+    }
+  }
+
   private void onNodeReply(ChunkRequest request, Endpoint node, Message reply) {
     int chunkIndex = request.chunkIndex();
     switch (reply) {
       case ChunkReply chunk ->
-          listener.onChunk(
-              new FetchedChunk(chunkIndex, chunk.bytes(), () -> nodes.excludeNode(node)));
+          deliverChunk(new FetchedChunk(chunkIndex, chunk.bytes(), () -> nodes.excludeNode(node)));
       case ChunkRedirect redirect ->
           peers.requestChunk(
               redirect.peers(),
               request,
               (peer, bytes) ->
-                  listener.onChunk(
-                      new FetchedChunk(chunkIndex, bytes, () -> peers.excludePeer(peer))),
+                  deliverChunk(new FetchedChunk(chunkIndex, bytes, () -> peers.excludePeer(peer))),
               () -> requestFromNode(chunkIndex, false));
       case Failure failure when failure.code() == ErrorCode.OVERLOADED -> {
         listener.onQueued();

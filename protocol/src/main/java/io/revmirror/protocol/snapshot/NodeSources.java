@@ -6,6 +6,8 @@ import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -17,12 +19,14 @@ import java.util.function.BiConsumer;
 final class NodeSources {
   static final long INITIAL_TIMEOUT_NANOS = SECONDS.toNanos(5);
   private static final long MAX_TIMEOUT_NANOS = SECONDS.toNanos(60);
+  private static final int LEADER_REPLIES_AFTER_TIMEOUT = 2;
 
   private static final class Source {
     private final Endpoint endpoint;
     private boolean hasPendingLease;
     private boolean isAvailable = true;
     private boolean isLeader;
+    private int pendingChunkCount;
     private boolean hasSentCorruptChunk;
 
     private Source(Endpoint endpoint) {
@@ -32,6 +36,10 @@ final class NodeSources {
 
   private final SourceConnections connections;
   private final List<Source> sources;
+
+  /** After a timeout, which this machine may have caused, the leader must first answer these. */
+  private int requiredLeaderReplyCount;
+
   private long chunkTimeoutNanos = INITIAL_TIMEOUT_NANOS;
 
   NodeSources(SourceConnections connections, List<Endpoint> nodes) {
@@ -48,9 +56,17 @@ final class NodeSources {
             request,
             chunkTimeoutNanos,
             reply -> {
+              boolean wasAvailable = source.isAvailable;
               source.hasPendingLease = false;
               source.isAvailable = reply instanceof LeaseReply lease && lease.hasSnapshot();
               source.isLeader = reply instanceof LeaseReply lease && lease.isLeader();
+              if (source.isLeader) {
+                requiredLeaderReplyCount = Math.max(0, requiredLeaderReplyCount - 1);
+              } else if (reply instanceof Failure failure
+                  && failure.code() == ErrorCode.TIMEOUT
+                  && wasAvailable) {
+                requiredLeaderReplyCount = LEADER_REPLIES_AFTER_TIMEOUT;
+              }
             });
       }
     }
@@ -61,22 +77,23 @@ final class NodeSources {
   }
 
   boolean hasSource() {
-    return hasFollower() || !findSources(true).isEmpty();
+    return hasFollower() || (requiredLeaderReplyCount == 0 && !findSources(true).isEmpty());
   }
 
   /**
-   * Sends {@code request} to the node that its chunk index selects. Requires {@link #hasSource},
-   * and that the request allows the leader exactly if there is no follower.
+   * Sends {@code request} to a node. Requires {@link #hasSource}, and that the request allows the
+   * leader exactly if there is no follower.
    */
   void requestChunk(ChunkRequest request, BiConsumer<Endpoint, Message> replyHandler) {
-    List<Source> candidates = findSources(request.allowLeader());
-    Source source = candidates.get(request.chunkIndex() % candidates.size());
+    Source source = selectSource(request);
+    source.pendingChunkCount++;
     long timeoutNanos = chunkTimeoutNanos;
     connections.sendRequest(
         source.endpoint,
         request,
         timeoutNanos,
         reply -> {
+          source.pendingChunkCount--;
           if (reply instanceof Failure failure) {
             recordFailure(source, failure.code(), timeoutNanos);
           }
@@ -91,6 +108,21 @@ final class NodeSources {
     }
   }
 
+  /**
+   * Mirrors that share chunks all ask the node that the chunk index selects, which knows the
+   * earlier requesters. Other requests join the shortest queue, so each node serves at its own
+   * rate.
+   */
+  private Source selectSource(ChunkRequest request) {
+    List<Source> candidates = findSources(request.allowLeader());
+    Source assigned = candidates.get(request.chunkIndex() % candidates.size());
+    Source leastBusy =
+        Collections.min(candidates, Comparator.comparingInt(source -> source.pendingChunkCount));
+    return request.allowRedirect() || assigned.pendingChunkCount == leastBusy.pendingChunkCount
+        ? assigned
+        : leastBusy;
+  }
+
   private void recordFailure(Source source, ErrorCode code, long timeoutNanos) {
     switch (code) {
       case OVERLOADED -> {}
@@ -98,6 +130,7 @@ final class NodeSources {
       case TIMEOUT -> {
         // On a slow link, a fixed timeout would expire for every chunk.
         chunkTimeoutNanos = Math.clamp(2 * timeoutNanos, chunkTimeoutNanos, MAX_TIMEOUT_NANOS);
+        requiredLeaderReplyCount = LEADER_REPLIES_AFTER_TIMEOUT;
         source.isAvailable = false;
       }
       default -> source.isAvailable = false;

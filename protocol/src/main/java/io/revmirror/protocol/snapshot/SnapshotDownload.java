@@ -136,6 +136,8 @@ public final class SnapshotDownload<T> {
     private final SnapshotSink<T> sink;
     private final PeerSources peers;
     private final ChunkFetcher fetcher;
+    private final TransferPacer pacer;
+    private boolean isWaitingForBudget;
     private int requestedCount;
     private int loadedCount;
     private int intervalsWithoutSource;
@@ -147,6 +149,10 @@ public final class SnapshotDownload<T> {
           new PeerSources(
               environment.getNetwork(), loop, manifest.clusterId(), options.hello().clientName());
       runOnCompletion(loop, peers::close);
+      pacer = new TransferPacer(environment, options, manifest);
+      sink.setUploadBudget(pacer.getUploadBudget());
+      long uploadNanos = options.peerPort() == 0 ? 0 : ChunkRedirect.PEER_RETENTION_NANOS;
+      runOnCompletion(Runnable::run, () -> pacer.closeAfter(uploadNanos));
       // A store node goes before all mirrors, because the cluster is degraded until it is done.
       long startTimeMillis = options.minLogIndex() > 0 ? 0 : environment.currentTimeMillis();
       this.fetcher =
@@ -156,7 +162,7 @@ public final class SnapshotDownload<T> {
 
     void start() {
       renewLeases();
-      fillWindow();
+      continueTransfer();
     }
 
     @Override
@@ -168,7 +174,7 @@ public final class SnapshotDownload<T> {
               loadedCount++;
               loadedBytes.addAndGet(chunk.bytes().length);
               lastProgressNanos = environment.nanoTime();
-              fillWindow();
+              continueTransfer();
             } else {
               LOGGER.warn(
                   "Chunk {} of the {} is corrupt; using another source", chunk.index(), manifest);
@@ -196,10 +202,27 @@ public final class SnapshotDownload<T> {
     }
 
     private void fillWindow() {
-      while (requestedCount
-          < Math.min(manifest.getChunkCount(), loadedCount + WINDOW_CHUNK_COUNT)) {
-        fetcher.fetchChunk(requestedCount++);
+      int endIndex = Math.min(manifest.getChunkCount(), loadedCount + WINDOW_CHUNK_COUNT);
+      BandwidthBudget budget = pacer.getDownloadBudget();
+      while (requestedCount < endIndex && !isWaitingForBudget && !result.isDone()) {
+        long delayNanos = budget.pollDelayNanos();
+        if (delayNanos > 0) {
+          isWaitingForBudget = true;
+          loop.schedule(delayNanos, this::onBudgetAvailable);
+        } else {
+          budget.chargeBytes(manifest.chunks().get(requestedCount).compressedBytes());
+          fetcher.fetchChunk(requestedCount++);
+        }
       }
+    }
+
+    private void onBudgetAvailable() {
+      isWaitingForBudget = false;
+      fillWindow();
+    }
+
+    private void continueTransfer() {
+      fillWindow();
       if (loadedCount == manifest.getChunkCount()) {
         continueWith(DiskTasks.submitTask(workers, sink::finish), this::deliverResult);
       }

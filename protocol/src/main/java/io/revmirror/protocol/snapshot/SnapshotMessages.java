@@ -13,7 +13,8 @@ public final class SnapshotMessages {
           new MessageType<>(103, ChunkReply.class, ChunkReply::readFrom),
           new MessageType<>(104, ChunkRedirect.class, ChunkRedirect::readFrom),
           new MessageType<>(105, LeaseRequest.class, LeaseRequest::readFrom),
-          new MessageType<>(106, LeaseReply.class, LeaseReply::readFrom));
+          new MessageType<>(106, LeaseReply.class, LeaseReply::readFrom),
+          new MessageType<>(107, MirrorPing.class, _ -> new MirrorPing()));
 
   private SnapshotMessages() {}
 }

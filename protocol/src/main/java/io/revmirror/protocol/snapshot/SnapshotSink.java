@@ -4,7 +4,7 @@ import io.revmirror.engine.snapshot.SnapshotManifest;
 import java.io.Closeable;
 import java.io.IOException;
 
-/** Receives a downloaded snapshot. All methods are called on workers and may block. */
+/** Receives a downloaded snapshot. Methods are called on workers and may block. */
 public interface SnapshotSink<T> extends Closeable {
   /** Creates a sink once the manifest is known. */
   @FunctionalInterface
@@ -19,6 +19,9 @@ public interface SnapshotSink<T> extends Closeable {
    *     not match the manifest
    */
   void acceptChunk(int chunkIndex, byte[] chunk) throws IOException;
+
+  /** Receives the budget for passing chunks on. It is called on the loop, before any chunk. */
+  default void setUploadBudget(BandwidthBudget budget) {}
 
   /** Returns the result, after every chunk has been accepted. */
   T finish() throws IOException;

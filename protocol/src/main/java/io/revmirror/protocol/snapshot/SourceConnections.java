@@ -13,6 +13,7 @@ import io.revmirror.protocol.runtime.Network;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 
 /** The connections of one download, opened on demand. Confined to the download's loop. */
@@ -50,6 +51,13 @@ final class SourceConnections {
               replyHandler,
               new Failure(RpcException.from(error).getCode(), String.valueOf(error.getMessage())));
         });
+  }
+
+  boolean isConnected(Endpoint endpoint) {
+    CompletableFuture<RpcConnection> connection = connections.get(endpoint);
+    return connection != null
+        && connection.state() == Future.State.SUCCESS
+        && connection.resultNow().isOpen();
   }
 
   void close() {

@@ -10,6 +10,7 @@ import io.revmirror.server.placement.ReplacementBackoff;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +34,7 @@ final class LeaderPlacement {
   private final Map<Integer, PeerLink> links;
   private final DelayMatrix matrix = new DelayMatrix(RaftDriver.TICK_NANOS);
   private final DelayWindow localLag;
+  private final LongConsumer roundTripListener;
   private final ReplacementBackoff backoff = new ReplacementBackoff();
   private final ReplacementBackoff moderateBackoff = new ReplacementBackoff();
   private final AdvantageCounter advantages = new AdvantageCounter();
@@ -41,7 +43,13 @@ final class LeaderPlacement {
   private long lastIndex;
   private long idleTicks;
 
-  LeaderPlacement(int nodeId, RaftNode raft, Map<Integer, PeerLink> links) {
+  /**
+   * {@code roundTripListener} gets the least round trip of each round of pings, which only this
+   * node's own link and processors raise.
+   */
+  LeaderPlacement(
+      int nodeId, RaftNode raft, Map<Integer, PeerLink> links, LongConsumer roundTripListener) {
+    this.roundTripListener = roundTripListener;
     this.nodeId = nodeId;
     this.raft = raft;
     this.links = links;
@@ -62,6 +70,11 @@ final class LeaderPlacement {
     idleTicks = raft.getLastPosition().index() == lastIndex ? idleTicks + 1 : 0;
     lastIndex = raft.getLastPosition().index();
     if (idleTicks < IDLE_TIMEOUT_TICKS || tickCount % IDLE_PING_INTERVAL_TICKS == 0) {
+      links.values().stream()
+          .mapToLong(PeerLink::getRoundTripNanos)
+          .filter(nanos -> nanos < DelayWindow.MAX_NANOS)
+          .min()
+          .ifPresent(roundTripListener);
       PeerPing ping = new PeerPing(delays);
       links.values().forEach(link -> link.sendPing(ping));
     }

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,13 +49,14 @@ final class PeerLinks implements PeerConnection.Listener {
       RaftNode raft,
       DigestMonitor digestMonitor,
       QuotaMonitor quotaMonitor,
+      LongConsumer roundTripListener,
       Runnable drainScheduler) {
     this.context = context;
     this.raft = raft;
     this.digestMonitor = digestMonitor;
     this.quotaMonitor = quotaMonitor;
     this.drainScheduler = drainScheduler;
-    placement = new LeaderPlacement(context.getNodeId(), raft, links);
+    placement = new LeaderPlacement(context.getNodeId(), raft, links, roundTripListener);
     processId = context.environment().getRandom().nextLong();
     ownEndpoint = requireNonNull(context.config().members().get(context.getNodeId()));
     configuredIdsByNode.put(context.getNodeId(), context.config().raft().configuredIds());

@@ -76,7 +76,13 @@ public final class RaftDriver {
             () -> replica.getState().getEngine(),
             context.coreLoop());
     peers =
-        new PeerLinks(context, raft, replica.getDigestMonitor(), quotaMonitor, this::scheduleDrain);
+        new PeerLinks(
+            context,
+            raft,
+            replica.getDigestMonitor(),
+            quotaMonitor,
+            storage.getSnapshotService().getBudget()::addRoundTrip,
+            this::scheduleDrain);
     outbox = new PiggybackQueue(context.coreLoop(), context::getNanoTime, peers::sendMessages);
     handle = new RaftHandle(this, readBarrier, peers);
   }

@@ -18,6 +18,7 @@ import io.revmirror.protocol.read.ProbeReply;
 import io.revmirror.protocol.read.ViewRequest;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.security.Role;
+import io.revmirror.protocol.snapshot.MirrorPing;
 import io.revmirror.protocol.snapshot.SnapshotRequest;
 import io.revmirror.protocol.stream.FetchReply;
 import io.revmirror.protocol.stream.FetchRequest;
@@ -27,6 +28,7 @@ import io.revmirror.protocol.trace.TraceRequest;
 import io.revmirror.server.admin.AdminService;
 import io.revmirror.server.commit.Requester;
 import io.revmirror.server.consensus.RaftHandle;
+import io.revmirror.server.snapshot.MirrorPinger;
 import io.revmirror.server.stream.Subscription;
 import io.revmirror.server.trace.ConnectionTimeline;
 import io.revmirror.server.validation.RequestSizes;
@@ -48,6 +50,7 @@ final class ClientConnection {
   private final ConnectionViews views;
   private final ConnectionTimeline timeline = new ConnectionTimeline();
   private volatile @Nullable Subscription subscription;
+  private boolean isPinged;
 
   ClientConnection(
       StoreService store,
@@ -90,6 +93,7 @@ final class ClientConnection {
       case ViewRequest read ->
           views.handleRequest(
               read, inFlight.beginRequest(requestId, ViewReader.estimateBytes(read)));
+      case MirrorPing _ -> getPinger().recordEcho(connection);
       case CloseView close -> views.closeView(close.viewId());
       case Subscribe subscribe -> startStream(requestId, subscribe);
       case StreamDemand demand -> addStreamDemand(demand);
@@ -169,6 +173,13 @@ final class ClientConnection {
 
   private void answerProbe(Probe probe, Consumer<Message> receiver) {
     probes.recordProbe(probe);
+    if (!isPinged
+        && subscription != null
+        && !connection.usesPreviousVersion()
+        && probe.state().equals("READY")) {
+      isPinged = true;
+      getPinger().addMirror(connection);
+    }
     raft.getReadBarrier()
         .waitUntilCurrent(
             () -> {
@@ -243,7 +254,13 @@ final class ClientConnection {
     if (subscription != null) {
       subscription.close();
       subscription = null;
+      isPinged = false;
+      getPinger().removeMirror(connection);
     }
+  }
+
+  private MirrorPinger getPinger() {
+    return raft.getSnapshotService().getPinger();
   }
 
   private long getNanoTime() {

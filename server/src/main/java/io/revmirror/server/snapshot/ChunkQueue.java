@@ -7,11 +7,13 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
-import io.revmirror.server.stream.BandwidthBudget;
+import io.revmirror.protocol.snapshot.BandwidthBudget;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Releases chunk requests at the rate of the bandwidth budget, oldest download first. With equal
@@ -23,7 +25,9 @@ final class ChunkQueue {
   private static final int MAX_ACTIVE_READS = 2;
   private static final long MAX_WAIT_NANOS = SECONDS.toNanos(2);
 
-  private static final long BUSY_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+  private static final long EXPIRY_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+  private static final int EXPIRY_CHECKS_PER_LOG_LINE = 20;
+  private static final Logger LOGGER = LoggerFactory.getLogger(ChunkQueue.class);
 
   /** Answers released requests. */
   @FunctionalInterface
@@ -42,7 +46,9 @@ final class ChunkQueue {
                   (QueuedChunkRequest queued) -> queued.request().startTimeMillis())
               .thenComparingLong(QueuedChunkRequest::arrivalNanos));
   private int activeReadCount;
-  private boolean isTimerSet;
+  private boolean isWaitingForBudget;
+  private boolean isExpiryScheduled;
+  private long expiryCheckCount;
 
   ChunkQueue(Environment environment, EventLoop loop, BandwidthBudget budget, Server server) {
     this.environment = environment;
@@ -67,27 +73,36 @@ final class ChunkQueue {
   }
 
   private void releaseRequests() {
-    while (!requests.isEmpty()
-        && activeReadCount < MAX_ACTIVE_READS
-        && budget.getDelayNanos() == 0) {
+    while (!requests.isEmpty() && activeReadCount < MAX_ACTIVE_READS && !isWaitingForBudget) {
+      long delayNanos = budget.pollDelayNanos();
+      if (delayNanos > 0) {
+        isWaitingForBudget = true;
+        loop.schedule(delayNanos, this::onBudgetAvailable);
+        break;
+      }
       int readBytes = server.serveRequest(requests.remove());
       if (readBytes > 0) {
         activeReadCount++;
         budget.chargeBytes(readBytes);
       }
     }
-    if (!requests.isEmpty() && !isTimerSet) {
-      isTimerSet = true;
-      long delayNanos = budget.getDelayNanos();
-      loop.schedule(
-          delayNanos > 0 ? Math.min(delayNanos, MAX_WAIT_NANOS / 2) : BUSY_POLL_INTERVAL_NANOS,
-          this::onTimer);
+    if (!requests.isEmpty() && !isExpiryScheduled) {
+      isExpiryScheduled = true;
+      loop.schedule(EXPIRY_INTERVAL_NANOS, this::refuseOverdueRequests);
     }
   }
 
+  private void onBudgetAvailable() {
+    isWaitingForBudget = false;
+    releaseRequests();
+  }
+
   /** Refuses long-waiting requests, so that their senders can tell a busy node from a dead one. */
-  private void onTimer() {
-    isTimerSet = false;
+  private void refuseOverdueRequests() {
+    isExpiryScheduled = false;
+    if (++expiryCheckCount % EXPIRY_CHECKS_PER_LOG_LINE == 0) {
+      LOGGER.info("{} chunk requests wait for bandwidth: {}", requests.size(), budget);
+    }
     long nowNanos = environment.nanoTime();
     Predicate<QueuedChunkRequest> isOverdue =
         request -> nowNanos - request.arrivalNanos() > MAX_WAIT_NANOS;

@@ -15,6 +15,7 @@ import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;
+import io.revmirror.protocol.snapshot.BandwidthBudget;
 import io.revmirror.protocol.snapshot.ChunkRedirect;
 import io.revmirror.protocol.snapshot.ChunkReply;
 import io.revmirror.protocol.snapshot.ChunkRequest;
@@ -23,7 +24,6 @@ import io.revmirror.protocol.snapshot.LeaseRequest;
 import io.revmirror.protocol.snapshot.ManifestReply;
 import io.revmirror.protocol.snapshot.ManifestRequest;
 import io.revmirror.protocol.snapshot.SnapshotRequest;
-import io.revmirror.server.stream.BandwidthBudget;
 import io.revmirror.server.stream.Leases;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -51,6 +51,8 @@ public final class SnapshotService {
   private final Runnable onDamage;
   private final PeerFailures peerFailures;
   private final PeerTracker peerTracker;
+  private final BandwidthBudget budget;
+  private final MirrorPinger pinger;
   private final ChunkQueue queue;
   private final AtomicLong servedBytes = new AtomicLong();
   private volatile boolean isLeader;
@@ -68,6 +70,8 @@ public final class SnapshotService {
     this.leases = leases;
     this.loop = loop;
     this.readers = readers;
+    this.budget = budget;
+    this.pinger = new MirrorPinger(environment::nanoTime, loop, budget);
     this.onDamage = onDamage;
     this.peerFailures = new PeerFailures(environment::nanoTime);
     this.peerTracker = new PeerTracker(environment, peerFailures);
@@ -81,7 +85,7 @@ public final class SnapshotService {
           connection.send(requestId, findManifest(connection.getIdentity(), manifestRequest));
       case LeaseRequest(long revision, List<Endpoint> failedPeers) -> {
         Endpoint reporter = connection.getRemoteEndpoint();
-        loop.execute(() -> failedPeers.forEach(peer -> peerFailures.addReport(peer, reporter)));
+        failedPeers.forEach(peer -> loop.execute(() -> peerFailures.addReport(peer, reporter)));
         leases.renewLease(revision);
         connection.send(
             requestId, new LeaseReply(store.findByRevision(revision) != null, isLeader));
@@ -93,6 +97,15 @@ public final class SnapshotService {
                       new QueuedChunkRequest(
                           connection, requestId, chunkRequest, environment.nanoTime())));
     }
+  }
+
+  /** Returns the budget for chunks and history, which needs this node's round trips. */
+  public BandwidthBudget getBudget() {
+    return budget;
+  }
+
+  public MirrorPinger getPinger() {
+    return pinger;
   }
 
   public void setLeader(boolean isLeader) {

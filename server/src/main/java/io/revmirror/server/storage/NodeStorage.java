@@ -9,6 +9,7 @@ import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.snapshot.BandwidthBudget;
 import io.revmirror.protocol.snapshot.DownloadOptions;
 import io.revmirror.protocol.snapshot.SnapshotDownload;
 import io.revmirror.raft.model.LogEntry;
@@ -27,7 +28,6 @@ import io.revmirror.server.snapshot.CheckpointWriter;
 import io.revmirror.server.snapshot.InstallSink;
 import io.revmirror.server.snapshot.LoadedCheckpoint;
 import io.revmirror.server.snapshot.SnapshotService;
-import io.revmirror.server.stream.BandwidthBudget;
 import io.revmirror.server.stream.ChangeFeed;
 import io.revmirror.server.stream.Leases;
 import java.io.IOException;
@@ -102,8 +102,7 @@ public final class NodeStorage {
             sequence -> runOnCoreLoop(() -> listener.onPersisted(sequence)),
             error -> runOnCoreLoop(() -> listener.onFailure(error)));
     Leases leases = new Leases(environment::nanoTime);
-    BandwidthBudget budget =
-        new BandwidthBudget(environment::nanoTime, config.snapshotBytesPerSecond());
+    BandwidthBudget budget = config.createSnapshotBudget(environment::nanoTime);
     feed =
         new ChangeFeed(
             environment::nanoTime,

@@ -1,6 +1,8 @@
 package io.revmirror.server.storage;
 
+import io.revmirror.protocol.snapshot.BandwidthBudget;
 import java.nio.file.Path;
+import java.util.function.LongSupplier;
 
 /**
  * Where a node stores its data, and the bounds on that.
@@ -9,7 +11,7 @@ import java.nio.file.Path;
  * @param segmentBytes the largest size of a log segment
  * @param maxHistoryBytes the log size above which entries that a checkpoint covers are deleted
  * @param feedBufferBytes the recent batches kept in memory for subscribers
- * @param snapshotBytesPerSecond the budget for sending snapshot chunks and history to mirrors
+ * @param snapshotBytesPerSecond the upper limit for sending snapshot chunks and history to mirrors
  */
 public record StorageConfig(
     Path dataDirectory,
@@ -20,6 +22,8 @@ public record StorageConfig(
     long snapshotBytesPerSecond) {
   private static final int MAX_SEGMENT_BYTES = 256 << 20;
   private static final long MAX_SIZE_BYTES = 1L << 50;
+  private static final long UNLIMITED_BYTES_PER_SECOND = MAX_SIZE_BYTES;
+  private static final long INITIAL_SNAPSHOT_BYTES_PER_SECOND = 100_000_000;
 
   public StorageConfig {
     requireInRange("segmentBytes", segmentBytes, MAX_SEGMENT_BYTES);
@@ -37,7 +41,21 @@ public record StorageConfig(
 
   public static StorageConfig createDefault(Path dataDirectory) {
     return new StorageConfig(
-        dataDirectory, Path.of("/dev/shm"), 32 << 20, 1L << 30, 16L << 20, 100_000_000);
+        dataDirectory,
+        Path.of("/dev/shm"),
+        32 << 20,
+        1L << 30,
+        16L << 20,
+        UNLIMITED_BYTES_PER_SECOND);
+  }
+
+  /** Creates a budget that keeps its initial rate for as long as it gets no round trips. */
+  BandwidthBudget createSnapshotBudget(LongSupplier nanoClock) {
+    boolean isUnlimited = snapshotBytesPerSecond == UNLIMITED_BYTES_PER_SECOND;
+    return new BandwidthBudget(
+        nanoClock,
+        isUnlimited ? INITIAL_SNAPSHOT_BYTES_PER_SECOND : snapshotBytesPerSecond,
+        snapshotBytesPerSecond);
   }
 
   public StorageConfig withMarkerDirectory(Path value) {

@@ -6,6 +6,7 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.snapshot.BandwidthBudget;
 import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.protocol.stream.Subscribed;
 import io.revmirror.server.log.DurableLog;

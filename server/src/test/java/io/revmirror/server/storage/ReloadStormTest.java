@@ -8,6 +8,7 @@ import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.snapshot.BandwidthBudget;
 import io.revmirror.protocol.snapshot.DownloadOptions;
 import io.revmirror.protocol.snapshot.FileSink;
 import io.revmirror.protocol.snapshot.SnapshotDownload;
@@ -16,7 +17,6 @@ import io.revmirror.server.disk.NodeIdentity;
 import io.revmirror.server.snapshot.CheckpointStore;
 import io.revmirror.server.snapshot.SnapshotService;
 import io.revmirror.server.snapshot.SyntheticCheckpoint;
-import io.revmirror.server.stream.BandwidthBudget;
 import io.revmirror.server.stream.Leases;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -92,10 +92,14 @@ class ReloadStormTest {
   void faultyPeersCostOnlyTime(PeerFault fault) {
     startMirrors(true, 1);
     scheduler.runForMillis(500);
+    List<TestMirror> healthyMirrors = new ArrayList<>(mirrors);
     for (int index = MIRROR_COUNT - 10; index >= 0; index -= 10) {
-      injectFault(mirrors.get(index), fault);
+      injectFault(healthyMirrors.remove(index), fault);
     }
 
+    healthyMirrors.forEach(mirror -> scheduler.runUntilDone(mirror.result()));
+    assertThat(scheduler.getNowNanos() / 1e9)
+        .isLessThan(2.5 * SNAPSHOT_BYTES / LINK_BYTES_PER_SECOND);
     assertThat(runUntilLoaded()).isLessThan(SECONDS_WITHOUT_PEERS / 4);
     assertThat(getStoreCopyCount()).isBetween(1.0, 4.0);
   }
@@ -152,7 +156,8 @@ class ReloadStormTest {
             new Leases(process::nanoTime),
             loop,
             loop,
-            new BandwidthBudget(process::nanoTime, BUDGET_BYTES_PER_SECOND),
+            new BandwidthBudget(
+                process::nanoTime, BUDGET_BYTES_PER_SECOND, BUDGET_BYTES_PER_SECOND),
             () -> {});
     Endpoint endpoint = new Endpoint("store" + nodeId, 7400);
     network.listen(endpoint, List.of(loop), _ -> TestNode.createHandler(service));
@@ -166,8 +171,9 @@ class ReloadStormTest {
       SimulatedDisk spoolDisk = new SimulatedDisk(0);
       SimulatedDisk outputDisk = new SimulatedDisk(0);
       outputDisk.createDirectories(Path.of("/"));
-      TestEnvironment process = new TestEnvironment(scheduler, network, spoolDisk);
       Endpoint endpoint = new Endpoint("mirror", port);
+      TestEnvironment process =
+          new TestEnvironment(scheduler, network.createViewFrom(endpoint), spoolDisk);
       PeerServer server = PeerServer.start(process, endpoint, Path.of("/spool"));
       network.getUplink(endpoint).setBytesPerSecond(LINK_BYTES_PER_SECOND);
       DownloadOptions options =

@@ -32,6 +32,10 @@ final class ChunkSpool implements Closeable {
     return manifest;
   }
 
+  int getChunkBytes(int chunkIndex) {
+    return manifest.chunks().get(chunkIndex).compressedBytes();
+  }
+
   boolean hasChunk(int chunkIndex) {
     return chunkOffsets.containsKey(chunkIndex);
   }
@@ -44,9 +48,7 @@ final class ChunkSpool implements Closeable {
 
   /** Requires {@link #hasChunk}. The receiver verifies the bytes. */
   byte[] readChunk(int chunkIndex) throws IOException {
-    return file.read(
-        requireNonNull(chunkOffsets.get(chunkIndex)),
-        manifest.chunks().get(chunkIndex).compressedBytes());
+    return file.read(requireNonNull(chunkOffsets.get(chunkIndex)), getChunkBytes(chunkIndex));
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.runtime.Listener;
 import io.revmirror.protocol.runtime.Network;
 import io.revmirror.protocol.runtime.WorkerPool;
+import io.revmirror.protocol.snapshot.BandwidthBudget;
 import io.revmirror.protocol.snapshot.ChunkRedirect;
 import io.revmirror.protocol.snapshot.SnapshotSink;
 import java.io.IOException;
@@ -98,6 +99,11 @@ public final class PeerServer implements AutoCloseable {
     SharingSink(SnapshotSink<T> sink, ChunkSpool spool) {
       this.sink = sink;
       this.spool = spool;
+    }
+
+    @Override
+    public void setUploadBudget(BandwidthBudget budget) {
+      loop.execute(() -> service.setBudget(budget));
     }
 
     @Override

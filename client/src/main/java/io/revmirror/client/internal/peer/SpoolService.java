@@ -7,10 +7,13 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.snapshot.BandwidthBudget;
 import io.revmirror.protocol.snapshot.ChunkReply;
 import io.revmirror.protocol.snapshot.ChunkRequest;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
@@ -22,12 +25,15 @@ import org.slf4j.LoggerFactory;
 /**
  * Answers chunk requests from the current {@link ChunkSpool}. The store names a mirror as a source
  * as soon as that mirror has requested a chunk, so a request may arrive before the chunk and then
- * waits for it. Confined to the peer loop.
+ * waits for it. A chunk that the upload budget would delay for long is refused, so a mirror with a
+ * narrow link sends what it can and delays nobody. Confined to the peer loop.
  */
 final class SpoolService {
   private static final Logger LOGGER = LoggerFactory.getLogger(SpoolService.class);
   private static final long CHUNK_WAIT_TIMEOUT_NANOS = MILLISECONDS.toNanos(1500);
   private static final int MAX_PENDING_REQUESTS = 256;
+
+  private static final long MAX_BUDGET_DELAY_NANOS = MILLISECONDS.toNanos(250);
 
   private record PendingRequest(Connection connection, long requestId, int chunkIndex) {
     void sendFailure(ErrorCode code, String message) {
@@ -38,12 +44,19 @@ final class SpoolService {
   private final EventLoop loop;
   private final Executor diskWorker;
   private final List<PendingRequest> waitingRequests = new ArrayList<>();
+  private final Deque<PendingRequest> readyRequests = new ArrayDeque<>();
+  private boolean isWaitingForBudget;
   private int activeReadCount;
   private @Nullable ChunkSpool spool;
+  private @Nullable BandwidthBudget budget;
 
   SpoolService(EventLoop loop, Executor diskWorker) {
     this.loop = loop;
     this.diskWorker = diskWorker;
+  }
+
+  void setBudget(BandwidthBudget newBudget) {
+    budget = newBudget;
   }
 
   /** Closes the current spool and serves {@code newSpool} instead. */
@@ -52,6 +65,8 @@ final class SpoolService {
     spool = newSpool;
     waitingRequests.forEach(SpoolService::refuseAsNotReady);
     waitingRequests.clear();
+    readyRequests.forEach(SpoolService::refuseAsNotReady);
+    readyRequests.clear();
     if (oldSpool != null) {
       diskWorker.execute(() -> closeSpool(oldSpool));
     }
@@ -72,10 +87,12 @@ final class SpoolService {
       pending.sendFailure(
           ErrorCode.SNAPSHOT_UNAVAILABLE,
           "this mirror has no snapshot of revision " + request.snapshotRevision());
-    } else if (waitingRequests.size() + activeReadCount >= MAX_PENDING_REQUESTS) {
+    } else if (waitingRequests.size() + readyRequests.size() + activeReadCount
+        >= MAX_PENDING_REQUESTS) {
       refuseAsNotReady(pending);
     } else if (spool.hasChunk(request.chunkIndex())) {
-      sendChunk(spool, pending);
+      readyRequests.add(pending);
+      sendReadyChunks();
     } else {
       waitingRequests.add(pending);
       loop.schedule(
@@ -94,9 +111,42 @@ final class SpoolService {
       PendingRequest request = iterator.next();
       if (spool != null && spool.hasChunk(request.chunkIndex())) {
         iterator.remove();
-        sendChunk(spool, request);
+        readyRequests.add(request);
       }
     }
+    sendReadyChunks();
+  }
+
+  private void sendReadyChunks() {
+    if (spool == null || budget == null) {
+      return;
+    }
+    while (!readyRequests.isEmpty() && budget.pollDelayNanos() == 0) {
+      PendingRequest request = readyRequests.remove();
+      budget.chargeBytes(spool.getChunkBytes(request.chunkIndex()));
+      sendChunk(spool, request);
+    }
+    if (readyRequests.isEmpty()) {
+      return;
+    }
+    long delayNanos = budget.pollDelayNanos();
+    if (!isWaitingForBudget) {
+      isWaitingForBudget = true;
+      loop.schedule(delayNanos, this::onBudgetAvailable);
+    }
+    for (Iterator<PendingRequest> iterator = readyRequests.iterator(); iterator.hasNext(); ) {
+      PendingRequest request = iterator.next();
+      if (delayNanos > MAX_BUDGET_DELAY_NANOS) {
+        iterator.remove();
+        refuseAsNotReady(request);
+      }
+      delayNanos += budget.getTransferNanos(spool.getChunkBytes(request.chunkIndex()));
+    }
+  }
+
+  private void onBudgetAvailable() {
+    isWaitingForBudget = false;
+    sendReadyChunks();
   }
 
   private void sendChunk(ChunkSpool source, PendingRequest request) {

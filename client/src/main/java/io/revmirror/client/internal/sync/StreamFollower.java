@@ -19,6 +19,7 @@ import io.revmirror.protocol.Message;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.rpc.RpcListener;
+import io.revmirror.protocol.snapshot.MirrorPing;
 import io.revmirror.protocol.stream.BatchFrame;
 import io.revmirror.protocol.stream.CompressedBatchFrame;
 import io.revmirror.protocol.stream.FetchReply;
@@ -187,6 +188,9 @@ final class StreamFollower implements RpcListener {
 
   @Override
   public void onPush(RpcConnection connection, Message message) {
+    if (message instanceof MirrorPing) {
+      connection.push(message);
+    }
     if (source == null || !source.connection().equals(connection)) {
       return;
     }

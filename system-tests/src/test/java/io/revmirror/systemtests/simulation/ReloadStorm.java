@@ -1,0 +1,141 @@
+package io.revmirror.systemtests.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.revmirror.client.admin.AdminClient;
+import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.snapshot.DownloadOptions;
+import io.revmirror.protocol.snapshot.SnapshotDownload;
+import io.revmirror.protocol.snapshot.SnapshotSink;
+import io.revmirror.systemtests.simulation.runtime.ApplicationThread;
+import io.revmirror.systemtests.simulation.runtime.Machine;
+import io.revmirror.systemtests.simulation.runtime.SimulatedProcess;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+
+/** Machines that download the snapshot of a {@link SimulatedFleet} again and again. */
+final class ReloadStorm {
+  private static final long FAULT_NANOS = SECONDS.toNanos(3600);
+  private static final int ROW_COUNT = 500;
+  private static final int VALUE_BYTES = 50_000;
+
+  /** Gives chunks of about 210 KB, as the fleet workload does. */
+  private static final int COMPRESSION_RATIO = 5;
+
+  /** The queue that chunks share with commits. */
+  enum Bottleneck {
+    /** Each node's uplink. */
+    NODE_UPLINKS,
+    /** One link from the store to all applications, which pings between nodes do not cross. */
+    SHARED_DOWNLINK
+  }
+
+  /**
+   * The p99 of transactions, and the share of the bottleneck that chunks got.
+   *
+   * @param onsetMillis in the first second of the storm
+   */
+  record Result(double healthyMillis, double onsetMillis, double stormMillis, double utilization) {}
+
+  private final SimulatedFleet fleet;
+  private long receivedBytes;
+
+  private ReloadStorm(SimulatedFleet fleet) {
+    this.fleet = fleet;
+  }
+
+  static Result measureStorm(
+      SimulatedFleet fleet,
+      int loaderCount,
+      Bottleneck bottleneck,
+      double bytesPerSecond,
+      int seconds) {
+    ReloadStorm storm = new ReloadStorm(fleet);
+    storm.writeCheckpoint();
+    List<Machine> loaders =
+        IntStream.range(0, loaderCount)
+            .mapToObj(index -> new Machine("loader" + index, fleet.scheduler, fleet.network))
+            .toList();
+    double capacity = storm.limitLinks(bottleneck, bytesPerSecond);
+    fleet.runInterval(3);
+    double healthyMillis = fleet.getP99Millis();
+    for (Machine loader : loaders) {
+      SimulatedProcess process = loader.startProcess();
+      storm.repeatDownload(process, process.createEventLoop("download"));
+    }
+    fleet.runInterval(1);
+    double onsetMillis = fleet.getP99Millis();
+    storm.receivedBytes = 0;
+    fleet.runInterval(seconds);
+    return new Result(
+        healthyMillis, onsetMillis, fleet.getP99Millis(), storm.receivedBytes / capacity / seconds);
+  }
+
+  /** Returns the bytes per second that the followers can send together. */
+  private double limitLinks(Bottleneck bottleneck, double bytesPerSecond) {
+    List<Machine> all = fleet.network.getMachines();
+    List<Machine> nodes = all.subList(0, fleet.getEndpoints().size());
+    double bitsPerSecond = Byte.SIZE * bytesPerSecond;
+    if (bottleneck == Bottleneck.SHARED_DOWNLINK) {
+      fleet.network.limitBandwidth(
+          nodes, all.subList(nodes.size(), all.size()), bitsPerSecond, FAULT_NANOS);
+      return bytesPerSecond;
+    }
+    nodes.forEach(
+        node -> fleet.network.limitBandwidth(List.of(node), all, bitsPerSecond, FAULT_NANOS));
+    return bytesPerSecond * fleet.getFollowerIds().size();
+  }
+
+  private void writeCheckpoint() {
+    SimulatedFleet.Member writer = fleet.members.getFirst();
+    AtomicBoolean isDone = new AtomicBoolean();
+    ApplicationThread.start(
+        writer.machine().getProcess(),
+        () -> {
+          for (int index = 0; index < ROW_COUNT; index++) {
+            byte[] entropy = new byte[VALUE_BYTES / COMPRESSION_RATIO];
+            new SplittableRandom(index).nextBytes(entropy);
+            writer
+                .mirror()
+                .put(("row/" + index).getBytes(UTF_8), Arrays.copyOf(entropy, VALUE_BYTES));
+          }
+          try (AdminClient admin =
+              new AdminClient(fleet.getEndpoints(), writer.machine().getProcess())) {
+            admin.compact(Duration.ofSeconds(30)).join();
+          }
+          isDone.set(true);
+        });
+    fleet.scheduler.runUntil(isDone::get, SECONDS.toNanos(60));
+  }
+
+  private void repeatDownload(SimulatedProcess process, EventLoop loop) {
+    DownloadOptions options =
+        new DownloadOptions(
+            fleet.getEndpoints(), Hello.forClient(null, process.getHost()), 0, 0, 0);
+    var _ =
+        SnapshotDownload.start(process, loop, loop, options, _ -> new CountingSink())
+            .getResult()
+            .thenRun(() -> repeatDownload(process, loop));
+  }
+
+  private final class CountingSink implements SnapshotSink<Long> {
+    @Override
+    public void acceptChunk(int chunkIndex, byte[] chunk) {
+      receivedBytes += chunk.length;
+    }
+
+    @Override
+    public Long finish() {
+      return receivedBytes;
+    }
+
+    @Override
+    public void close() {}
+  }
+}
