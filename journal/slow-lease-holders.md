@@ -64,3 +64,35 @@ SIMULATION_MAIN_CLASS=HotKeyDriver bin/simulate
 
 The revision in such a reply may never commit, so a leader change ends the mirror's wait for it. The lease's timer still starts at the leader's apply, or a stalled
 log would expire one lease after another. A `StoreClient` and a 0.2.0 mirror get the reply as before.
+
+## Real processes
+
+Commit 744f0a8 on an otherwise idle machine with 32 cores, with `--records 200000 --read-rate 2000`. Each row is one short run while the mirrors
+were still compiling, which lowers the p99 ratios. No answer was wrong.
+
+`bin/revmirror bench hot --mirrors 12 --rate 2000 --seconds 5 --warm-up-seconds 12`:
+
+| `--reads`, `--entry-rows` | `--cases` | Commits a second | Share of 1 / latency | Attempts | Unrelated p99 over the control's |
+|---|---|---|---|---|---|
+| count, 1 | saturated | 444 | 95% | 2.0 | 1.08 |
+| | overload | 444 | 95% | 2.0 | 1.27 |
+| | distant | 320 | 68% | 2.0 | 1.11 |
+| find, 1,500 | saturated | 339 | 92% | 2.0 | 1.11 |
+| | overload | 314 | 86% | 2.0 | 1.49 |
+| find, 10,000 | saturated | 188 | 87% | 2.0 | 1.45 |
+| | overload | 18 | 8% | 1.9 | over 1% failed |
+
+In `slow_body`, no slow transaction failed, and the p99 of the key's others was 300 ms.
+
+The last row is unsolved. Each mirror ran 180 first attempts a second, each copying 10,000 rows, before the leader could refuse them. In a profile of two
+mirrors at that rate, the scans took half of their CPU time. Whether that alone causes the collapse was not established. The next thing to try is to
+refuse such a read in the mirror while its range has recently been answered with `OVERLOADED`.
+
+`bin/revmirror bench degraded --mirrors 20 --rate 6000 --on mirrors --warm-up-seconds 25`, with phases of 12 to 21 s:
+
+| Fault | Healthy p99 before and during, ms | Failed transactions of the degraded mirror |
+|---|---|---|
+| 40 ms of delay | 11.6, 9.4 | 0 |
+| 200 ms of delay | 10.7, 7.2 | 499 of about 4,200 |
+| 3% loss | 9.5, 9.7 | 0 |
+| Suspended for 40 of every 50 ms | 6.6, 6.7 | 0 |
