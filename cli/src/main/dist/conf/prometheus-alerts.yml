@@ -95,3 +95,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} cannot write checkpoints, so its log grows. Its output has the cause."
+
+      # Lower the threshold if certificates are renewed later than 14 days before they expire.
+      - alert: RevmirrorCertificateExpires
+        expr: ({__name__=~"revmirror_(mirror_)?certificate_expiry_timestamp_seconds"} > 0) - time() < 14 * 86400
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}. If it was renewed, the log says why it is not in use."

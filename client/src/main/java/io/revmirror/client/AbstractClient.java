@@ -10,6 +10,9 @@ import io.revmirror.client.internal.read.SourceView;
 import io.revmirror.client.internal.read.StalenessBound;
 import io.revmirror.client.internal.transaction.TransactionRunner;
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.security.CertificateStatus;
+import java.time.Instant;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -108,6 +111,11 @@ abstract class AbstractClient implements Client {
   @Override
   public final CommitStatistics getCommitStatistics() {
     return transactions.getStatistics();
+  }
+
+  @Override
+  public final Optional<Instant> getCertificateExpiry() {
+    return context.getEnvironment().getCertificateStatus().map(CertificateStatus::expiry);
   }
 
   @Override

@@ -3,6 +3,8 @@ package io.revmirror.client;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.TransactionId;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -194,6 +196,9 @@ public interface Client extends AutoCloseable {
 
   /** Returns the counters of this client's transactions. */
   CommitStatistics getCommitStatistics();
+
+  /** Returns when the certificate that this client presents expires, or empty without TLS. */
+  Optional<Instant> getCertificateExpiry();
 
   /** The non-blocking form of {@link #close}. */
   CompletableFuture<@Nullable Void> closeAsync();

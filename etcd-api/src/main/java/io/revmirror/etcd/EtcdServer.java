@@ -18,9 +18,12 @@ import io.revmirror.etcd.watch.WatchService;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.runtime.HostAddresses;
+import io.revmirror.protocol.runtime.PeriodicThread;
+import io.revmirror.protocol.runtime.SystemEnvironment;
 import io.revmirror.protocol.runtime.WorkerPool;
 import io.revmirror.protocol.security.TlsConfig;
-import io.revmirror.server.service.ListenAddresses;
+import io.revmirror.protocol.security.TlsReloader;
 import io.revmirror.server.service.StoreService;
 import java.io.IOException;
 import java.net.BindException;
@@ -40,13 +43,20 @@ public final class EtcdServer implements AutoCloseable {
   private static final int MAX_REQUEST_BYTES = Limits.MAX_COMMIT_BYTES;
   private static final long MAX_TOTAL_REQUEST_BYTES = 128 << 20;
 
-  private final Http2Transport transport = new Http2Transport();
+  private final Http2Transport transport;
+  private final @Nullable PeriodicThread tlsPoller;
   private final WorkerPool readers;
   private final List<EventLoop> watchLoops;
   private final Server server;
 
   private EtcdServer(
-      NettyServerBuilder builder, StoreService store, Environment environment, String urlScheme) {
+      NettyServerBuilder builder,
+      StoreService store,
+      Environment environment,
+      @Nullable TlsReloader tls) {
+    String urlScheme = tls == null ? "http" : "https";
+    transport = new Http2Transport(tls == null ? _ -> {} : tls::registerChannel);
+    tlsPoller = tls == null ? null : SystemEnvironment.startPolling("etcd-tls", tls);
     readers = environment.createWorkerPool("etcd-reader", READER_THREAD_COUNT);
     watchLoops =
         IntStream.range(0, WATCH_LOOP_COUNT)
@@ -87,15 +97,15 @@ public final class EtcdServer implements AutoCloseable {
       @Nullable TlsConfig tlsConfig)
       throws IOException {
     NettyServerBuilder builder =
-        NettyServerBuilder.forAddress(ListenAddresses.resolveAddress(listenEndpoint, tlsConfig));
-    if (tlsConfig != null) {
+        NettyServerBuilder.forAddress(
+            HostAddresses.resolveListenAddress(listenEndpoint, tlsConfig != null));
+    TlsReloader tls = tlsConfig == null ? null : new TlsReloader(tlsConfig);
+    if (tls != null) {
       builder.sslContext(
-          GrpcSslContexts.configure(tlsConfig.createServerContextBuilder(), SslProvider.JDK)
-              .build());
+          tls.createServerContext(context -> GrpcSslContexts.configure(context, SslProvider.JDK)));
     }
 
-    EtcdServer etcd =
-        new EtcdServer(builder, store, environment, tlsConfig == null ? "http" : "https");
+    EtcdServer etcd = new EtcdServer(builder, store, environment, tls);
     try {
       etcd.server.start();
       return etcd;

@@ -2,6 +2,7 @@ package io.revmirror.raft;
 
 import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
+import java.util.List;
 import java.util.function.IntPredicate;
 
 /**
@@ -47,6 +48,15 @@ final class MembershipChanger {
 
   long removeMember(int id) {
     return proposeMembership(context.getMembership().withoutMember(requireMember(id).id()));
+  }
+
+  long setRevokedNames(List<String> names) {
+    if (!context.getMembership().isUpgraded()) {
+      throw new RefusedException(
+          RefusedException.Reason.INVALID_ARGUMENT,
+          "identities can be revoked only once the rolling upgrade has completed");
+    }
+    return proposeMembership(context.getMembership().withRevokedNames(names));
   }
 
   void upgradeCluster(IntPredicate runsCurrentVersion) {

@@ -229,6 +229,11 @@ public final class RaftNode {
     return new MembershipChanger(context, requireLeader()).removeMember(id);
   }
 
+  /** Replaces {@link Membership#revokedNames}. */
+  public long setRevokedNames(List<String> names) {
+    return new MembershipChanger(context, requireLeader()).setRevokedNames(names);
+  }
+
   /**
    * Starts a transfer to {@code targetId}, or to the most current fast voter for {@link
    * Member#NONE}.

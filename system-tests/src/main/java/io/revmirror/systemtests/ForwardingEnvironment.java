@@ -9,7 +9,9 @@ import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.runtime.Listener;
 import io.revmirror.protocol.runtime.Network;
 import io.revmirror.protocol.runtime.WorkerPool;
+import io.revmirror.protocol.security.CertificateStatus;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
@@ -47,6 +49,11 @@ public abstract class ForwardingEnvironment implements Environment, Network {
   @Override
   public long currentTimeMillis() {
     return delegate.currentTimeMillis();
+  }
+
+  @Override
+  public Optional<CertificateStatus> getCertificateStatus() {
+    return delegate.getCertificateStatus();
   }
 
   @Override

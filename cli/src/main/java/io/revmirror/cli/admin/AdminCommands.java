@@ -15,6 +15,7 @@ public final class AdminCommands {
         VerifyCommand.class,
         BackupCommand.class,
         MemberCommand.class,
+        IdentityCommand.class,
         TransferLeadershipCommand.class,
         SafeToStopCommand.class,
         VouchCommand.class);

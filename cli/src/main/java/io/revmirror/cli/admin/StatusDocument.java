@@ -13,6 +13,7 @@ import io.revmirror.protocol.admin.NodeRole;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.admin.ReplicaStatus;
 import io.revmirror.protocol.cluster.QuotaStatus;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -41,7 +42,8 @@ public record StatusDocument(
     List<Node> nodes,
     List<AttachedMirror> mirrors,
     List<IndexStatus> indexes,
-    List<HotEntryStatus> hotEntries) {
+    List<HotEntryStatus> hotEntries,
+    List<String> revokedIdentities) {
   /**
    * One member. The fields of {@code replica} are absent if it did not answer.
    *
@@ -59,6 +61,7 @@ public record StatusDocument(
       @Nullable Long term,
       @JsonUnwrapped @JsonIgnoreProperties("revision") @Nullable ReplicaStatus replica,
       @Nullable QuotaStatus quota,
+      @Nullable String certificateExpiry,
       String detail) {}
 
   /** A mirror and the node that it probes. */
@@ -100,7 +103,8 @@ public record StatusDocument(
                                         status.nodeId(), mirror.evaluateAt(storeRevision))))
                 .toList()),
         newest.map(NodeStatus::indexes).orElse(List.of()),
-        leader.map(NodeStatus::hotEntries).orElse(List.of()));
+        leader.map(NodeStatus::hotEntries).orElse(List.of()),
+        newest.map(NodeStatus::revokedNames).orElse(List.of()));
   }
 
   /**
@@ -148,7 +152,18 @@ public record StatusDocument(
     String role = report.role().getLabel();
     return status == null
         ? new Node(
-            report.id(), endpoint, role, false, null, null, null, null, null, null, report.detail())
+            report.id(),
+            endpoint,
+            role,
+            false,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            report.detail())
         : new Node(
             report.id(),
             endpoint,
@@ -160,6 +175,9 @@ public record StatusDocument(
             status.topology().term(),
             status.replica(),
             status.quota(),
+            status.certificateExpiryMillis() == 0
+                ? null
+                : Instant.ofEpochMilli(status.certificateExpiryMillis()).toString(),
             report.detail());
   }
 }

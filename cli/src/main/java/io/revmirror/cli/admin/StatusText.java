@@ -10,6 +10,7 @@ import io.revmirror.protocol.admin.ReplicaStatus;
 import io.revmirror.protocol.cluster.QuotaStatus;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -27,7 +28,7 @@ final class StatusText {
             : "cluster %s, leader %d, revision %d"
                 .formatted(status.clusterId(), status.leaderId(), status.revision());
     return Stream.of(
-            summary + formatUpgrade(status),
+            summary + formatUpgrade(status) + formatCertificates(status),
             formatTable(
                 List.of(
                     "NODE",
@@ -82,6 +83,20 @@ final class StatusText {
             .toList();
     return "\ncluster version 0.2.0: the rolling upgrade has not completed"
         + (outdatedIds.isEmpty() ? "" : "; nodes " + outdatedIds + " run 0.2.0");
+  }
+
+  private static String formatCertificates(StatusDocument status) {
+    String expiry =
+        status.nodes().stream()
+            .flatMap(node -> Stream.ofNullable(node.certificateExpiry()))
+            .min(Comparator.naturalOrder())
+            .map(first -> "\nthe first node certificate expires at " + first)
+            .orElse("");
+    return status.revokedIdentities().isEmpty()
+        ? expiry
+        : expiry
+            + "\nrevoked identities: "
+            + TerminalText.escapeControlCharacters(String.join(", ", status.revokedIdentities()));
   }
 
   private static Stream<String> formatProblems(IndexStatus index) {

@@ -2,6 +2,7 @@ package io.revmirror.cli.certs;
 
 import io.revmirror.protocol.security.CertificateIdentity;
 import io.revmirror.protocol.security.Identity;
+import io.revmirror.protocol.security.PemDecoder;
 import io.revmirror.protocol.security.Role;
 import io.revmirror.protocol.security.TlsConfig;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -39,7 +41,7 @@ import org.bouncycastle.util.IPAddress;
 
 /**
  * A directory with a certificate authority in {@code authority/}, and one subdirectory for each
- * issued identity in the layout of {@link TlsConfig#ofDirectory}. No file is ever overwritten.
+ * issued identity in the layout of {@link TlsConfig#ofDirectory}. Only a renewal overwrites files.
  */
 public final class CertificateAuthority {
   private static final String AUTHORITY_DIRECTORY = "authority";
@@ -86,37 +88,90 @@ public final class CertificateAuthority {
   public TlsConfig issueCertificate(Identity identity, List<String> hosts, Duration validity)
       throws IOException, GeneralSecurityException {
     validateRequest(identity, hosts);
-    TlsConfig authority = TlsConfig.ofDirectory(directory.resolve(AUTHORITY_DIRECTORY));
-    X509CertificateHolder issuer = PemFiles.readCertificate(authority.certificateFile());
     KeyPair keys = generateKeys();
+    String certificatePem =
+        createCertificatePem(
+            new X500Name("CN=" + identity.name()),
+            createAlternativeNames(identity, hosts),
+            keys,
+            validity);
+    return PemFiles.writeDirectory(
+        directory.resolve(identity.name()),
+        Files.readString(getAuthorityFiles().caFile()),
+        certificatePem,
+        keys.getPrivate());
+  }
+
+  /**
+   * Replaces the key and certificate in subdirectory {@code name}, with the same identity and
+   * hosts.
+   */
+  public void renewCertificate(String name, Duration validity)
+      throws IOException, GeneralSecurityException {
+    validateName(name);
+    TlsConfig files = TlsConfig.ofDirectory(directory.resolve(name));
+    X509Certificate previous = PemDecoder.readCertificates(files.certificateFile()).getFirst();
+    if (previous.getBasicConstraints() >= 0) {
+      throw new IllegalArgumentException(
+          files.certificateFile() + " is an authority, which cannot be renewed");
+    }
+    try {
+      // Whoever can write the subdirectory must not be able to choose a role.
+      previous.verify(
+          PemDecoder.readCertificates(getAuthorityFiles().certificateFile())
+              .getFirst()
+              .getPublicKey());
+    } catch (GeneralSecurityException e) {
+      throw new IllegalArgumentException(
+          files.certificateFile() + " is from another authority; use `certs issue`", e);
+    }
+    X509CertificateHolder template = new X509CertificateHolder(previous.getEncoded());
+    KeyPair keys = generateKeys();
+    GeneralNames alternativeNames =
+        GeneralNames.fromExtensions(template.getExtensions(), Extension.subjectAlternativeName);
+    PemFiles.replaceFiles(
+        files,
+        createCertificatePem(template.getSubject(), alternativeNames, keys, validity),
+        keys.getPrivate());
+  }
+
+  private TlsConfig getAuthorityFiles() {
+    return TlsConfig.ofDirectory(directory.resolve(AUTHORITY_DIRECTORY));
+  }
+
+  private String createCertificatePem(
+      X500Name subject, GeneralNames alternativeNames, KeyPair keys, Duration validity)
+      throws IOException, GeneralSecurityException {
+    TlsConfig authority = getAuthorityFiles();
+    X509CertificateHolder issuer =
+        new X509CertificateHolder(
+            PemDecoder.readCertificates(authority.certificateFile()).getFirst().getEncoded());
     // Clients need serverAuth too, because a mirror may serve snapshot chunks to other mirrors.
     KeyPurposeId[] purposes = {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth};
     X509v3CertificateBuilder builder =
-        startCertificate(issuer.getSubject(), new X500Name("CN=" + identity.name()), keys, validity)
+        startCertificate(issuer.getSubject(), subject, keys, validity)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
-            .addExtension(
-                Extension.subjectAlternativeName, false, createAlternativeNames(identity, hosts))
+            .addExtension(Extension.subjectAlternativeName, false, alternativeNames)
             .addExtension(
                 Extension.authorityKeyIdentifier,
                 false,
                 new JcaX509ExtensionUtils()
                     .createAuthorityKeyIdentifier(issuer.getSubjectPublicKeyInfo()));
-    X509CertificateHolder certificate =
-        signCertificate(builder, PemFiles.readPrivateKey(authority.keyFile()));
-    return PemFiles.writeDirectory(
-        directory.resolve(identity.name()),
-        Files.readString(authority.caFile()),
-        PemFiles.encodeObject(certificate),
-        keys.getPrivate());
+    return PemFiles.encodeObject(
+        signCertificate(builder, PemDecoder.readPrivateKey(authority.keyFile())));
+  }
+
+  private static void validateName(String name) {
+    if (!NAME.matcher(name).matches()) {
+      throw new IllegalArgumentException(
+          "name '" + name + "' must be 1 to 64 letters, digits or the characters _.@-");
+    }
   }
 
   static void validateRequest(Identity identity, List<String> hosts) {
-    if (!NAME.matcher(identity.name()).matches()) {
-      throw new IllegalArgumentException(
-          "name '" + identity.name() + "' must be 1 to 64 letters, digits or the characters _.@-");
-    }
+    validateName(identity.name());
     if (identity.role() == Role.NODE && hosts.isEmpty()) {
       throw new IllegalArgumentException("a node certificate needs at least one host");
     }

@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -21,7 +20,11 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "certs",
     description = "Create certificates for mutual TLS.",
-    subcommands = {CertsCommand.CreateCommand.class, CertsCommand.IssueCommand.class})
+    subcommands = {
+      CertsCommand.CreateCommand.class,
+      CertsCommand.IssueCommand.class,
+      CertsCommand.RenewCommand.class
+    })
 public final class CertsCommand {
   private static final int MAX_VALIDITY_DAYS = 3650;
 
@@ -49,11 +52,8 @@ public final class CertsCommand {
       return Duration.ofDays(validityDays);
     }
 
-    final void printDirectories(Collection<Identity> identities) {
-      List<String> paths =
-          identities.stream()
-              .map(identity -> directory.resolve(identity.name()).toString())
-              .toList();
+    final void printDirectories(List<String> names) {
+      List<String> paths = names.stream().map(name -> directory.resolve(name).toString()).toList();
       printResult(
           Map.of("directories", paths),
           "Pass a directory to its process with --tls-dir:\n" + String.join("\n", paths));
@@ -90,7 +90,7 @@ public final class CertsCommand {
       for (Map.Entry<Identity, List<String>> request : requests.entrySet()) {
         authority.issueCertificate(request.getKey(), request.getValue(), validity);
       }
-      printDirectories(requests.keySet());
+      printDirectories(requests.keySet().stream().map(Identity::name).toList());
     }
   }
 
@@ -123,7 +123,24 @@ public final class CertsCommand {
     protected void run() throws IOException, GeneralSecurityException {
       Identity identity = new Identity(name, role, keyPrefixes);
       CertificateAuthority.open(directory).issueCertificate(identity, hosts, getValidity());
-      printDirectories(List.of(identity));
+      printDirectories(List.of(name));
+    }
+  }
+
+  @Command(
+      name = "renew",
+      description =
+          "Replace the key and certificate in each DIR/NAME. Running processes reload them.")
+  static final class RenewCommand extends IssuingCommand {
+    @Parameters(paramLabel = "NAME", arity = "1..*")
+    List<String> names;
+
+    @Override
+    protected void run() throws IOException, GeneralSecurityException {
+      for (String name : names) {
+        CertificateAuthority.open(directory).renewCertificate(name, getValidity());
+      }
+      printDirectories(names);
     }
   }
 }

@@ -5,12 +5,10 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.PrivateKey;
-import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
-import org.bouncycastle.cert.X509CertificateHolder;
-import org.bouncycastle.openssl.PEMParser;
-import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 
@@ -40,22 +38,24 @@ final class PemFiles {
     return text.toString();
   }
 
-  static X509CertificateHolder readCertificate(Path file) throws IOException {
-    return readObject(file, X509CertificateHolder.class, "certificate");
+  /**
+   * Replaces the key and the certificate. Each file is replaced atomically and keeps its owner and
+   * mode.
+   */
+  static void replaceFiles(TlsConfig files, String certificatePem, PrivateKey key)
+      throws IOException {
+    Path newKeyFile =
+        writeReplacement(files.keyFile(), encodeObject(new JcaPKCS8Generator(key, null)));
+    Path newCertificateFile = writeReplacement(files.certificateFile(), certificatePem);
+    Files.move(newKeyFile, files.keyFile(), StandardCopyOption.ATOMIC_MOVE);
+    Files.move(newCertificateFile, files.certificateFile(), StandardCopyOption.ATOMIC_MOVE);
   }
 
-  static PrivateKey readPrivateKey(Path file) throws IOException {
-    return new JcaPEMKeyConverter()
-        .getPrivateKey(readObject(file, PrivateKeyInfo.class, "unencrypted PKCS#8 key"));
-  }
-
-  private static <T> T readObject(Path file, Class<T> type, String description) throws IOException {
-    try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
-      Object object = parser.readObject();
-      if (!type.isInstance(object)) {
-        throw new IllegalArgumentException(file + " contains no PEM " + description);
-      }
-      return type.cast(object);
-    }
+  private static Path writeReplacement(Path file, String content) throws IOException {
+    Path replacement = file.resolveSibling(file.getFileName() + ".new");
+    Files.copy(
+        file, replacement, StandardCopyOption.COPY_ATTRIBUTES, StandardCopyOption.REPLACE_EXISTING);
+    return Files.writeString(
+        replacement, content, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.SYNC);
   }
 }

@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.revmirror.cli.admin.StatusDocument;
 import io.revmirror.cli.command.Json;
 import io.revmirror.client.admin.AdminClient;
+import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.server.StoreNode;
@@ -19,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** Maps each path of the monitoring port to its reply. */
@@ -55,6 +57,13 @@ final class MonitoringRoutes {
    * @param identity null for a client without a certificate
    */
   CompletableFuture<HttpReply> handleRequest(String path, @Nullable Identity identity) {
+    Failure revocation =
+        identity != null && service.state() == Future.State.SUCCESS
+            ? service.resultNow().checkRevocation(identity)
+            : null;
+    if (revocation != null) {
+      return completedFuture(HttpReply.ofText(HttpResponseStatus.FORBIDDEN, revocation.message()));
+    }
     return switch (path) {
       case "/healthz" ->
           checkLiveness().thenApply(_ -> HttpReply.ofText(HttpResponseStatus.OK, "ok"));

@@ -18,9 +18,12 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.runtime.HostAddresses;
+import io.revmirror.protocol.runtime.PeriodicThread;
+import io.revmirror.protocol.runtime.SystemEnvironment;
 import io.revmirror.protocol.security.TlsConfig;
+import io.revmirror.protocol.security.TlsReloader;
 import io.revmirror.server.StoreNode;
-import io.revmirror.server.service.ListenAddresses;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
@@ -40,17 +43,19 @@ public final class MonitoringServer implements AutoCloseable {
           1, new DefaultThreadFactory("monitoring", true), NioIoHandler.newFactory());
   private final ChannelGroup connections = new DefaultChannelGroup(loopGroup.next());
   private final @Nullable SslContext sslContext;
+  private final @Nullable PeriodicThread tlsPoller;
   private final AdminClient admin;
   private final NodeMetrics metrics;
   private final MonitoringRoutes routes;
   private int port;
 
-  private MonitoringServer(StoreNode node, List<Endpoint> members, @Nullable TlsConfig tlsConfig)
-      throws IOException {
+  private MonitoringServer(StoreNode node, List<Endpoint> members, @Nullable TlsConfig tlsConfig) {
+    TlsReloader tls = tlsConfig == null ? null : new TlsReloader(tlsConfig);
     sslContext =
-        tlsConfig == null
+        tls == null
             ? null
-            : tlsConfig.createServerContextBuilder().clientAuth(ClientAuth.OPTIONAL).build();
+            : tls.createServerContext(context -> context.clientAuth(ClientAuth.OPTIONAL));
+    tlsPoller = tls == null ? null : SystemEnvironment.startPolling("monitoring-tls", tls);
     admin = AdminClient.create(members, tlsConfig);
     metrics = new NodeMetrics(node);
     routes = new MonitoringRoutes(node, metrics, admin);
@@ -67,7 +72,8 @@ public final class MonitoringServer implements AutoCloseable {
       List<Endpoint> members,
       @Nullable TlsConfig tlsConfig)
       throws IOException {
-    InetSocketAddress address = ListenAddresses.resolveAddress(listenEndpoint, tlsConfig);
+    InetSocketAddress address =
+        HostAddresses.resolveListenAddress(listenEndpoint, tlsConfig != null);
     MonitoringServer server = new MonitoringServer(node, members, tlsConfig);
     ChannelFuture binding = server.createBootstrap().bind(address).awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -88,6 +94,9 @@ public final class MonitoringServer implements AutoCloseable {
     var _ = loopGroup.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
     metrics.close();
     admin.close();
+    if (tlsPoller != null) {
+      tlsPoller.close();
+    }
   }
 
   private ServerBootstrap createBootstrap() {

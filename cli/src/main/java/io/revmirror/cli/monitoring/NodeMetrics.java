@@ -188,6 +188,10 @@ final class NodeMetrics implements AutoCloseable {
         "checkpoint.consecutive.failures",
         "Checkpoints that failed since the last one was written",
         NodeStatus::checkpointFailureCount);
+    registerGauge(
+        "certificate.expiry.timestamp.seconds",
+        "Expiry of the certificate in use, or 0 without TLS",
+        status -> status.certificateExpiryMillis() / 1000);
   }
 
   private void registerQuotaGauge(

@@ -13,6 +13,7 @@ import io.revmirror.protocol.admin.AddMemberRequest;
 import io.revmirror.protocol.admin.AdminRequest;
 import io.revmirror.protocol.admin.CheckpointRequest;
 import io.revmirror.protocol.admin.RemoveMemberRequest;
+import io.revmirror.protocol.admin.RevocationRequest;
 import io.revmirror.protocol.admin.SafeToStopRequest;
 import io.revmirror.protocol.admin.TransferLeadershipRequest;
 import io.revmirror.protocol.admin.VerifyReply;
@@ -184,6 +185,20 @@ public final class AdminClient implements AutoCloseable {
               return addMember(newMember, timeout);
             })
         .thenCompose(_ -> removeMember(oldNodeId, timeout));
+  }
+
+  /**
+   * Makes every node refuse all certificates whose common name is {@code identityName}, and end
+   * their connections. The change is durable. It is refused for the caller's own identity and a
+   * member's.
+   */
+  public CompletableFuture<Success> revokeIdentity(String identityName, Duration timeout) {
+    return callLeader((_, _) -> new RevocationRequest(identityName, true), Success.class, timeout);
+  }
+
+  /** Reverses {@link #revokeIdentity}, for every unexpired certificate with that name. */
+  public CompletableFuture<Success> reinstateIdentity(String identityName, Duration timeout) {
+    return callLeader((_, _) -> new RevocationRequest(identityName, false), Success.class, timeout);
   }
 
   /** Makes {@code nodeId} the leader, or for 0 the most current follower, and yields its id. */

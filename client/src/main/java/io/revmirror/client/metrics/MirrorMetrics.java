@@ -15,6 +15,7 @@ import io.revmirror.client.MirrorState;
 import io.revmirror.client.MirrorStatistics;
 import io.revmirror.protocol.trace.TraceStage;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -48,6 +49,13 @@ public final class MirrorMetrics implements MeterBinder {
     addGauge(registry, "revision", "The last applied revision", MirrorStatistics::revision);
     addGauge(
         registry, "memory.bytes", "Off-heap memory of the copy", MirrorStatistics::memoryBytes);
+    Gauge.builder(
+            PREFIX + "certificate.expiry.timestamp.seconds",
+            mirror,
+            source -> source.getCertificateExpiry().orElse(Instant.EPOCH).getEpochSecond())
+        .description("Expiry of the certificate in use, or 0 without TLS")
+        .tags(tags)
+        .register(registry);
     TimeGauge.builder(
             PREFIX + "staleness",
             mirror,

@@ -93,7 +93,9 @@ class StatusChecksTest {
             true,
             null,
             false,
-            0);
+            0,
+            0,
+            List.of());
     return new NodeReport(member.id(), member.endpoint(), role, "", status);
   }
 }

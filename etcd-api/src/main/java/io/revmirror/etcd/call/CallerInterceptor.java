@@ -8,6 +8,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
+import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.security.CertificateIdentity;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.server.service.StoreService;
@@ -38,6 +39,10 @@ public final class CallerInterceptor implements ServerInterceptor {
           session == null ? Long.MAX_VALUE : CertificateIdentity.getExpiryMillis(session);
     } catch (SSLPeerUnverifiedException e) {
       return refuseCall(call, Status.UNAUTHENTICATED.withDescription(e.getMessage()));
+    }
+    Failure revocation = store.checkRevocation(identity);
+    if (revocation != null) {
+      return refuseCall(call, Status.UNAUTHENTICATED.withDescription(revocation.message()));
     }
     boolean requiresLeader = "true".equals(headers.get(REQUIRE_LEADER_HEADER));
     if (requiresLeader && store.getTopology().leaderId() == 0) {

@@ -23,6 +23,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.SocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,13 @@ public final class Http2Transport implements ServerInterceptor, AutoCloseable {
           Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()),
           new DefaultThreadFactory("etcd-transport", true),
           NioIoHandler.newFactory());
+
+  private final Consumer<Channel> channelListener;
+
+  /** {@code channelListener} receives each accepted channel before its handshake. */
+  public Http2Transport(Consumer<Channel> channelListener) {
+    this.channelListener = channelListener;
+  }
 
   public NettyServerBuilder configureServer(NettyServerBuilder builder) {
     return builder
@@ -102,6 +110,7 @@ public final class Http2Transport implements ServerInterceptor, AutoCloseable {
   private void registerChannel(Channel channel) {
     Addresses addresses = new Addresses(channel.localAddress(), channel.remoteAddress());
     channelsByAddresses.put(addresses, channel);
+    channelListener.accept(channel);
     var _ = channel.closeFuture().addListener(_ -> channelsByAddresses.remove(addresses, channel));
   }
 }

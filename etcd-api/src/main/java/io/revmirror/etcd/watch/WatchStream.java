@@ -16,6 +16,7 @@ import io.revmirror.etcd.call.Caller;
 import io.revmirror.etcd.call.EtcdErrors;
 import io.revmirror.etcd.call.EtcdMessages;
 import io.revmirror.etcd.call.Http2Call;
+import io.revmirror.protocol.Failure;
 import io.revmirror.server.service.StoreService;
 import java.util.HashMap;
 import java.util.List;
@@ -139,7 +140,10 @@ final class WatchStream implements StreamObserver<WatchRequest> {
   void tick() {
     context.loop().schedule(TICK_NANOS, () -> runGuarded(this::tick));
     leaderlessTicks = store.getTopology().leaderId() == 0 ? leaderlessTicks + 1 : 0;
-    if (System.currentTimeMillis() > caller.expiryMillis()) {
+    Failure revocation = store.checkRevocation(caller.identity());
+    if (revocation != null) {
+      closeWithError(Status.UNAUTHENTICATED.withDescription(revocation.message()));
+    } else if (System.currentTimeMillis() > caller.expiryMillis()) {
       closeWithError(Status.UNAUTHENTICATED.withDescription("the client certificate has expired"));
     } else if (caller.requiresLeader() && leaderlessTicks >= MAX_LEADERLESS_TICKS) {
       closeWithError(EtcdErrors.NO_LEADER);

@@ -17,7 +17,8 @@ public final class AdminMessages {
           new MessageType<>(
               127, TransferLeadershipRequest.class, TransferLeadershipRequest::readFrom),
           new MessageType<>(128, SafeToStopRequest.class, SafeToStopRequest::readFrom),
-          new MessageType<>(129, VouchRequest.class, VouchRequest::readFrom));
+          new MessageType<>(129, VouchRequest.class, VouchRequest::readFrom),
+          new MessageType<>(135, RevocationRequest.class, RevocationRequest::readFrom));
 
   private AdminMessages() {}
 }

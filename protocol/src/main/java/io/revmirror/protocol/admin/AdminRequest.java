@@ -10,6 +10,7 @@ public sealed interface AdminRequest extends Message
     permits AddMemberRequest,
         CheckpointRequest,
         RemoveMemberRequest,
+        RevocationRequest,
         SafeToStopRequest,
         StatusRequest,
         TransferLeadershipRequest,

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param quota null if the node runs 0.2.0
  * @param writesRestricted whether the node leads and a quota makes it refuse some writes
  * @param checkpointFailureCount the checkpoints that failed since the last one was written
+ * @param certificateExpiryMillis the wall-clock expiry of the node's certificate, or 0 if unknown
+ * @param revokedNames the identities that the node refuses
  */
 public record NodeStatus(
     UUID clusterId,
@@ -41,7 +43,9 @@ public record NodeStatus(
     boolean clusterUpgraded,
     @Nullable QuotaStatus quota,
     boolean writesRestricted,
-    int checkpointFailureCount)
+    int checkpointFailureCount,
+    long certificateExpiryMillis,
+    List<String> revokedNames)
     implements Message {
   public static NodeStatus readFrom(ByteReader reader) {
     UUID clusterId = reader.readUuid();
@@ -62,6 +66,8 @@ public record NodeStatus(
     QuotaStatus quota = null;
     boolean writesRestricted = false;
     int checkpointFailureCount = 0;
+    long certificateExpiryMillis = 0;
+    List<String> revokedNames = List.of();
     if (reader.hasRemaining()) {
       log = LogStatus.readFrom(reader);
       clusterUpgraded = reader.readBoolean();
@@ -69,6 +75,8 @@ public record NodeStatus(
       quota = QuotaStatus.readFrom(reader);
       writesRestricted = reader.readBoolean();
       checkpointFailureCount = reader.readVarInt();
+      certificateExpiryMillis = reader.readVarLong();
+      revokedNames = reader.readList(ByteReader::readString);
     }
     return new NodeStatus(
         clusterId,
@@ -87,7 +95,9 @@ public record NodeStatus(
         clusterUpgraded,
         quota,
         writesRestricted,
-        checkpointFailureCount);
+        checkpointFailureCount,
+        certificateExpiryMillis,
+        revokedNames);
   }
 
   /** Returns whether the node leads and a majority has confirmed its log. */
@@ -127,5 +137,7 @@ public record NodeStatus(
     quota.writeTo(writer);
     writer.writeBoolean(writesRestricted);
     writer.writeVarInt(checkpointFailureCount);
+    writer.writeVarLong(certificateExpiryMillis);
+    writer.writeList(revokedNames, (name, output) -> output.writeString(name));
   }
 }

@@ -16,7 +16,8 @@ public final class ClusterMessages {
           new MessageType<>(16, PeerState.class, PeerState::readFrom),
           new MessageType<>(17, QuotaStatus.class, QuotaStatus::readFrom),
           new MessageType<>(18, PeerPing.class, PeerPing::readFrom),
-          new MessageType<>(19, PeerPong.class, _ -> new PeerPong()));
+          new MessageType<>(19, PeerPong.class, _ -> new PeerPong()),
+          new MessageType<>(25, RevokedIdentities.class, RevokedIdentities::readFrom));
 
   private ClusterMessages() {}
 }

@@ -1,7 +1,9 @@
 package io.revmirror.protocol.runtime;
 
 import io.revmirror.engine.disk.Disk;
+import io.revmirror.protocol.security.CertificateStatus;
 import io.revmirror.protocol.trace.ProcessActivity;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /**
@@ -18,6 +20,11 @@ public interface Environment extends AutoCloseable {
   /** Returns the counters of this process, which only traces report. */
   default ProcessActivity getProcessActivity() {
     return ProcessActivity.NONE;
+  }
+
+  /** Returns the certificate that the network presents, or empty without TLS. */
+  default Optional<CertificateStatus> getCertificateStatus() {
+    return Optional.empty();
   }
 
   /** Returns a thread-safe generator that is strong enough for ids and nonces. */

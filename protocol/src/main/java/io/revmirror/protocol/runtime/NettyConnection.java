@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.SocketChannel;
@@ -50,7 +51,6 @@ final class NettyConnection implements Connection {
   /** By default the kernel keeps the connection of a machine that lost power for two hours. */
   private static final int KEEPALIVE_IDLE_SECONDS = 60;
 
-  private final SocketChannel channel;
   private final Endpoint remoteEndpoint;
   private final FrameAssembler assembler;
   private final OutboundQueue outbound;
@@ -66,32 +66,35 @@ final class NettyConnection implements Connection {
   private volatile boolean readEnabled = true;
   private volatile boolean receivedFrame;
   private @Nullable ConnectionHandler handler;
+  private Cancellable dial = () -> {};
+
+  /** Null while an outbound connection dials. */
+  @SuppressWarnings("NullAway.Init")
+  private volatile SocketChannel channel;
 
   private NettyConnection(
-      SocketChannel channel,
       Endpoint remoteEndpoint,
       NettyEventLoop loop,
       int maxFirstBodyBytes,
       FrameBudget budget,
       BacklogLimiter backlogs,
       Function<Connection, ConnectionHandler> handlerFactory) {
-    this.channel = channel;
+
     this.remoteEndpoint = remoteEndpoint;
     this.loop = loop;
     this.assembler = new FrameAssembler(maxFirstBodyBytes, budget);
     this.handlerFactory = handlerFactory;
-    this.outbound = new OutboundQueue(channel.alloc(), budget);
+    this.outbound = new OutboundQueue(ByteBufAllocator.DEFAULT, budget);
     this.backlog =
         backlogs.createBacklog(
             outbound, () -> closeWithCause(new IOException("the client does not read")));
   }
 
   static NettyConnection createOutbound(
-      SocketChannel channel, Endpoint server, NettyEventLoop loop, ConnectionHandler handler) {
+      Endpoint server, NettyEventLoop loop, ConnectionHandler handler) {
 
     NettyConnection connection =
         new NettyConnection(
-            channel,
             server,
             loop,
             FrameCodec.MAX_BODY_BYTES,
@@ -110,7 +113,6 @@ final class NettyConnection implements Connection {
       Function<Connection, ConnectionHandler> handlerFactory) {
     InetSocketAddress client = channel.remoteAddress();
     return new NettyConnection(
-        channel,
         new Endpoint(client.getHostString(), client.getPort()),
         loop,
         FrameCodec.MAX_HELLO_BODY_BYTES,
@@ -119,24 +121,36 @@ final class NettyConnection implements Connection {
         handlerFactory);
   }
 
-  /** Configures the channel and registers it with the event loop. */
-  void register(Runnable onRegistered) {
+  /** Sets the dial that a close cancels. Returns false if the connection is already closed. */
+  boolean tryBeginDial(Cancellable startedDial) {
+    dial = startedDial;
+    return !closing;
+  }
+
+  /** Configures a connected channel that has not fired {@code channelActive} yet. */
+  void attachChannel(SocketChannel connected) {
+    channel = connected;
     channel.config().setTcpNoDelay(true).setKeepAlive(true);
     channel.config().setOption(NettyTransport.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
     channel.pipeline().addLast(new InboundHandler());
     channel.closeFuture().addListener(closed -> close());
+  }
+
+  /** Registers an inbound channel with the event loop. */
+  void acceptChannel(SocketChannel accepted) {
+    attachChannel(accepted);
     loop.getExecutor()
         .register(channel)
         .addListener(
             result -> {
               closeIfFailed(result);
               if (result.isSuccess()) {
-                onRegistered.run();
+                startHelloTimer();
               }
             });
   }
 
-  void startHelloTimer() {
+  private void startHelloTimer() {
     scheduleWhileOpen(
         SECONDS.toNanos(HELLO_TIMEOUT_SECONDS),
         () -> {
@@ -273,7 +287,7 @@ final class NettyConnection implements Connection {
     }
     if (shouldClose) {
       finishClose();
-    } else if (channel.config().isAutoRead() != readEnabled) {
+    } else if (channel != null && channel.config().isAutoRead() != readEnabled) {
       channel.config().setAutoRead(readEnabled);
     }
   }
@@ -323,7 +337,10 @@ final class NettyConnection implements Connection {
     outbound.discardBuffers();
     backlog.stopCounting();
     assembler.discardFrame();
-    channel.close();
+    dial.cancel();
+    if (channel != null) {
+      channel.close();
+    }
     ConnectionHandler lastHandler = handler;
     handler = null;
     if (lastHandler != null) {

@@ -1,27 +1,28 @@
 package io.revmirror.protocol.runtime;
 
-import io.netty.channel.Channel;
-import io.netty.channel.socket.SocketChannel;
 import io.revmirror.protocol.Endpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** TCP over Netty, with mutual TLS or else restricted to loopback addresses. */
-@SuppressWarnings("FutureReturnValueIgnored") // Listeners handle the failures of channel futures.
 final class NettyNetwork implements Network {
   private static final long MAX_TOTAL_BACKLOG_BYTES = 512 << 20;
-  private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
+
   private static final long LISTENER_BUDGET_BYTES = 256 << 20;
 
   private final @Nullable TlsContexts tls;
 
-  NettyNetwork(@Nullable TlsContexts tls) {
+  private final Executor resolver;
+
+  /** {@code resolver} runs name resolution, which blocks. */
+  NettyNetwork(@Nullable TlsContexts tls, Executor resolver) {
+    this.resolver = resolver;
     this.tls = tls;
   }
 
@@ -37,15 +38,28 @@ final class NettyNetwork implements Network {
 
   private Connection openConnection(
       Endpoint endpoint, boolean verifyHost, EventLoop loop, ConnectionHandler handler) {
-    SocketChannel channel = NettyTransport.createChannel();
-    channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
-    if (tls != null) {
-      channel.pipeline().addLast(tls.createClientHandler(channel, endpoint, verifyHost));
-    }
-    NettyConnection connection =
-        NettyConnection.createOutbound(channel, endpoint, (NettyEventLoop) loop, handler);
-    // Name resolution blocks, so it must not run on the event loop.
-    connection.register(() -> Thread.startVirtualThread(() -> connectChannel(channel, connection)));
+    NettyEventLoop nettyLoop = (NettyEventLoop) loop;
+    NettyConnection connection = NettyConnection.createOutbound(endpoint, nettyLoop, handler);
+    AddressDialer dialer =
+        new AddressDialer(
+            nettyLoop,
+            connection,
+            channel -> {
+              if (tls != null) {
+                channel.pipeline().addLast(tls.createClientHandler(channel, endpoint, verifyHost));
+              }
+              connection.attachChannel(channel);
+            });
+    resolver.execute(
+        () -> {
+          try {
+            List<InetSocketAddress> addresses =
+                HostAddresses.resolveAddresses(endpoint, tls != null);
+            loop.execute(() -> dialer.dialAddresses(addresses));
+          } catch (UnknownHostException | IllegalArgumentException e) {
+            connection.closeWithCause(e);
+          }
+        });
     return connection;
   }
 
@@ -59,7 +73,7 @@ final class NettyNetwork implements Network {
     try {
       return new NettyListener(
           endpoint.host(),
-          resolveAddress(endpoint),
+          HostAddresses.resolveListenAddress(endpoint, tls != null),
           loops,
           (channel, loop) -> {
             if (tls != null) {
@@ -67,29 +81,10 @@ final class NettyNetwork implements Network {
             }
             NettyConnection connection =
                 NettyConnection.createInbound(channel, loop, budget, backlogs, handlerFactory);
-            connection.register(connection::startHelloTimer);
+            connection.acceptChannel(channel);
           });
     } catch (IOException e) {
       throw new UncheckedIOException("cannot listen on " + endpoint + ": " + e.getMessage(), e);
     }
-  }
-
-  private void connectChannel(Channel channel, NettyConnection connection) {
-    try {
-      channel
-          .connect(resolveAddress(connection.getRemoteEndpoint()))
-          .addListener(connection::closeIfFailed);
-    } catch (UnknownHostException | IllegalArgumentException e) {
-      connection.closeWithCause(e);
-    }
-  }
-
-  private InetSocketAddress resolveAddress(Endpoint endpoint) throws UnknownHostException {
-    InetAddress address = InetAddress.getAllByName(endpoint.host())[0];
-    if (tls == null && !address.isLoopbackAddress()) {
-      throw new IllegalArgumentException(
-          endpoint + " is not a loopback address, so it requires TLS");
-    }
-    return new InetSocketAddress(address, endpoint.port());
   }
 }

@@ -5,10 +5,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.LocalDisk;
+import io.revmirror.protocol.security.CertificateStatus;
 import io.revmirror.protocol.security.TlsConfig;
+import io.revmirror.protocol.security.TlsReloader;
 import io.revmirror.protocol.trace.ProcessActivity;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadFactory;
@@ -19,6 +22,7 @@ import org.slf4j.LoggerFactory;
 /** The real threads, clocks, sockets and files of this process. */
 public final class SystemEnvironment implements Environment {
   private static final long CLOSE_TIMEOUT_SECONDS = 30;
+  private static final long RESOLVER_CLOSE_TIMEOUT_SECONDS = 1;
   private static final int MIN_POLLING_PROCESSOR_COUNT = 8;
 
   private final RandomGenerator random = new SecureRandom();
@@ -27,11 +31,30 @@ public final class SystemEnvironment implements Environment {
   private final List<NettyEventLoop> loops = new CopyOnWriteArrayList<>();
   private final List<ThreadWorkerPool> pools = new CopyOnWriteArrayList<>();
   private final Network network;
+  private final @Nullable TlsReloader tlsReloader;
+  private final @Nullable PeriodicThread tlsPoller;
+
+  /** Platform threads, because the application may occupy every carrier of virtual threads. */
+  private final ThreadWorkerPool resolver =
+      ThreadWorkerPool.createUnbounded(createThreadFactory("revmirror-resolver"));
 
   private SystemEnvironment(@Nullable TlsConfig tls) {
-    network =
-        new NettyNetwork(
-            tls == null ? null : new TlsContexts(tls, createWorkerPool("tls-handshake", 4)));
+    if (tls == null) {
+      tlsReloader = null;
+      network = new NettyNetwork(null, resolver);
+      tlsPoller = null;
+    } else {
+      tlsReloader = new TlsReloader(tls);
+      network =
+          new NettyNetwork(
+              new TlsContexts(tlsReloader, createWorkerPool("tls-handshake", 4)), resolver);
+      tlsPoller = startPolling("revmirror-tls", tlsReloader);
+    }
+  }
+
+  /** Starts a thread that keeps {@code reloader} current. */
+  public static PeriodicThread startPolling(String threadName, TlsReloader reloader) {
+    return new PeriodicThread(threadName, TlsReloader.POLL_INTERVAL_NANOS, reloader::pollFiles);
   }
 
   /**
@@ -60,6 +83,11 @@ public final class SystemEnvironment implements Environment {
   }
 
   @Override
+  public Optional<CertificateStatus> getCertificateStatus() {
+    return Optional.ofNullable(tlsReloader).map(TlsReloader::getStatus);
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return random;
   }
@@ -83,7 +111,7 @@ public final class SystemEnvironment implements Environment {
 
   @Override
   public WorkerPool createWorkerPool(String name, int threadCount) {
-    ThreadWorkerPool pool = new ThreadWorkerPool(threadCount, createThreadFactory(name));
+    ThreadWorkerPool pool = ThreadWorkerPool.createBounded(threadCount, createThreadFactory(name));
     pools.removeIf(other -> other.getExecutor().isTerminated());
     pools.add(pool);
     return pool;
@@ -103,23 +131,28 @@ public final class SystemEnvironment implements Environment {
   @Override
   public void close() {
     loops.forEach(NettyEventLoop::close);
-    loops.forEach(loop -> awaitTermination(loop.getExecutor()));
+    loops.forEach(loop -> awaitTermination(loop.getExecutor(), CLOSE_TIMEOUT_SECONDS));
     pools.forEach(ThreadWorkerPool::close);
-    pools.forEach(pool -> awaitTermination(pool.getExecutor()));
+    pools.forEach(pool -> awaitTermination(pool.getExecutor(), CLOSE_TIMEOUT_SECONDS));
+    resolver.close();
+    awaitTermination(resolver.getExecutor(), RESOLVER_CLOSE_TIMEOUT_SECONDS);
+    if (tlsPoller != null) {
+      tlsPoller.close();
+    }
   }
 
   private ThreadFactory createThreadFactory(String name) {
     return new DefaultThreadFactory(name, true, Thread.NORM_PRIORITY, threadGroup);
   }
 
-  private void awaitTermination(ExecutorService executor) {
+  private void awaitTermination(ExecutorService executor, long timeoutSeconds) {
     if (threadGroup.equals(Thread.currentThread().getThreadGroup())) {
       return;
     }
     try {
-      if (!executor.awaitTermination(CLOSE_TIMEOUT_SECONDS, SECONDS)) {
+      if (!executor.awaitTermination(timeoutSeconds, SECONDS)) {
         LoggerFactory.getLogger(SystemEnvironment.class)
-            .warn("a task is still running {} s after close", CLOSE_TIMEOUT_SECONDS);
+            .warn("a task is still running {} s after close", timeoutSeconds);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

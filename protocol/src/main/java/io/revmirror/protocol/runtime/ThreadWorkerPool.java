@@ -2,8 +2,10 @@ package io.revmirror.protocol.runtime;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 
@@ -13,17 +15,28 @@ final class ThreadWorkerPool implements WorkerPool {
 
   private final ThreadPoolExecutor executor;
 
-  ThreadWorkerPool(int threadCount, ThreadFactory threadFactory) {
+  private ThreadWorkerPool(
+      int coreCount, int maxCount, BlockingQueue<Runnable> queue, ThreadFactory threadFactory) {
     executor =
         new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
+            coreCount,
+            maxCount,
             IDLE_TIMEOUT_SECONDS,
             SECONDS,
-            new LinkedBlockingQueue<>(),
+            queue,
             threadFactory,
             new ThreadPoolExecutor.DiscardPolicy());
     executor.allowCoreThreadTimeOut(true);
+  }
+
+  static ThreadWorkerPool createBounded(int threadCount, ThreadFactory threadFactory) {
+    return new ThreadWorkerPool(
+        threadCount, threadCount, new LinkedBlockingQueue<>(), threadFactory);
+  }
+
+  /** Creates a pool in which no task waits for another. */
+  static ThreadWorkerPool createUnbounded(ThreadFactory threadFactory) {
+    return new ThreadWorkerPool(0, Integer.MAX_VALUE, new SynchronousQueue<>(), threadFactory);
   }
 
   @Override

@@ -59,8 +59,8 @@ public final class CertificateIdentity {
   public static Identity fromCertificate(X509Certificate certificate) throws CertificateException {
     String subject = certificate.getSubjectX500Principal().getName();
     try {
-      return parseIdentity(getCommonName(subject), getUriNames(certificate));
-    } catch (IllegalArgumentException | InvalidNameException e) {
+      return parseIdentity(getName(certificate), getUriNames(certificate));
+    } catch (IllegalArgumentException e) {
       throw new CertificateException(
           "certificate '" + subject + "' has no valid identity: " + e.getMessage(), e);
     }
@@ -95,13 +95,19 @@ public final class CertificateIdentity {
     return new Identity(name, roles.getFirst(), keyPrefixes);
   }
 
-  private static String getCommonName(String subject) throws InvalidNameException {
-    return new LdapName(subject)
-        .getRdns().stream()
-            .filter(part -> part.getType().equals("CN"))
-            .map(part -> part.getValue().toString())
-            .findFirst()
-            .orElse(subject);
+  /** Returns the common name of the subject, or else the whole subject. */
+  static String getName(X509Certificate certificate) {
+    String subject = certificate.getSubjectX500Principal().getName();
+    try {
+      return new LdapName(subject)
+          .getRdns().stream()
+              .filter(part -> part.getType().equals("CN"))
+              .map(part -> part.getValue().toString())
+              .findFirst()
+              .orElse(subject);
+    } catch (InvalidNameException e) {
+      throw new IllegalArgumentException("invalid subject " + subject, e);
+    }
   }
 
   private static List<String> getUriNames(X509Certificate certificate) throws CertificateException {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -27,13 +28,15 @@ import org.jspecify.annotations.Nullable;
  *     count. A node has none until a leader starts to admit it.
  * @param isUpgraded whether every member has run the current version. Only entries after such a
  *     membership may use formats that the previous version lacks.
+ * @param revokedNames the identities that nodes refuse, sorted; empty until {@code isUpgraded}
  */
 public record Membership(
     List<Member> members,
     int leavingId,
     List<Integer> removedIds,
     Map<Integer, Long> incarnationsById,
-    boolean isUpgraded) {
+    boolean isUpgraded,
+    List<String> revokedNames) {
   /** The membership known to a node with an empty disk. */
   public static final Membership EMPTY = of(List.of()).withUpgraded(false);
 
@@ -47,6 +50,7 @@ public record Membership(
   public Membership {
     members = members.stream().sorted(Comparator.comparingInt(Member::id)).toList();
     removedIds = List.copyOf(removedIds);
+    revokedNames = List.copyOf(new TreeSet<>(revokedNames));
     incarnationsById = Collections.unmodifiableMap(new TreeMap<>(incarnationsById));
     Set<Integer> usedIds = new HashSet<>(removedIds);
     for (Member member : members) {
@@ -58,7 +62,7 @@ public record Membership(
   }
 
   public static Membership of(List<Member> members) {
-    return new Membership(members, Member.NONE, List.of(), Map.of(), true);
+    return new Membership(members, Member.NONE, List.of(), Map.of(), true, List.of());
   }
 
   public @Nullable Member findMember(int id) {
@@ -114,18 +118,21 @@ public record Membership(
   public Membership withMember(Member member) {
     List<Member> newMembers = new ArrayList<>(getMembersExcept(member.id()));
     newMembers.add(member);
-    return new Membership(newMembers, leavingId, removedIds, incarnationsById, isUpgraded);
+    return new Membership(
+        newMembers, leavingId, removedIds, incarnationsById, isUpgraded, revokedNames);
   }
 
   public Membership withoutMember(int id) {
-    return new Membership(getMembersExcept(id), id, removedIds, incarnationsById, isUpgraded);
+    return new Membership(
+        getMembersExcept(id), id, removedIds, incarnationsById, isUpgraded, revokedNames);
   }
 
   /** Returns the membership that records the removal of {@link #leavingId} as committed. */
   public Membership withRemovalCommitted() {
     List<Integer> newRemovedIds = new ArrayList<>(removedIds);
     newRemovedIds.add(leavingId);
-    return new Membership(members, Member.NONE, newRemovedIds, incarnationsById, isUpgraded);
+    return new Membership(
+        members, Member.NONE, newRemovedIds, incarnationsById, isUpgraded, revokedNames);
   }
 
   /** Returns a membership in which {@code incarnation} supersedes any other of node {@code id}. */
@@ -136,11 +143,18 @@ public record Membership(
   }
 
   public Membership withIncarnations(Map<Integer, Long> newIncarnationsById) {
-    return new Membership(members, leavingId, removedIds, newIncarnationsById, isUpgraded);
+    return new Membership(
+        members, leavingId, removedIds, newIncarnationsById, isUpgraded, revokedNames);
   }
 
   public Membership withUpgraded(boolean newIsUpgraded) {
-    return new Membership(members, leavingId, removedIds, incarnationsById, newIsUpgraded);
+    return new Membership(
+        members, leavingId, removedIds, incarnationsById, newIsUpgraded, revokedNames);
+  }
+
+  public Membership withRevokedNames(List<String> newRevokedNames) {
+    return new Membership(
+        members, leavingId, removedIds, incarnationsById, isUpgraded, newRevokedNames);
   }
 
   private List<Member> getMembersExcept(int id) {
@@ -151,19 +165,27 @@ public record Membership(
   public byte[] encode() {
     int maxMemberBytes =
         members.stream().mapToInt(member -> 9 + 3 * member.address().length()).sum();
+    int maxNameBytes = revokedNames.stream().mapToInt(name -> 4 + 3 * name.length()).sum();
     ByteBuffer buffer =
         ByteBuffer.allocate(
-            17 + maxMemberBytes + 4 * removedIds.size() + 12 * incarnationsById.size());
+            21
+                + maxNameBytes
+                + maxMemberBytes
+                + 4 * removedIds.size()
+                + 12 * incarnationsById.size());
     buffer.put(isUpgraded ? FORMAT_VERSION : FORMAT_VERSION_BEFORE_UPGRADE).putInt(members.size());
     for (Member member : members) {
-      byte[] address = member.address().getBytes(StandardCharsets.UTF_8);
-      buffer.putInt(member.id()).putInt(address.length).put(address);
+      writeString(buffer.putInt(member.id()), member.address());
       buffer.put((byte) (member.voter() ? 1 : 0));
     }
     buffer.putInt(leavingId).putInt(removedIds.size());
     removedIds.forEach(buffer::putInt);
     buffer.putInt(incarnationsById.size());
     incarnationsById.forEach((id, incarnation) -> buffer.putInt(id).putLong(incarnation));
+    if (isUpgraded) {
+      buffer.putInt(revokedNames.size());
+      revokedNames.forEach(name -> writeString(buffer, name));
+    }
     return Arrays.copyOf(buffer.array(), buffer.position());
   }
 
@@ -182,9 +204,7 @@ public record Membership(
       List<Member> members = new ArrayList<>();
       for (int remaining = readLength(buffer); remaining > 0; remaining--) {
         int id = buffer.getInt();
-        byte[] address = new byte[readLength(buffer)];
-        buffer.get(address);
-        members.add(new Member(id, new String(address, StandardCharsets.UTF_8), buffer.get() != 0));
+        members.add(new Member(id, readString(buffer), buffer.get() != 0));
       }
       int leavingId = buffer.getInt();
       List<Integer> removedIds = new ArrayList<>();
@@ -196,7 +216,8 @@ public record Membership(
           leavingId,
           removedIds,
           version == FORMAT_VERSION_WITHOUT_INCARNATIONS ? Map.of() : readIncarnations(buffer),
-          version == FORMAT_VERSION);
+          version == FORMAT_VERSION,
+          version == FORMAT_VERSION ? readNames(buffer) : List.of());
     } catch (BufferUnderflowException e) {
       throw new IllegalArgumentException(
           "membership of " + bytes.length + " bytes is truncated", e);
@@ -209,6 +230,25 @@ public record Membership(
       incarnationsById.put(buffer.getInt(), buffer.getLong());
     }
     return incarnationsById;
+  }
+
+  private static List<String> readNames(ByteBuffer buffer) {
+    List<String> names = new ArrayList<>();
+    for (int remaining = readLength(buffer); remaining > 0; remaining--) {
+      names.add(readString(buffer));
+    }
+    return names;
+  }
+
+  private static void writeString(ByteBuffer buffer, String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    buffer.putInt(bytes.length).put(bytes);
+  }
+
+  private static String readString(ByteBuffer buffer) {
+    byte[] bytes = new byte[readLength(buffer)];
+    buffer.get(bytes);
+    return new String(bytes, StandardCharsets.UTF_8);
   }
 
   private static int readLength(ByteBuffer buffer) {

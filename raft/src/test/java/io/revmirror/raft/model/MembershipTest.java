@@ -16,11 +16,15 @@ class MembershipTest {
           3,
           List.of(2),
           Map.of(1, -7L, 3, 8L),
-          true);
+          true,
+          List.of());
 
   @Test
   void decodesWhatItEncodes() {
     assertThat(Membership.decode(membership.encode())).isEqualTo(membership);
+    Membership revoking = membership.withRevokedNames(List.of("writer", "jöb"));
+    assertThat(Membership.decode(revoking.withoutMember(4).encode()).revokedNames())
+        .containsExactly("jöb", "writer");
   }
 
   @Test

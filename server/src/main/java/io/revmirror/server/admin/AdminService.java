@@ -9,6 +9,7 @@ import io.revmirror.protocol.admin.CommitLatency;
 import io.revmirror.protocol.admin.MirrorStatus;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.admin.RemoveMemberRequest;
+import io.revmirror.protocol.admin.RevocationRequest;
 import io.revmirror.protocol.admin.SafeToStopRequest;
 import io.revmirror.protocol.admin.StatusRequest;
 import io.revmirror.protocol.admin.TransferLeadershipRequest;
@@ -97,6 +98,7 @@ public final class AdminService {
       }
       case AddMemberRequest add -> receiver.accept(membership.addMember(add.member()));
       case RemoveMemberRequest remove -> receiver.accept(membership.removeMember(remove.nodeId()));
+      case RevocationRequest revocation -> receiver.accept(membership.updateRevocation(revocation));
       case TransferLeadershipRequest transfer ->
           receiver.accept(membership.transferLeadership(transfer.nodeId()));
       case SafeToStopRequest check -> receiver.accept(membership.checkSafeToStop(check.nodeId()));

@@ -5,10 +5,14 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.Success;
+import io.revmirror.protocol.admin.RevocationRequest;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.raft.model.Membership;
 import io.revmirror.server.consensus.RaftDriver;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * is committed. The leader keeps no state between calls, so a failover in between loses nothing.
  */
 final class MembershipOperations {
+  private static final int MAX_REVOKED_COUNT = 1024;
+  private static final int MAX_NAME_LENGTH = 256;
+
   private final RaftDriver driver;
   private final RaftNode raft;
   private final int nodeId;
@@ -60,6 +67,31 @@ final class MembershipOperations {
       raft.removeMember(id);
     }
     return new Failure(ErrorCode.NOT_READY, "the removal of node " + id + " has not committed yet");
+  }
+
+  Message updateRevocation(RevocationRequest request) {
+    String name = request.identityName();
+    if (name.isEmpty() || name.length() > MAX_NAME_LENGTH) {
+      return new Failure(
+          ErrorCode.INVALID_REQUEST,
+          "an identity name has 1 to " + MAX_NAME_LENGTH + " characters, not " + name.length());
+    }
+    boolean isCommitted =
+        getCommittedMembership().revokedNames().contains(name) == request.revoked();
+    Set<String> names = new TreeSet<>(raft.getMembership().revokedNames());
+    if (request.revoked() ? names.add(name) : names.remove(name)) {
+      if (names.size() > MAX_REVOKED_COUNT) {
+        return new Failure(
+            ErrorCode.LIMIT_EXCEEDED,
+            MAX_REVOKED_COUNT
+                + " identities are revoked; reinstate those whose certificates have expired");
+      }
+      raft.setRevokedNames(List.copyOf(names));
+    } else if (isCommitted) {
+      return new Success();
+    }
+    return new Failure(
+        ErrorCode.NOT_READY, "the change of identity '" + name + "' has not committed yet");
   }
 
   Message transferLeadership(int targetId) {

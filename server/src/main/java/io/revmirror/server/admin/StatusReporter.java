@@ -9,6 +9,7 @@ import io.revmirror.protocol.admin.NodeRole;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.admin.ReplicaStatus;
 import io.revmirror.protocol.cluster.QuotaStatus;
+import io.revmirror.protocol.security.CertificateStatus;
 import io.revmirror.raft.RaftStatus;
 import io.revmirror.raft.model.DiskState;
 import io.revmirror.raft.model.LogPosition;
@@ -18,6 +19,7 @@ import io.revmirror.server.index.IndexStatuses;
 import io.revmirror.server.log.LogIndex;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -53,6 +55,7 @@ final class StatusReporter {
       details.add(describeDivergence(replica.divergentNodeIds()));
     }
     if (!isReady) {
+      details.addAll(driver.listDialFailures());
       details.add(describeWait(raft));
     }
     QuotaStatus quota = driver.getQuotaMonitor().createStatus();
@@ -61,6 +64,12 @@ final class StatusReporter {
             ? driver.getQuotaMonitor().getRestriction().cause()
             : "";
     addResourceWarnings(quota, refusalCause, details);
+    Optional<CertificateStatus> certificate =
+        driver.getContext().environment().getCertificateStatus();
+    certificate
+        .map(CertificateStatus::warning)
+        .filter(warning -> !warning.isEmpty())
+        .ifPresent(details::add);
     return new NodeStatus(
         driver.getContext().clusterId(),
         driver.getContext().getNodeId(),
@@ -90,7 +99,9 @@ final class StatusReporter {
         driver.getHandle().isClusterUpgraded(),
         quota,
         !refusalCause.isEmpty(),
-        driver.getStorage().getCheckpointFailureCount());
+        driver.getStorage().getCheckpointFailureCount(),
+        certificate.map(status -> status.expiry().toEpochMilli()).orElse(0L),
+        driver.getHandle().getRevokedNames());
   }
 
   private void addResourceWarnings(QuotaStatus quota, String refusalCause, List<String> details) {

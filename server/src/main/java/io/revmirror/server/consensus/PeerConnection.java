@@ -127,6 +127,10 @@ final class PeerConnection implements ConnectionHandler {
     return requireNonNull(connection).usesPreviousVersion();
   }
 
+  String getIdentityName() {
+    return requireNonNull(connection).getIdentity().name();
+  }
+
   boolean isVersionRefused() {
     return isVersionRefused;
   }

@@ -6,6 +6,7 @@ import io.revmirror.server.placement.DelayWindow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -95,7 +96,14 @@ final class PeerLink {
     return isConnectionRefused && accepted == null;
   }
 
-  private Stream<PeerConnection> getConnections() {
+  Optional<String> describeDialFailure() {
+    return selectConnection() != null || loggedDialFailure.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "cannot connect to node " + peerId + " at " + endpoint + ": " + loggedDialFailure);
+  }
+
+  Stream<PeerConnection> getConnections() {
     return Stream.concat(
         Stream.of(dialed, accepted).filter(Objects::nonNull), pendingConnections.stream());
   }

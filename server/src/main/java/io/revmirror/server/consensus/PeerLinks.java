@@ -124,8 +124,24 @@ final class PeerLinks implements PeerConnection.Listener {
   void tick() {
     links.values().forEach(link -> link.tick(raft.getMembership().isUpgraded()));
     links.values().removeIf(PeerLink::isUnused);
+    if (!raft.getMembership().revokedNames().isEmpty()) {
+      links.values().stream()
+          .flatMap(PeerLink::getConnections)
+          .filter(PeerConnection::isEstablished)
+          .filter(this::isRevoked)
+          .forEach(PeerConnection::close);
+    }
     placement.tick();
     raft.upgradeCluster(this::usesCurrentVersion);
+  }
+
+  /** Returns why the last dial failed, for each peer that has no connection. */
+  List<String> listDialFailures() {
+    return links.values().stream().flatMap(link -> link.describeDialFailure().stream()).toList();
+  }
+
+  private boolean isRevoked(PeerConnection connection) {
+    return raft.getMembership().revokedNames().contains(connection.getIdentityName());
   }
 
   void close() {
@@ -140,6 +156,9 @@ final class PeerLinks implements PeerConnection.Listener {
   @Override
   public boolean tryEstablish(PeerConnection connection, PeerState firstState) {
     int peerId = connection.getPeerId();
+    if (isRevoked(connection)) {
+      return false;
+    }
     raft.setConnectionRefused(peerId, false);
     return getOrCreateLink(peerId)
         .tryEstablish(

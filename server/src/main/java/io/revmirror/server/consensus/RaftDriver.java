@@ -172,6 +172,10 @@ public final class RaftDriver {
     return handle;
   }
 
+  public List<String> listDialFailures() {
+    return peers.listDialFailures();
+  }
+
   private void tick() {
     context.coreLoop().schedule(TICK_NANOS, this::tick);
     peers.tick(); // Before the core's clock advances, which ages even a new write by a whole tick.
@@ -260,8 +264,7 @@ public final class RaftDriver {
                             .getOrDefault(member.id(), Endpoint.parse(member.address())),
                         member.voter()))
             .toList();
-    handle.setTopology(
-        new Topology(raft.getTerm(), leaderId, members), publishedMembership.isUpgraded());
+    handle.setTopology(new Topology(raft.getTerm(), leaderId, members), publishedMembership);
     LOGGER.info(
         "Node {}: term {}, leader {}, members {}",
         context.getNodeId(),

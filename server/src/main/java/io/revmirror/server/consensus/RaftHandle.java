@@ -3,9 +3,11 @@ package io.revmirror.server.consensus;
 import io.revmirror.engine.Engine;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.runtime.Connection;
+import io.revmirror.protocol.security.Identity;
 import io.revmirror.raft.model.Membership;
 import io.revmirror.server.snapshot.SnapshotService;
 import io.revmirror.server.stream.ChangeFeed;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -23,7 +25,7 @@ public final class RaftHandle {
   private final SnapshotService snapshotService;
 
   private volatile Topology topology = new Topology(0, 0, List.of());
-  private volatile boolean isClusterUpgraded;
+  private volatile Membership membership = Membership.EMPTY;
   private volatile boolean isVerified;
 
   RaftHandle(RaftDriver driver, ReadBarrier readBarrier, PeerLinks peers) {
@@ -83,15 +85,24 @@ public final class RaftHandle {
 
   /** See {@link Membership#isUpgraded}. */
   public boolean isClusterUpgraded() {
-    return isClusterUpgraded;
+    return membership.isUpgraded();
+  }
+
+  /** See {@link Membership#revokedNames}. */
+  public List<String> getRevokedNames() {
+    return membership.revokedNames();
+  }
+
+  public boolean isRevoked(Identity identity) {
+    return Collections.binarySearch(getRevokedNames(), identity.name()) >= 0;
   }
 
   void setVerified(boolean verified) {
     isVerified = verified;
   }
 
-  void setTopology(Topology newTopology, boolean upgraded) {
-    isClusterUpgraded = upgraded;
+  void setTopology(Topology newTopology, Membership newMembership) {
+    membership = newMembership;
     topology = newTopology;
   }
 }

@@ -6,7 +6,9 @@ import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.admin.AdminRequest;
 import io.revmirror.protocol.admin.MirrorStatus;
+import io.revmirror.protocol.admin.RevocationRequest;
 import io.revmirror.protocol.cluster.ForwardedPayload;
+import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.MirrorProgress;
 import io.revmirror.protocol.commit.OpenSession;
@@ -32,6 +34,7 @@ import io.revmirror.server.snapshot.MirrorPinger;
 import io.revmirror.server.stream.Subscription;
 import io.revmirror.server.trace.ConnectionTimeline;
 import io.revmirror.server.validation.RequestSizes;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +54,7 @@ final class ClientConnection {
   private final ConnectionTimeline timeline = new ConnectionTimeline();
   private volatile @Nullable Subscription subscription;
   private boolean isPinged;
+  private List<String> pushedRevokedNames = List.of();
 
   ClientConnection(
       StoreService store,
@@ -99,6 +103,15 @@ final class ClientConnection {
       case StreamDemand demand -> addStreamDemand(demand);
       case FetchRequest fetch -> sendRecentBatches(requestId, fetch);
       case SnapshotRequest snapshot -> serveSnapshot(requestId, snapshot);
+      case RevocationRequest(String name, boolean revoked)
+          when revoked && isRequiredIdentity(name) ->
+          connection.send(
+              requestId,
+              new Failure(
+                  ErrorCode.PRECONDITION_FAILED,
+                  "identity '"
+                      + name
+                      + "' belongs to the caller or to a member; use another admin certificate, or remove the member first"));
       case AdminRequest admin ->
           store
               .getAdmin()
@@ -133,12 +146,39 @@ final class ClientConnection {
   void pushTopology() {
     connection
         .getEventLoop()
-        .execute(() -> connection.send(Connection.PUSH_REQUEST_ID, raft.getTopology()));
+        .execute(
+            () -> {
+              applyRevocations();
+              connection.send(Connection.PUSH_REQUEST_ID, raft.getTopology());
+            });
+  }
+
+  /** Closes the connection of a revoked identity, and tells a possible mirror whom to refuse. */
+  void applyRevocations() {
+    List<String> names = raft.getRevokedNames();
+    if (raft.isRevoked(connection.getIdentity())) {
+      connection.close();
+    } else if (!names.equals(pushedRevokedNames)
+        && connection.getIdentity().canReadAll()
+        && !connection.usesPreviousVersion()) {
+      pushedRevokedNames = names;
+      connection.send(Connection.PUSH_REQUEST_ID, new RevokedIdentities(names));
+    }
   }
 
   /** Thread-safe. */
   @Nullable MirrorStatus getMirrorStatus() {
     return probes.getMirrorStatus(subscription != null);
+  }
+
+  private boolean isRequiredIdentity(String name) {
+    return name.equals(connection.getIdentity().name())
+        || store.getClients().isPeerName(name, raft.getTopology())
+        || raft.getContext()
+            .environment()
+            .getCertificateStatus()
+            .filter(own -> own.identityName().equals(name))
+            .isPresent();
   }
 
   private void submitCommit(long requestId, CommitRequest commit) {

@@ -1,6 +1,7 @@
 package io.revmirror.server.service;
 
 import io.revmirror.protocol.admin.MirrorStatus;
+import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.server.scheduler.MemoryBudget;
 import java.util.Comparator;
@@ -16,6 +17,7 @@ public final class ClientRegistry {
   private static final long REQUEST_BUDGET_BYTES = 256 << 20;
 
   private final Map<Long, ClientConnection> clientsById = new ConcurrentSkipListMap<>();
+  private final Map<Integer, String> peerNamesById = new ConcurrentSkipListMap<>();
   private final AtomicLong lastClientId = new AtomicLong();
   private final MemoryBudget requestBudget = new MemoryBudget(REQUEST_BUDGET_BYTES);
 
@@ -30,6 +32,16 @@ public final class ClientRegistry {
         .flatMap(client -> Stream.ofNullable(client.getMirrorStatus()))
         .sorted(Comparator.comparing(MirrorStatus::name))
         .toList();
+  }
+
+  void recordPeerName(int peerId, String identityName) {
+    peerNamesById.put(peerId, identityName);
+  }
+
+  /** Returns whether a member of {@code topology} last connected as {@code identityName}. */
+  boolean isPeerName(String identityName, Topology topology) {
+    return topology.members().stream()
+        .anyMatch(member -> identityName.equals(peerNamesById.get(member.id())));
   }
 
   int getConnectionCount() {

@@ -48,6 +48,10 @@ public final class ConnectionAcceptor {
   }
 
   private @Nullable Failure findRefusal(StoreService store, Hello hello, Identity identity) {
+    Failure revocation = store.checkRevocation(identity);
+    if (revocation != null) {
+      return revocation;
+    }
     boolean acceptsPreviousVersion =
         hello.kind() == Hello.Kind.CLIENT || !store.getRaft().isClusterUpgraded();
     if (hello.version() != hello.getCurrentVersion()
@@ -140,7 +144,11 @@ public final class ConnectionAcceptor {
         client = store.getClients().registerClient(store, connection, hello.clientName());
       }
       connection.send(requestId, new Welcome(store.getClusterId(), nodeId, store.getTopology()));
+      if (client != null) {
+        client.applyRevocations();
+      }
       if (hello.kind() == Hello.Kind.PEER) {
+        store.getClients().recordPeerName(hello.nodeId(), connection.getIdentity().name());
         store.getRaft().acceptPeer(hello.nodeId(), connection);
       }
       return null;

@@ -3,12 +3,15 @@ package io.revmirror.server.service;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.admin.CommitLatency;
 import io.revmirror.protocol.admin.NodeStatus;
+import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.security.Identity;
 import io.revmirror.server.admin.AdminService;
 import io.revmirror.server.commit.CommitPipeline;
 import io.revmirror.server.commit.Procedure;
@@ -71,6 +74,11 @@ public final class StoreService {
 
   public CompletableFuture<NodeStatus> getStatus() {
     return admin.getStatus();
+  }
+
+  /** Returns the refusal if an administrator has revoked {@code identity}, and otherwise null. */
+  public @Nullable Failure checkRevocation(Identity identity) {
+    return raft.isRevoked(identity) ? RevokedIdentities.createRefusal(identity) : null;
   }
 
   public int getConnectionCount() {

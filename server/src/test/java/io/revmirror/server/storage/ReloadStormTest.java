@@ -174,7 +174,7 @@ class ReloadStormTest {
       Endpoint endpoint = new Endpoint("mirror", port);
       TestEnvironment process =
           new TestEnvironment(scheduler, network.createViewFrom(endpoint), spoolDisk);
-      PeerServer server = PeerServer.start(process, endpoint, Path.of("/spool"));
+      PeerServer server = PeerServer.start(process, endpoint, Path.of("/spool"), _ -> false);
       network.getUplink(endpoint).setBytesPerSecond(LINK_BYTES_PER_SECOND);
       DownloadOptions options =
           new DownloadOptions(

@@ -15,6 +15,7 @@ import io.revmirror.protocol.cluster.Welcome;
 import io.revmirror.protocol.read.CloseView;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
+import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.stream.StreamDemand;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -22,9 +23,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -63,6 +66,8 @@ public final class ClusterConnections {
 
   private List<NodeLink> connectedLinks = List.of();
   private volatile @Nullable UUID clusterId;
+  private volatile String problem = "";
+  private volatile Set<String> revokedNames = Set.of();
   private long discoveryDeadlineNanos;
   private long tickCount;
   private long selectionTicks;
@@ -97,6 +102,16 @@ public final class ClusterConnections {
   /** Thread-safe. */
   public @Nullable UUID getClusterId() {
     return clusterId;
+  }
+
+  /** Returns why no leader is reachable, or an empty string if one is. Thread-safe. */
+  public String getProblem() {
+    return problem;
+  }
+
+  /** Returns whether a node has reported {@code identity} as revoked. Thread-safe. */
+  public boolean isRevoked(Identity identity) {
+    return revokedNames.contains(identity.name());
   }
 
   /** Returns the highest revision of the cluster that this process has seen. Thread-safe. */
@@ -169,7 +184,8 @@ public final class ClusterConnections {
     List<RpcException> denials =
         streamDialFailures().filter(failure -> Failures.isAccessDenied(failure.getCode())).toList();
     return connectedLinks.isEmpty() && 2 * denials.size() > configuredLinks.size()
-        ? Failures.fromRpc(denials.getFirst())
+        ? Failures.fromCode(
+            denials.getFirst().getCode(), denials.getFirst().getMessage() + describeCertificate())
         : null;
   }
 
@@ -188,7 +204,8 @@ public final class ClusterConnections {
               : ErrorCode.NO_QUORUM,
           clusterId == null
               ? selector.describeAmbiguity(answers)
-              : "the reachable endpoints are in clusters " + reportedIds + ", not " + clusterId);
+              : "the reachable endpoints are in clusters %s, not %s; the store was replaced, or the endpoints are wrong"
+                  .formatted(reportedIds, clusterId));
     }
     List<String> clauses = new ArrayList<>();
     clauses.add(
@@ -206,11 +223,32 @@ public final class ClusterConnections {
                             link.getTopology().term(),
                             fence.getAcceptedTerm())));
     streamDialFailures().forEach(failure -> clauses.add(String.valueOf(failure.getMessage())));
-    return Failures.fromCode(ErrorCode.NO_QUORUM, String.join("; ", clauses));
+    discoveredLinks.values().stream()
+        .flatMap(link -> Stream.ofNullable(link.getLastFailure()))
+        .forEach(
+            failure ->
+                clauses.add(
+                    "the advertised address of a member is unreachable: " + failure.getMessage()));
+    return Failures.fromCode(
+        ErrorCode.NO_QUORUM, String.join("; ", clauses) + describeCertificate());
+  }
+
+  private String describeCertificate() {
+    return context
+        .getEnvironment()
+        .getCertificateStatus()
+        .filter(status -> !status.warning().isEmpty())
+        .map(status -> "; " + status.warning())
+        .orElse("");
+  }
+
+  private void publishProblem() {
+    problem = leader == null ? String.valueOf(createNoQuorumFailure().getMessage()) : "";
   }
 
   private void onTick() {
     leaderlessTicks = leader == null ? leaderlessTicks + 1 : 0;
+    publishProblem();
     streamLinks().forEach(NodeLink::dialIfDue);
     if (++tickCount % KEEPALIVE_INTERVAL_TICKS == 0) {
       // A node that lost power has left a half-open connection, which only a write reveals.
@@ -251,6 +289,13 @@ public final class ClusterConnections {
     leader = topology == null ? null : findLeader(topology);
     if (leader != null) {
       leaderlessTicks = 0;
+    }
+    publishProblem();
+    if (!connectedLinks.isEmpty()) {
+      revokedNames =
+          connectedLinks.stream()
+              .flatMap(link -> link.getRevokedNames().stream())
+              .collect(Collectors.toSet());
     }
     changeHandlers.forEach(Runnable::run);
   }

@@ -2,30 +2,47 @@ package io.revmirror.client.internal.cluster;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.cluster.Welcome;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.rpc.RpcListener;
+import io.revmirror.protocol.security.CertificateStatus;
 import io.revmirror.protocol.stream.StreamDemand;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The connection to one endpoint, redialed with back-off while it is down. Loop-confined. */
+/**
+ * The connection to one endpoint, redialed with back-off while it is down. After a renewal of the
+ * certificate it is replaced without a gap, because the node ends it at the old expiry.
+ * Loop-confined.
+ */
 public final class NodeLink implements RpcListener {
   private static final long HANDSHAKE_TIMEOUT_NANOS = SECONDS.toNanos(3);
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(400);
+
+  /** How long a replaced connection stays open for its views and outstanding calls. */
+  private static final long DRAIN_NANOS = MINUTES.toNanos(60);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeLink.class);
 
   private final ClientContext context;
   private final Endpoint endpoint;
@@ -36,9 +53,16 @@ public final class NodeLink implements RpcListener {
   private @Nullable RpcConnection connection;
   private @Nullable RpcException lastFailure;
   private Topology topology = new Topology(0, 0, List.of());
+  private List<String> revokedNames = List.of();
+  private final List<RpcConnection> drainingConnections = new ArrayList<>();
+
+  /** Identifies the certificate of this process with which the connection was dialed. */
+  private Optional<CertificateStatus> dialedCertificate = Optional.empty();
+
   private int nodeId;
   private boolean isDialing;
   private boolean isClosed;
+  private boolean hasLoggedDenial;
   private long backoffNanos;
   private long nextDialNanos;
   private OptionalLong suspectedNanos = OptionalLong.empty();
@@ -91,7 +115,13 @@ public final class NodeLink implements RpcListener {
 
   @Override
   public void onPush(RpcConnection source, Message message) {
-    if (message instanceof Topology pushed) {
+    if (!source.equals(connection)) {
+      return;
+    }
+    if (message instanceof RevokedIdentities revoked) {
+      revokedNames = revoked.names();
+      changeHandler.run();
+    } else if (message instanceof Topology pushed) {
       topology = pushed;
       changeHandler.run();
     } else if (message instanceof StreamDemand demand) {
@@ -101,8 +131,11 @@ public final class NodeLink implements RpcListener {
 
   @Override
   public void onClose(RpcConnection source) {
-    connection = null;
-    changeHandler.run();
+    drainingConnections.remove(source);
+    if (source.equals(connection)) {
+      connection = null;
+      changeHandler.run();
+    }
   }
 
   /** Returns the node's identity with its latest topology, or null while the link is down. */
@@ -124,6 +157,10 @@ public final class NodeLink implements RpcListener {
     return topology.leaderId() == nodeId;
   }
 
+  List<String> getRevokedNames() {
+    return revokedNames;
+  }
+
   DelayScore getDelayScore() {
     return delayScore;
   }
@@ -142,14 +179,25 @@ public final class NodeLink implements RpcListener {
   }
 
   void dialIfDue() {
-    if (connection == null && !isDialing && context.hasPassed(nextDialNanos)) {
+    Optional<CertificateStatus> certificate =
+        context.getEnvironment().getCertificateStatus().map(CertificateStatus::withoutWarning);
+    if ((connection == null || !certificate.equals(dialedCertificate))
+        && !isDialing
+        && context.hasPassed(nextDialNanos)) {
       isDialing = true;
-      Futures.handleReply(openConnection(null, this), this::onConnected, this::onDialFailed);
+      Futures.handleReply(
+          openConnection(null, this),
+          opened -> {
+            dialedCertificate = certificate;
+            onConnected(opened);
+          },
+          this::onDialFailed);
     }
   }
 
   void close() {
     isClosed = true;
+    drainingConnections.forEach(RpcConnection::close);
     if (connection != null) {
       connection.close();
     }
@@ -162,17 +210,27 @@ public final class NodeLink implements RpcListener {
       opened.close();
       return;
     }
+    if (connection != null) {
+      drainingConnections.add(connection);
+      context.getLoop().schedule(DRAIN_NANOS, connection::close);
+    }
     connection = opened;
+    revokedNames = List.of();
     nodeId = opened.getWelcome().nodeId();
     topology = opened.getWelcome().topology();
     lastFailure = null;
     backoffNanos = 0;
+    hasLoggedDenial = false;
     changeHandler.run();
   }
 
   private void onDialFailed(RpcException failure) {
     context.checkLoopThread();
     isDialing = false;
+    if (Failures.isAccessDenied(failure.getCode()) && !hasLoggedDenial) {
+      hasLoggedDenial = true;
+      LOGGER.warn("Cannot connect to {}: {}", endpoint, failure.getMessage());
+    }
     lastFailure = failure;
     backoffNanos = Math.clamp(2 * backoffNanos, ClientContext.TICK_NANOS, MAX_BACKOFF_NANOS);
     nextDialNanos = context.getNanoTime() + backoffNanos;

@@ -6,12 +6,14 @@ import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.runtime.Listener;
 import io.revmirror.protocol.runtime.Network;
 import io.revmirror.protocol.runtime.WorkerPool;
+import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.snapshot.BandwidthBudget;
 import io.revmirror.protocol.snapshot.ChunkRedirect;
 import io.revmirror.protocol.snapshot.SnapshotSink;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +32,11 @@ public final class PeerServer implements AutoCloseable {
   private final SpoolService service;
   private final Listener listener;
 
-  private PeerServer(Environment environment, Endpoint endpoint, Path spoolDirectory) {
+  private PeerServer(
+      Environment environment,
+      Endpoint endpoint,
+      Path spoolDirectory,
+      Predicate<Identity> isRevoked) {
     this.environment = environment;
     this.spoolDirectory = spoolDirectory;
     this.loop = environment.createEventLoop("revmirror-peer");
@@ -40,7 +46,7 @@ public final class PeerServer implements AutoCloseable {
       this.listener =
           environment
               .getNetwork()
-              .listen(endpoint, List.of(loop), _ -> new PeerConnectionHandler(service));
+              .listen(endpoint, List.of(loop), _ -> new PeerConnectionHandler(service, isRevoked));
     } catch (RuntimeException e) {
       loop.close();
       diskWorker.close();
@@ -49,8 +55,12 @@ public final class PeerServer implements AutoCloseable {
   }
 
   /** Listens on {@code endpoint}, with the exceptions of {@link Network#listen}. */
-  public static PeerServer start(Environment environment, Endpoint endpoint, Path spoolDirectory) {
-    return new PeerServer(environment, endpoint, spoolDirectory);
+  public static PeerServer start(
+      Environment environment,
+      Endpoint endpoint,
+      Path spoolDirectory,
+      Predicate<Identity> isRevoked) {
+    return new PeerServer(environment, endpoint, spoolDirectory, isRevoked);
   }
 
   public int getPort() {

@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.replica;
 
+import io.revmirror.client.MirrorState;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Failures;
@@ -44,6 +45,7 @@ public final class ReplicaWaiters {
       new PriorityQueue<>(Comparator.comparingLong(Waiter::target));
   private final Queue<Waiter> freshnessWaiters = new ArrayDeque<>();
   private @Nullable RpcConnection leader;
+  private volatile String syncProblem = "";
 
   /**
    * {@code probeRequester} returns the sequence of a probe that has yet to be sent. {@code
@@ -95,6 +97,11 @@ public final class ReplicaWaiters {
         .forEach(waiter -> waiter.future().completeExceptionally(failure.get()));
   }
 
+  /** Sets why the mirror cannot load or follow a reachable store, or an empty string. */
+  public void setSyncProblem(String problem) {
+    syncProblem = problem;
+  }
+
   boolean isBehind(long revision) {
     Confirmation confirmation = replica.getConfirmation();
     return confirmation != null
@@ -124,17 +131,20 @@ public final class ReplicaWaiters {
       return Failures.createClosedFailure();
     }
     long nowNanos = context.getNanoTime();
-    return switch (replica.getState(nowNanos)) {
-      case STARTING ->
-          Failures.fromCode(ErrorCode.NOT_READY, "the mirror has not caught up with the store yet");
-      case RELOADING -> Failures.fromCode(ErrorCode.STALE, "the mirror is reloading its copy");
-      default ->
-          Failures.fromCode(
-              ErrorCode.STALE,
-              "the mirror was last confirmed as current %d ms ago"
-                  .formatted(
-                      TimeUnit.NANOSECONDS.toMillis(nowNanos - replica.getConfirmedNanos())));
-    };
+    MirrorState state = replica.getState(nowNanos);
+    String description =
+        switch (state) {
+          case STARTING -> "the mirror has not caught up with the store yet";
+          case RELOADING -> "the mirror is reloading its copy";
+          default ->
+              "the mirror was last confirmed as current "
+                  + TimeUnit.NANOSECONDS.toMillis(nowNanos - replica.getConfirmedNanos())
+                  + " ms ago";
+        };
+    String cause = cluster.getProblem().isEmpty() ? syncProblem : cluster.getProblem();
+    return Failures.fromCode(
+        state == MirrorState.STARTING ? ErrorCode.NOT_READY : ErrorCode.STALE,
+        cause.isEmpty() ? description : description + ": " + cause);
   }
 
   /** A new leader may discard the pending revisions of the previous one. */

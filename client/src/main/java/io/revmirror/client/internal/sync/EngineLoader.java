@@ -47,7 +47,8 @@ final class EngineLoader {
     peers =
         options.peerEndpoint() == null
             ? null
-            : PeerServer.start(environment, options.peerEndpoint(), spoolDirectory);
+            : PeerServer.start(
+                environment, options.peerEndpoint(), spoolDirectory, cluster::isRevoked);
     workers = environment.createWorkerPool("revmirror-load", WORKER_COUNT);
     cache =
         cacheDirectory == null

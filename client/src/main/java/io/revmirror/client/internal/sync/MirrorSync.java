@@ -193,6 +193,7 @@ public final class MirrorSync
 
   @Override
   public void onAccessDenied(RpcException cause) {
+    waiters.setSyncProblem(String.valueOf(cause.getMessage()));
     waiters.failFreshnessWaiters(() -> Failures.fromRpc(cause));
   }
 
@@ -210,6 +211,7 @@ public final class MirrorSync
     if (isFirst) {
       subscribers.forEach(subscriber -> subscriber.onReload(replica.getRevision()));
     }
+    waiters.setSyncProblem("");
     waiters.releaseFreshnessWaiters();
   }
 
@@ -236,7 +238,11 @@ public final class MirrorSync
   }
 
   private void onProbeAnswered(AnsweredProbe probe) {
-    if (probe.reply().revision() >= minServedRevision && !context.isClosed()) {
+    if (probe.reply().revision() < minServedRevision) {
+      waiters.setSyncProblem(
+          "the store was replaced by cluster %s, which is at revision %d, but this process has seen revision %d; restore a backup or restart the process"
+              .formatted(loadedClusterId, probe.reply().revision(), minServedRevision));
+    } else if (!context.isClosed()) {
       replica.addProbe(probe);
     }
   }
@@ -300,6 +306,7 @@ public final class MirrorSync
     if (Failures.isAccessDenied(failure.getCode())) {
       onAccessDenied(failure);
     } else if (!context.isClosed()) {
+      waiters.setSyncProblem("cannot load a snapshot: " + failure.getMessage());
       LOGGER.warn("Cannot load a snapshot, retrying: {}", failure.getMessage());
     }
   }

@@ -1,0 +1,254 @@
+package io.revmirror.cli.certs;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.revmirror.client.Mirror;
+import io.revmirror.client.MirrorState;
+import io.revmirror.client.Table;
+import io.revmirror.client.View;
+import io.revmirror.client.admin.AdminClient;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.rpc.RpcConnection;
+import io.revmirror.protocol.rpc.RpcListener;
+import io.revmirror.protocol.runtime.Environment;
+import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.runtime.SystemEnvironment;
+import io.revmirror.protocol.security.CertificateStatus;
+import io.revmirror.protocol.security.Identity;
+import io.revmirror.protocol.security.PemDecoder;
+import io.revmirror.protocol.security.Role;
+import io.revmirror.protocol.security.TlsConfig;
+import io.revmirror.protocol.security.TlsReloader;
+import io.revmirror.server.embedded.EmbeddedCluster;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.sec.ECPrivateKey;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CertificateRotationTest {
+  private static final Duration VALIDITY = Duration.ofDays(100);
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final Table<String> TABLE = Table.ofStrings("rows/");
+
+  @TempDir Path directory;
+  private CertificateAuthority authority;
+
+  @BeforeEach
+  void createAuthority() throws Exception {
+    authority = CertificateAuthority.create(directory);
+  }
+
+  @Test
+  void installsOnlyACompleteRenewal() throws Exception {
+    TlsConfig files = issueCertificate("old", Role.WRITER);
+    TlsConfig renewed = issueCertificate("new", Role.WRITER);
+    TlsReloader reloader = new TlsReloader(files);
+
+    Files.writeString(
+        files.certificateFile(), Files.readString(renewed.certificateFile()).substring(0, 200));
+    assertThat(pollTwice(reloader).warning()).contains("cert.pem", "truncated");
+    Files.copy(renewed.certificateFile(), files.certificateFile(), REPLACE_EXISTING);
+    reloader.pollFiles();
+    assertThat(pollTwice(reloader).warning()).contains("is not the key of");
+    Files.delete(files.keyFile());
+    assertThat(pollTwice(reloader).identityName()).isEqualTo("old");
+
+    Files.copy(renewed.keyFile(), files.keyFile());
+    assertThat(pollTwice(reloader).identityName()).isEqualTo("new");
+    assertThat(reloader.getStatus().warning()).isEmpty();
+  }
+
+  @Test
+  void followsASymbolicLinkButNotToAnUnusableCertificate() throws Exception {
+    issueCertificate("old", Role.WRITER);
+    issueCertificate("new", Role.WRITER);
+    Identity unusable = new Identity("unusable", Role.WRITER, List.of());
+    authority.issueCertificate(unusable, List.of(), Duration.ofHours(-1));
+    TlsConfig foreign =
+        CertificateAuthority.create(directory.resolve("foreign"))
+            .issueCertificate(unusable, List.of(), VALIDITY);
+    Files.copy(directory.resolve("authority/ca.pem"), foreign.caFile(), REPLACE_EXISTING);
+    TlsReloader reloader = new TlsReloader(TlsConfig.ofDirectory(swapLink("old")));
+
+    for (String target : List.of("unusable", "foreign/unusable")) {
+      swapLink(target);
+      assertThat(pollTwice(reloader).identityName()).isEqualTo("old");
+    }
+    swapLink("new");
+    assertThat(pollTwice(reloader).identityName()).isEqualTo("new");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"EC,256", "EC,521", "RSA,2048"})
+  void readsPkcs8AndTraditionalKeys(String algorithm, int keyBits) throws Exception {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance(algorithm);
+    generator.initialize(keyBits);
+    PrivateKey key = generator.generateKeyPair().getPrivate();
+    Object traditional = key;
+    if (algorithm.equals("EC")) {
+      PrivateKeyInfo info = PrivateKeyInfo.getInstance(key.getEncoded());
+      ECPrivateKey sec1 =
+          new ECPrivateKey(
+              keyBits,
+              ECPrivateKey.getInstance(info.parsePrivateKey()).getKey(),
+              info.getPrivateKeyAlgorithm().getParameters());
+      traditional = new PemObject("EC PRIVATE KEY", sec1.getEncoded());
+      assertThat(readKey(traditional).getEncoded())
+          .isEqualTo(new PrivateKeyInfo(info.getPrivateKeyAlgorithm(), sec1).getEncoded());
+    } else {
+      assertThat(readKey(traditional)).isEqualTo(key);
+    }
+    assertThat(PemFiles.encodeObject(traditional)).contains("BEGIN " + algorithm + " PRIVATE KEY");
+    assertThat(readKey(new JcaPKCS8Generator(key, null))).isEqualTo(key);
+  }
+
+  @Test
+  void mirrorNamesAnExpiredCertificateAndFollowsRenewalAndAuthorityRemoval() throws Exception {
+    TlsConfig node = issueCertificate("node", Role.NODE);
+    CertificateAuthority other = CertificateAuthority.create(directory.resolve("other"));
+    TlsConfig client =
+        other.issueCertificate(
+            new Identity("app", Role.WRITER, List.of()), List.of(), Duration.ofHours(-1));
+    String nodeAuthority = Files.readString(node.caFile());
+    Files.writeString(client.caFile(), nodeAuthority, StandardOpenOption.APPEND);
+    Files.copy(client.caFile(), node.caFile(), REPLACE_EXISTING);
+    try (EmbeddedCluster cluster = startCluster(node);
+        Mirror mirror = Mirror.builder().endpoints(cluster.getEndpoints()).tls(client).start()) {
+      waitForRefusal(() -> mirror.read(View::getRevision), "expired at");
+
+      other.renewCertificate("app", VALIDITY);
+      waitUntil(() -> mirror.getStatistics().state() == MirrorState.READY);
+      mirror.put(TABLE, "key", "value");
+      assertThat(mirror.getCertificateExpiry().orElseThrow()).isAfter(Instant.now());
+
+      Files.writeString(node.caFile(), nodeAuthority);
+      waitUntil(() -> cluster.getNode(1).getService().join().getConnectionCount() == 0);
+    }
+  }
+
+  @Test
+  void revocationEndsConnectionsAndSurvivesCompactionAndRestart() throws Exception {
+    TlsConfig writer = issueCertificate("app", Role.WRITER);
+    try (EmbeddedCluster cluster = startCluster(issueCertificate("node", Role.NODE));
+        AdminClient admin =
+            AdminClient.create(cluster.getEndpoints(), issueCertificate("admin", Role.ADMIN));
+        Mirror mirror = Mirror.builder().endpoints(cluster.getEndpoints()).tls(writer).connect()) {
+      for (String name : List.of("admin", "node")) {
+        assertThatThrownBy(admin.revokeIdentity(name, TIMEOUT)::join)
+            .hasMessageContaining("belongs to the caller or to a member");
+      }
+      admin.revokeIdentity("app", TIMEOUT).join();
+      waitForRefusal(() -> mirror.readFresh(View::getRevision), "identity 'app' is revoked");
+
+      admin.compact(TIMEOUT).join();
+      cluster.stopNode(1);
+      cluster.startNode(1);
+      cluster.waitUntilReady();
+      assertThatThrownBy(Mirror.builder().endpoints(cluster.getEndpoints()).tls(writer)::connect)
+          .hasMessageContaining("identity 'app' is revoked");
+
+      admin.reinstateIdentity("app", TIMEOUT).join();
+      waitUntil(() -> catchThrowable(() -> mirror.put(TABLE, "key", "value")) == null);
+    }
+  }
+
+  @Test
+  void mirrorRefusesARevokedPeer() throws Exception {
+    Endpoint peerEndpoint;
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      peerEndpoint = new Endpoint("127.0.0.1", socket.getLocalPort());
+    }
+    TlsConfig adminTls = issueCertificate("admin", Role.ADMIN);
+    try (EmbeddedCluster cluster = startCluster(issueCertificate("node", Role.NODE));
+        AdminClient admin = AdminClient.create(cluster.getEndpoints(), adminTls);
+        Environment peer = SystemEnvironment.create(issueCertificate("peer", Role.READER));
+        Mirror _ =
+            Mirror.builder()
+                .endpoints(cluster.getEndpoints())
+                .tls(adminTls)
+                .peerListenAddress(peerEndpoint.toString())
+                .connect()) {
+      EventLoop loop = peer.createEventLoop("peer");
+      Hello hello =
+          new Hello(Hello.MIRROR_PROTOCOL_VERSION, Hello.Kind.MIRROR, new UUID(1, 2), 0, "peer");
+      Runnable dial =
+          () ->
+              RpcConnection.connect(
+                      peer.getNetwork(),
+                      loop,
+                      peerEndpoint,
+                      hello,
+                      TIMEOUT.toNanos(),
+                      RpcListener.NONE)
+                  .join()
+                  .close();
+      dial.run();
+      admin.revokeIdentity("peer", TIMEOUT).join();
+      waitForRefusal(dial, "identity 'peer' is revoked");
+    }
+  }
+
+  private static void waitForRefusal(Runnable call, String expectedText)
+      throws InterruptedException {
+    waitUntil(() -> String.valueOf(catchThrowable(call::run)).contains(expectedText));
+  }
+
+  private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    Instant deadline = Instant.now().plus(TIMEOUT);
+    while (!condition.getAsBoolean()) {
+      assertThat(Instant.now()).isBefore(deadline);
+      Thread.sleep(20);
+    }
+  }
+
+  private static CertificateStatus pollTwice(TlsReloader reloader) {
+    reloader.pollFiles();
+    reloader.pollFiles();
+    return reloader.getStatus();
+  }
+
+  private EmbeddedCluster startCluster(TlsConfig tls) throws IOException {
+    return EmbeddedCluster.start(directory.resolve("store"), 1, tls, UnaryOperator.identity());
+  }
+
+  private PrivateKey readKey(Object key) throws IOException {
+    return PemDecoder.readPrivateKey(
+        Files.writeString(directory.resolve("key.pem"), PemFiles.encodeObject(key)));
+  }
+
+  private Path swapLink(String target) throws IOException {
+    return Files.move(
+        Files.createSymbolicLink(directory.resolve("..data_tmp"), Path.of(target)),
+        directory.resolve("..data"),
+        ATOMIC_MOVE);
+  }
+
+  private TlsConfig issueCertificate(String name, Role role) throws Exception {
+    return authority.issueCertificate(
+        new Identity(name, role, List.of()), List.of("127.0.0.1"), VALIDITY);
+  }
+}
