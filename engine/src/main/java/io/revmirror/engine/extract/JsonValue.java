@@ -13,7 +13,7 @@ final class JsonValue {
   static final JsonValue NULL = new JsonValue("", JsonToken.VALUE_NULL, 0, List.of());
 
   /** The member name in the parent object; otherwise empty. */
-  private final String name;
+  final String name;
 
   /** The first token of the value. */
   final JsonToken token;

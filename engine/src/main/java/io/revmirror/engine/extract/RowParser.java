@@ -1,5 +1,6 @@
 package io.revmirror.engine.extract;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.JsonToken;
@@ -16,6 +17,8 @@ import java.util.Set;
 public final class RowParser {
   private final Set<String> rootNames = new HashSet<>();
   private final Set<String> allNames = new HashSet<>();
+  private final String[] rootNameArray;
+  private final String[] allNameArray;
 
   public RowParser(List<IndexSpec> specs) {
     for (IndexSpec spec : specs) {
@@ -25,6 +28,8 @@ public final class RowParser {
         }
       }
     }
+    rootNameArray = allNames.stream().filter(rootNames::contains).toArray(String[]::new);
+    allNameArray = allNames.toArray(String[]::new);
   }
 
   /** Returns a row whose whole value is validated when it is parsed. */
@@ -40,6 +45,18 @@ public final class RowParser {
   }
 
   JsonValue parseValue(byte[] document, boolean isValidJson) {
+    JsonValue root = scanPlainValue(document, isValidJson);
+    return root != null ? root : parseAnyValue(document, isValidJson);
+  }
+
+  @Nullable JsonValue scanPlainValue(byte[] document, boolean isValidJson) {
+    PlainJsonScanner scanner = new PlainJsonScanner(document, allNameArray);
+    return isValidJson
+        ? scanner.scanPrefix(rootNameArray, rootNames.size())
+        : scanner.scanDocument(rootNameArray);
+  }
+
+  JsonValue parseAnyValue(byte[] document, boolean isValidJson) {
     return isValidJson
         ? StrictJson.parseFragment(document, 0, parser -> readRoot(parser, rootNames.size()))
         : StrictJson.parseDocument(document, parser -> readRoot(parser, Integer.MAX_VALUE));
