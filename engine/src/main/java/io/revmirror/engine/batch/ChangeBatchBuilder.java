@@ -14,13 +14,20 @@ import io.revmirror.engine.model.TransactionId;
 public final class ChangeBatchBuilder {
   private static final int NO_OPEN_COMMIT = -1;
 
-  private final ByteWriter writer = new ByteWriter(1024);
+  private final ByteWriter writer;
   private final long baseRevision;
   private int commitCount;
   private int commitOffset = NO_OPEN_COMMIT;
   private int changesOffset;
 
   public ChangeBatchBuilder(long baseRevision, long baseHistoryHash) {
+    this(baseRevision, baseHistoryHash, new ByteWriter(1024));
+  }
+
+  /** Clears {@code writer} and encodes into it. The caller may reuse it after {@link #build}. */
+  public ChangeBatchBuilder(long baseRevision, long baseHistoryHash, ByteWriter writer) {
+    writer.truncateTo(0);
+    this.writer = writer;
     this.baseRevision = baseRevision;
     writer.writeByte(ChangeBatch.FORMAT_VERSION).writeLong(baseHistoryHash);
     writer.writeLong(baseHistoryHash).writeLong(baseRevision).writeInt(0).writeInt(0);

@@ -125,11 +125,22 @@ public final class ByteReader {
       throw new MalformedDataException("list has " + count + " elements, limit " + countLimit);
     }
     remainingElementCount -= count;
-    List<T> elements = new ArrayList<>(count);
+    // Most lists are short, and these take at most one object.
+    return switch (count) {
+      case 0 -> List.of();
+      case 1 -> List.of(decoder.apply(this));
+      case 2 -> List.of(decoder.apply(this), decoder.apply(this));
+      default -> readElements(count, decoder);
+    };
+  }
+
+  @SuppressWarnings("unchecked") // The array holds only results of decoder, and does not escape.
+  private <T> List<T> readElements(int count, Function<ByteReader, T> decoder) {
+    Object[] elements = new Object[count];
     for (int index = 0; index < count; index++) {
-      elements.add(decoder.apply(this));
+      elements[index] = decoder.apply(this);
     }
-    return Collections.unmodifiableList(elements);
+    return (List<T>) List.of(elements);
   }
 
   /** Advances by {@code length} bytes and returns the array offset at which they start. */

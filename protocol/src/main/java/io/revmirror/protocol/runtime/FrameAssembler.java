@@ -1,5 +1,6 @@
 package io.revmirror.protocol.runtime;
 
+import io.netty.util.concurrent.FastThreadLocal;
 import io.netty.buffer.ByteBuf;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.MalformedDataException;
@@ -15,6 +16,17 @@ import org.jspecify.annotations.Nullable;
 final class FrameAssembler {
   /** Smaller frames bypass the budget, so large senders cannot exhaust it for ordinary requests. */
   static final int MAX_UNBUDGETED_BYTES = 16 << 10;
+
+  private static final int SHARED_BODY_BYTES = 64 << 10;
+
+  /** Holds a body that one read delivered whole, only while it is decoded. */
+  private static final FastThreadLocal<byte[]> SHARED_BODY =
+      new FastThreadLocal<>() {
+        @Override
+        protected byte[] initialValue() {
+          return new byte[SHARED_BODY_BYTES];
+        }
+      };
 
   private FrameBudget budget;
   private int maxBodyBytes;
@@ -35,7 +47,7 @@ final class FrameAssembler {
       if (!readPrefix(input)) {
         return null;
       }
-      body = allocateBody();
+      body = allocateBody(input.readableBytes());
     }
     int length = Math.min(input.readableBytes(), bodyBytes - bodyOffset);
     input.readBytes(body, bodyOffset, length);
@@ -43,7 +55,7 @@ final class FrameAssembler {
     if (bodyOffset < bodyBytes) {
       return null;
     }
-    ByteReader reader = new ByteReader(body);
+    ByteReader reader = new ByteReader(body, 0, bodyBytes);
     discardFrame();
     maxBodyBytes = FrameCodec.MAX_BODY_BYTES;
     return FrameCodec.readBody(reader);
@@ -74,11 +86,14 @@ final class FrameAssembler {
     return prefixOffset == FrameCodec.PREFIX_BYTES;
   }
 
-  private byte[] allocateBody() throws IOException {
+  private byte[] allocateBody(int availableBytes) throws IOException {
     if (bodyBytes < 0 || bodyBytes > maxBodyBytes) {
       throw new MalformedDataException(
           "frame length %d is outside 0..%d; check that both sides have the same TLS setting"
               .formatted(bodyBytes, maxBodyBytes));
+    }
+    if (bodyBytes <= Math.min(availableBytes, SHARED_BODY_BYTES)) {
+      return SHARED_BODY.get();
     }
     if (bodyBytes > MAX_UNBUDGETED_BYTES) {
       if (!budget.tryReserveBytes(bodyBytes)) {

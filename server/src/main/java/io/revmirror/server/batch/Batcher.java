@@ -1,5 +1,6 @@
 package io.revmirror.server.batch;
 
+import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.model.TransactionId;
@@ -32,6 +33,7 @@ public final class Batcher {
   private final Consumer<ChangeBatch> proposer;
   private final ArrayDeque<PendingBatch> inFlight = new ArrayDeque<>();
   private final BatchSpacing spacing = new BatchSpacing();
+  private final ByteWriter openBatchWriter = new ByteWriter();
   private PendingBatch open;
   private long appliedRevision;
   private long bytesSinceCheckpoint;
@@ -49,7 +51,7 @@ public final class Batcher {
     this.minCheckpointIntervalBytes = minCheckpointIntervalBytes;
     this.environment = environment;
     this.proposer = proposer;
-    this.open = new PendingBatch(applied.getRevision(), applied.getHistoryHash());
+    this.open = new PendingBatch(applied.getRevision(), applied.getHistoryHash(), openBatchWriter);
     this.appliedRevision = applied.getRevision();
     this.bytesSinceCheckpoint = state.getBytesSinceCheckpoint();
     this.compactRevision = state.getCompactRevision();
@@ -134,7 +136,7 @@ public final class Batcher {
         BatchWaiter.of(
             () -> spacing.recordLatency(environment.nanoTime() - proposalNanos), _ -> {}));
     inFlight.add(open);
-    open = new PendingBatch(batch.getRevision(), batch.getHistoryHash());
+    open = new PendingBatch(batch.getRevision(), batch.getHistoryHash(), openBatchWriter);
     proposer.accept(batch);
   }
 

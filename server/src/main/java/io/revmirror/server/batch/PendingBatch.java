@@ -1,5 +1,6 @@
 package io.revmirror.server.batch;
 
+import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.model.TransactionId;
@@ -18,8 +19,8 @@ final class PendingBatch {
   private BatchMark mark = BatchMark.NONE;
   private long compactRevision;
 
-  PendingBatch(long baseRevision, long baseHistoryHash) {
-    builder = new ChangeBatchBuilder(baseRevision, baseHistoryHash);
+  PendingBatch(long baseRevision, long baseHistoryHash, ByteWriter writer) {
+    builder = new ChangeBatchBuilder(baseRevision, baseHistoryHash, writer);
   }
 
   void addCommit(TransactionId transactionId, ChangeSet changes) {

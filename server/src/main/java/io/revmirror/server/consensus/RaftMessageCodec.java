@@ -23,7 +23,9 @@ import io.revmirror.raft.model.Membership;
  * The wire encoding of Raft messages: a type, the term, then the other fields in declaration order.
  */
 public final class RaftMessageCodec {
-  private static final int HEADER_CAPACITY_BYTES = 96;
+  private static final ThreadLocal<ByteWriter> WRITER = ThreadLocal.withInitial(ByteWriter::new);
+  private static final Type[] TYPES = Type.values();
+  private static final EntryType[] ENTRY_TYPES = EntryType.values();
 
   /** Constants may only be appended. */
   private enum Type {
@@ -83,7 +85,7 @@ public final class RaftMessageCodec {
   /** Reverses {@link #encode}, or throws a {@code MalformedDataException}. */
   public static RaftMessage decode(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
-    Type type = reader.readEnum(Type.values());
+    Type type = reader.readEnum(TYPES);
     long term = reader.readVarLong();
     RaftMessage message =
         switch (type) {
@@ -114,13 +116,9 @@ public final class RaftMessageCodec {
   }
 
   private static ByteWriter beginMessage(Type type, RaftMessage message) {
-    int capacityBytes = HEADER_CAPACITY_BYTES;
-    if (message instanceof AppendRequest request) {
-      for (LogEntry entry : request.entries()) {
-        capacityBytes += entry.getSizeBytes();
-      }
-    }
-    return new ByteWriter(capacityBytes).writeEnum(type).writeVarLong(message.term());
+    ByteWriter writer = WRITER.get();
+    writer.truncateTo(0);
+    return writer.writeEnum(type).writeVarLong(message.term());
   }
 
   private static ByteWriter writeAppendRequest(AppendRequest request) {
@@ -203,7 +201,7 @@ public final class RaftMessageCodec {
     return new LogEntry(
         reader.readVarLong(),
         reader.readVarLong(),
-        reader.readEnum(EntryType.values()),
+        reader.readEnum(ENTRY_TYPES),
         reader.readBytes());
   }
 
