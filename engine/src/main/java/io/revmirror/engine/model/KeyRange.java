@@ -40,7 +40,11 @@ public record KeyRange(byte[] from, byte @Nullable [] toExclusive) {
 
   /** Returns whether every key of {@code other} is in this range. */
   public boolean encloses(KeyRange other) {
-    return other.isEmpty() || intersectWith(other).equals(other);
+    boolean enclosesEnd =
+        toExclusive == null
+            || (other.toExclusive != null
+                && Arrays.compareUnsigned(other.toExclusive, toExclusive) <= 0);
+    return (enclosesEnd && Arrays.compareUnsigned(from, other.from) <= 0) || other.isEmpty();
   }
 
   /** Returns the keys in both ranges, which may be an empty range. */

@@ -15,9 +15,16 @@ public final class RangeSet {
   private final List<KeyRange> ranges;
 
   public RangeSet(List<KeyRange> unsortedRanges) {
+    ranges =
+        unsortedRanges.size() == 1 && !unsortedRanges.getFirst().isEmpty()
+            ? List.of(unsortedRanges.getFirst())
+            : mergeRanges(unsortedRanges);
+  }
+
+  private static List<KeyRange> mergeRanges(List<KeyRange> unsortedRanges) {
     List<KeyRange> sorted = new ArrayList<>(unsortedRanges);
     sorted.sort(BY_START);
-    ranges = new ArrayList<>(sorted.size());
+    List<KeyRange> ranges = new ArrayList<>(sorted.size());
     for (KeyRange range : sorted) {
       if (range.isEmpty()) {
         continue;
@@ -28,6 +35,7 @@ public final class RangeSet {
         ranges.add(new KeyRange(ranges.removeLast().from(), range.toExclusive()));
       }
     }
+    return List.copyOf(ranges);
   }
 
   /** Returns disjoint, non-empty ranges in ascending order. */

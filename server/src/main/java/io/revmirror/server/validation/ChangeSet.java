@@ -49,9 +49,9 @@ public record ChangeSet(
         return true;
       }
     }
-    for (MemberChange update : memberUpdates.getUpdates()) {
+    for (MemberUpdates.Update update : memberUpdates.getUpdates()) {
       if (predicate.matches(
-          ReadRange.getUpdateSpace(update.index().id()), update.buildPosition())) {
+          ReadRange.getUpdateSpace(update.index().id()), update.position())) {
         return true;
       }
     }
@@ -60,6 +60,15 @@ public record ChangeSet(
 
   public boolean isEmpty() {
     return rowChanges.isEmpty() && catalogChange.isEmpty();
+  }
+
+  boolean changesUniqueIndex() {
+    for (MemberChange change : memberChanges) {
+      if (change.index().spec().unique()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the same changes as a commit at {@code newRevision}. */

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class MemberOverlay {
   private record QueuedChange(MemberChange change, long revision) {}
 
+  private record SortedChange(byte[] position, int delta, long revision) {}
+
   /**
    * The sum of a position's changes, and the revision of the newest. A sum of 0 still conflicts.
    */
@@ -28,16 +30,16 @@ final class MemberOverlay {
       return new NetChange(delta + later.delta, later.revision, hasNullField);
     }
 
-    @Nullable NetChange subtract(QueuedChange oldest) {
+    @Nullable NetChange subtract(SortedChange oldest) {
       return revision > oldest.revision()
-          ? new NetChange(delta - oldest.change().delta(), revision, hasNullField)
+          ? new NetChange(delta - oldest.delta(), revision, hasNullField)
           : null;
     }
   }
 
   /** The changes of one index in revision order: first the sorted ones, then the unsorted. */
   private static final class IndexChanges {
-    final ArrayDeque<QueuedChange> sorted = new ArrayDeque<>();
+    final ArrayDeque<SortedChange> sorted = new ArrayDeque<>();
     final ArrayDeque<QueuedChange> unsorted = new ArrayDeque<>();
     final TreeMap<byte[], NetChange> netChanges = new TreeMap<>(Keys.ORDER);
 
@@ -46,8 +48,9 @@ final class MemberOverlay {
         NetChange net =
             new NetChange(
                 queued.change().delta(), queued.revision(), queued.change().hasNullField());
-        netChanges.merge(queued.change().buildPosition(), net, NetChange::add);
-        sorted.add(queued);
+        byte[] position = queued.change().buildPosition();
+        netChanges.merge(position, net, NetChange::add);
+        sorted.add(new SortedChange(position, net.delta(), net.revision()));
       }
       return netChanges;
     }
@@ -55,9 +58,9 @@ final class MemberOverlay {
     /** Drops the changes up to {@code revision} and returns whether none is left. */
     boolean discardThrough(long revision) {
       while (!sorted.isEmpty() && sorted.getFirst().revision() <= revision) {
-        QueuedChange oldest = sorted.removeFirst();
+        SortedChange oldest = sorted.removeFirst();
         netChanges.computeIfPresent(
-            oldest.change().buildPosition(), (_, net) -> net.subtract(oldest));
+            oldest.position(), (_, net) -> net.subtract(oldest));
       }
       while (!unsorted.isEmpty() && unsorted.getFirst().revision() <= revision) {
         unsorted.removeFirst();
@@ -102,10 +105,12 @@ final class MemberOverlay {
     return newest;
   }
 
-  private NavigableMap<byte[], NetChange> selectChanges(int indexId, KeyRange positions) {
+  private Map<byte[], NetChange> selectChanges(int indexId, KeyRange positions) {
     IndexChanges changes = changesByIndexId.get(IndexTrees.getIndexId(indexId));
-    return changes == null
-        ? Collections.emptyNavigableMap()
-        : SortedMaps.selectRange(changes.sortChanges(), positions);
+    byte[] firstPosition = changes == null ? null : changes.sortChanges().ceilingKey(positions.from());
+    // Most ranges have no pending change, which one search proves.
+    return changes == null || firstPosition == null || !positions.contains(firstPosition)
+        ? Collections.emptyMap()
+        : SortedMaps.selectRange(changes.netChanges, positions);
   }
 }

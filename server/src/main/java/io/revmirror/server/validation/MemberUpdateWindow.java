@@ -30,8 +30,8 @@ final class MemberUpdateWindow {
   }
 
   void recordCommit(ChangeSet commit) {
-    for (MemberChange update : commit.memberUpdates().getUpdates()) {
-      window.recordPosition(update.index(), update.buildPosition(), commit.revision());
+    for (MemberUpdates.Update update : commit.memberUpdates().getUpdates()) {
+      window.recordPosition(update.index(), update.position(), commit.revision());
     }
     for (int indexId : commit.memberUpdates().getIncompleteIndexIds()) {
       floorRevisionsByIndexId.put(indexId, commit.revision());

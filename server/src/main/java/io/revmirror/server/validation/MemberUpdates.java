@@ -1,5 +1,6 @@
 package io.revmirror.server.validation;
 
+import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.server.index.MemberChange;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +15,10 @@ public final class MemberUpdates {
   private static final int MAX_BYTES = 1 << 20;
   private static final int OVERHEAD_BYTES = 48;
 
-  private final List<MemberChange> updates = new ArrayList<>();
+  /** A member of {@code index}, as its index key followed by its row key. */
+  record Update(IndexDefinition index, byte[] position) {}
+
+  private final List<Update> updates = new ArrayList<>();
   private final List<Integer> incompleteIndexIds = new ArrayList<>();
   private int byteCount;
 
@@ -23,13 +27,13 @@ public final class MemberUpdates {
       int updateBytes = OVERHEAD_BYTES + update.indexKey().length + update.key().length;
       meter.chargeCopy(updateBytes);
       byteCount += updateBytes;
-      updates.add(update);
+      updates.add(new Update(update.index(), update.buildPosition()));
     } else if (!incompleteIndexIds.contains(update.index().id())) {
       incompleteIndexIds.add(update.index().id());
     }
   }
 
-  List<MemberChange> getUpdates() {
+  List<Update> getUpdates() {
     return updates;
   }
 

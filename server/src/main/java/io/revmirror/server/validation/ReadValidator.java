@@ -26,6 +26,8 @@ public final class ReadValidator {
   /** Bounds the core-loop time that validating one request can take. */
   private static final int MAX_READ_COUNT = 100_000;
 
+  private record SpaceReads(int space, RangeSet ranges) {}
+
   private final ReplicatedState state;
   private final PendingState pending;
 
@@ -57,9 +59,9 @@ public final class ReadValidator {
     List<ConflictWindow> windows = requireWindows(readRevision);
     RecentChange newest = findKeyChange(request.readKeys(), readRevision, windows);
     Runnable onComparison = () -> searchMeter.chargeChangeVisits(1);
-    for (var entry : groupBySpace(request.readRanges()).entrySet()) {
-      RangeSet ranges = new RangeSet(entry.getValue());
-      int space = entry.getKey();
+    for (SpaceReads reads : groupBySpace(request.readRanges())) {
+      RangeSet ranges = reads.ranges();
+      int space = reads.space();
       RecentChange change;
       if (space == Keys.ROW_SPACE) {
         change = findRowChange(ranges, readRevision, windows, onComparison);
@@ -178,11 +180,17 @@ public final class ReadValidator {
     return newest;
   }
 
-  private static Map<Integer, List<KeyRange>> groupBySpace(List<ReadRange> readRanges) {
+  private static List<SpaceReads> groupBySpace(List<ReadRange> readRanges) {
+    if (readRanges.size() == 1) {
+      ReadRange read = readRanges.getFirst();
+      return List.of(new SpaceReads(read.space(), new RangeSet(List.of(read.range()))));
+    }
     Map<Integer, List<KeyRange>> rangesBySpace = new TreeMap<>();
     for (ReadRange read : readRanges) {
       rangesBySpace.computeIfAbsent(read.space(), _ -> new ArrayList<>()).add(read.range());
     }
-    return rangesBySpace;
+    List<SpaceReads> groups = new ArrayList<>();
+    rangesBySpace.forEach((space, ranges) -> groups.add(new SpaceReads(space, new RangeSet(ranges))));
+    return List.copyOf(groups);
   }
 }

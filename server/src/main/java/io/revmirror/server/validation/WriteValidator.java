@@ -36,6 +36,9 @@ public final class WriteValidator {
    */
   public ChangeSet validateWrites(
       List<Guard> guards, List<Write> writes, @Nullable PreparedWrites prepared) {
+    if (prepared != null && guards.isEmpty() && !prepared.changes().changesUniqueIndex()) {
+      return prepared.changes().withRevision(pending.getRevision() + 1);
+    }
     return pending.readState(() -> evaluateRequest(guards, writes, prepared));
   }
 
