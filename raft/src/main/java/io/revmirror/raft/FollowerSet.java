@@ -59,6 +59,15 @@ final class FollowerSet {
                     : followerValue.applyAsLong(Objects.requireNonNull(progressById.get(id))));
   }
 
+  /** Returns an index through which every follower has the log. */
+  long getMinMatchIndex() {
+    long minIndex = Long.MAX_VALUE;
+    for (FollowerProgress progress : progressById.values()) {
+      minIndex = Math.min(minIndex, progress.getQuorumMatchIndex());
+    }
+    return minIndex;
+  }
+
   /** Returns whether {@code id} is the leader, or a verified follower that responded recently. */
   boolean isHealthy(int id) {
     FollowerProgress progress = progressById.get(id);

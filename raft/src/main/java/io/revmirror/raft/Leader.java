@@ -68,6 +68,10 @@ final class Leader implements Role {
     return termStartIndex;
   }
 
+  long getMinMatchIndex() {
+    return followers.getMinMatchIndex();
+  }
+
   long getRound() {
     return round;
   }

@@ -51,7 +51,11 @@ final class EntryCache {
   }
 
   void evictThrough(long durableIndex) {
-    while (isOverLimit() && entriesByIndex.firstKey() <= durableIndex) {
+    evictThrough(durableIndex, maxBytes);
+  }
+
+  void evictThrough(long durableIndex, long retainedBytes) {
+    while (sizeBytes > retainedBytes && entriesByIndex.firstKey() <= durableIndex) {
       sizeBytes -= entriesByIndex.pollFirstEntry().getValue().getSizeBytes();
     }
   }

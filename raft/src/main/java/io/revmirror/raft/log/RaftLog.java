@@ -197,6 +197,14 @@ public final class RaftLog {
     return entries;
   }
 
+  /**
+   * Evicts the durable, delivered entries up to {@code replicatedIndex}, except for the size of one
+   * read. The garbage collector would otherwise copy every entry into its old generation.
+   */
+  public void evictUnusedEntries(long replicatedIndex) {
+    cache.evictThrough(Math.min(replicatedIndex, Math.min(durableIndex, deliveredIndex)), maxReadBytes);
+  }
+
   public List<LogRead> drainReads() {
     return loader.drainReads();
   }
