@@ -119,7 +119,8 @@ public final class RaftNode {
         isDeliveryPaused ? List.of() : log.deliverCommitted(context.getNodeId());
     deliveryIncomplete =
         !committedEntries.isEmpty() && log.getDeliveredIndex() < log.getCommitIndex();
-    log.evictUnusedEntries(role instanceof Leader leader ? leader.getMinMatchIndex() : Long.MAX_VALUE);
+    log.evictUnusedEntries(
+        role instanceof Leader leader ? leader.getMinMatchIndex() : Long.MAX_VALUE);
     LogWrite write = context.state().drainWrite(context.getNowNanos());
     return new RaftOutput(
         context.outbox().drainMessages(context.state().getPersistedSequence()),

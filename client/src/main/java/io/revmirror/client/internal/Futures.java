@@ -22,13 +22,15 @@ public final class Futures {
   @SuppressWarnings("FutureReturnValueIgnored")
   public static <T extends @Nullable Object> void addCallback(
       CompletableFuture<T> future, BiConsumer<@Nullable T, @Nullable Throwable> callback) {
-    future.whenComplete(
+    // whenComplete would wrap each failure in a new exception, with a stack trace.
+    future.handle(
         (result, failure) -> {
           try {
             callback.accept(result, failure == null ? null : unwrapFailure(failure));
           } catch (RuntimeException | Error e) {
             LOGGER.error("A client callback failed", e);
           }
+          return null;
         });
   }
 

@@ -24,7 +24,8 @@ class PlainJsonScannerTest {
               .toList());
 
   /** "Aa" and "BB" have equal hashes, and the escape is another spelling of "a". */
-  private static final String[] NAMES = "a,a,b,b,c,c,Aa,Aa,BB,,0,d,e,f,g,h,é,\\u0061".split(",", -1);
+  private static final String[] NAMES =
+      "a,a,b,b,c,c,Aa,Aa,BB,,0,d,e,f,g,h,é,\\u0061".split(",", -1);
 
   private static final String[] SCALARS =
       ("0 -0 7 -120 0.5 1e5 -1.25E-7 2e+30 true false null \"\" \"text\" \"é€😀\" "
@@ -93,7 +94,8 @@ class PlainJsonScannerTest {
     return value.children.stream()
         .map(PlainJsonScannerTest::describeValue)
         .collect(
-            Collectors.joining(",", value.name + ":" + value.token + "@" + value.offset + "[", "]"));
+            Collectors.joining(
+                ",", value.name + ":" + value.token + "@" + value.offset + "[", "]"));
   }
 
   private byte[] mutateDocument(byte[] document) {

@@ -1,7 +1,7 @@
 package io.revmirror.protocol.runtime;
 
-import io.netty.util.concurrent.FastThreadLocal;
 import io.netty.buffer.ByteBuf;
+import io.netty.util.concurrent.FastThreadLocal;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.protocol.wire.Frame;

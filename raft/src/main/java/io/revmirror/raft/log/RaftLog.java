@@ -202,7 +202,8 @@ public final class RaftLog {
    * read. The garbage collector would otherwise copy every entry into its old generation.
    */
   public void evictUnusedEntries(long replicatedIndex) {
-    cache.evictThrough(Math.min(replicatedIndex, Math.min(durableIndex, deliveredIndex)), maxReadBytes);
+    cache.evictThrough(
+        Math.min(replicatedIndex, Math.min(durableIndex, deliveredIndex)), maxReadBytes);
   }
 
   public List<LogRead> drainReads() {

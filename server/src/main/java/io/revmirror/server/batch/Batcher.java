@@ -1,8 +1,8 @@
 package io.revmirror.server.batch;
 
-import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;

@@ -50,8 +50,7 @@ public record ChangeSet(
       }
     }
     for (MemberUpdates.Update update : memberUpdates.getUpdates()) {
-      if (predicate.matches(
-          ReadRange.getUpdateSpace(update.index().id()), update.position())) {
+      if (predicate.matches(ReadRange.getUpdateSpace(update.index().id()), update.position())) {
         return true;
       }
     }

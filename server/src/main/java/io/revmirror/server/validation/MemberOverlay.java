@@ -59,8 +59,7 @@ final class MemberOverlay {
     boolean discardThrough(long revision) {
       while (!sorted.isEmpty() && sorted.getFirst().revision() <= revision) {
         SortedChange oldest = sorted.removeFirst();
-        netChanges.computeIfPresent(
-            oldest.position(), (_, net) -> net.subtract(oldest));
+        netChanges.computeIfPresent(oldest.position(), (_, net) -> net.subtract(oldest));
       }
       while (!unsorted.isEmpty() && unsorted.getFirst().revision() <= revision) {
         unsorted.removeFirst();
@@ -107,7 +106,8 @@ final class MemberOverlay {
 
   private Map<byte[], NetChange> selectChanges(int indexId, KeyRange positions) {
     IndexChanges changes = changesByIndexId.get(IndexTrees.getIndexId(indexId));
-    byte[] firstPosition = changes == null ? null : changes.sortChanges().ceilingKey(positions.from());
+    byte[] firstPosition =
+        changes == null ? null : changes.sortChanges().ceilingKey(positions.from());
     // Most ranges have no pending change, which one search proves.
     return changes == null || firstPosition == null || !positions.contains(firstPosition)
         ? Collections.emptyMap()

@@ -2,7 +2,6 @@ package io.revmirror.server.validation;
 
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.protocol.commit.ReadRange;
-import io.revmirror.server.index.MemberChange;
 import io.revmirror.server.state.ConflictWindow;
 import io.revmirror.server.state.RangeSet;
 import io.revmirror.server.state.RecentChange;

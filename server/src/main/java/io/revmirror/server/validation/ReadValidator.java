@@ -190,7 +190,8 @@ public final class ReadValidator {
       rangesBySpace.computeIfAbsent(read.space(), _ -> new ArrayList<>()).add(read.range());
     }
     List<SpaceReads> groups = new ArrayList<>();
-    rangesBySpace.forEach((space, ranges) -> groups.add(new SpaceReads(space, new RangeSet(ranges))));
+    rangesBySpace.forEach(
+        (space, ranges) -> groups.add(new SpaceReads(space, new RangeSet(ranges))));
     return List.copyOf(groups);
   }
 }

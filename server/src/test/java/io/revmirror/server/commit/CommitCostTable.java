@@ -129,7 +129,11 @@ public final class CommitCostTable {
   }
 
   private static long updateDevices(
-      Transaction transaction, String firstKey, String secondKey, String owner, boolean isTransfer) {
+      Transaction transaction,
+      String firstKey,
+      String secondKey,
+      String owner,
+      boolean isTransfer) {
     byte[] firstValue = transaction.get(DEVICES, firstKey).orElseThrow();
     byte[] secondValue = transaction.get(DEVICES, secondKey).orElseThrow();
     long memberCount =
@@ -159,7 +163,8 @@ public final class CommitCostTable {
         long threadId = thread.threadId();
         usageByRole.merge(
             role,
-            new Usage(threads.getThreadCpuTime(threadId), threads.getThreadAllocatedBytes(threadId)),
+            new Usage(
+                threads.getThreadCpuTime(threadId), threads.getThreadAllocatedBytes(threadId)),
             Usage::add);
       }
     }

@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.commit;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.RevmirrorException;
@@ -141,13 +142,17 @@ abstract class LeaderCall<T> {
       Consumer<RpcException> onFailure) {
     pendingLeader = leader;
     long requestNumber = ++requestCount;
-    CompletableFuture<R> call = callLeader(leader, request, replyType);
     Futures.addCallback(
-        call,
-        (_, _) -> {
-          if (requestNumber == requestCount && !future.isDone()) {
-            pendingLeader = null;
-            Futures.handleReply(call, onReply, onFailure);
+        callLeader(leader, request, replyType),
+        (reply, failure) -> {
+          if (requestNumber != requestCount || future.isDone()) {
+            return;
+          }
+          pendingLeader = null;
+          if (failure == null) {
+            onReply.accept(requireNonNull(reply));
+          } else {
+            onFailure.accept(RpcException.from(failure));
           }
         });
   }

@@ -89,11 +89,7 @@ public final class StreamedOutcomes {
   boolean tryExpectCommit(
       TransactionId transactionId, List<Write> writes, LongConsumer onCommitted) {
     cancelExpectation(transactionId);
-    // A commit that changes nothing is not streamed, and only a put or increment surely changes a
-    // row.
-    if (stream == null
-        || writes.stream()
-            .noneMatch(write -> write instanceof Write.Put || write instanceof Write.Increment)) {
+    if (stream == null || !surelyChangesRow(writes)) {
       return false;
     }
     addDemand(new StreamDemand(0, transactionId.sessionId()));
@@ -104,6 +100,16 @@ public final class StreamedOutcomes {
     expectedCommits.put(transactionId, expected);
     stream.onCommitExpected(expected.arrival());
     return true;
+  }
+
+  /** A commit that changes nothing is not streamed. */
+  private static boolean surelyChangesRow(List<Write> writes) {
+    for (Write write : writes) {
+      if (write instanceof Write.Put || write instanceof Write.Increment) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void cancelExpectation(TransactionId transactionId) {

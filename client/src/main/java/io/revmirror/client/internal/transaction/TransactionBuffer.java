@@ -72,6 +72,9 @@ public final class TransactionBuffer implements SourceView {
   public @Nullable StoredRow getRow(byte[] key) {
     requireOpen();
     observedKeys.addKey(key.clone());
+    if (writtenRows.isEmpty()) {
+      return readBaseRow(key);
+    }
     writtenRows.applyIncrements(KeyRange.ofKey(key), this::readBaseRow);
     if (!writtenRows.containsKey(key)) {
       return readBaseRow(key);
