@@ -40,6 +40,10 @@ load average of 20 to 50. Only the counts compare: 0.2.0's control already had a
 With 64 threads, the first 21 cases caused no election, failed transaction or refused read. **T12's p99 ratio is not established.** With 16 threads it was 1.5 to 6.8, and
 above 2 in six of ten cases.
 
+Three runs with 256 threads and 4,000 to 6,000 transactions a second did have failed transactions, refused reads and leader changes, most of all in `many_ranges` and `etcd_comparisons`.
+They are inconclusive: the load average was about 100, and in two of them the control failed too. In the one whose logs were read, no step of the consensus thread took over 22 ms of CPU
+after start-up, and the leader changes were transfers away from a slow node.
+
 A temporary timer of thread CPU time in `CoreLoop` showed the steps that still exceed a millisecond:
 
 | Step | Longest |
