@@ -30,6 +30,7 @@ final class BulkCommit {
   private record RowWrite(byte[] key, byte @Nullable [] value) {}
 
   private final Client client;
+  private final TransactionOptions options;
   private final AtomicLong jobRevision;
   private final List<RowWrite> writes = new ArrayList<>();
   private CompletableFuture<?> completion = new CompletableFuture<>();
@@ -39,8 +40,9 @@ final class BulkCommit {
   private int savedCount;
 
   /** {@code jobRevision} is the highest revision at which a commit of the job was saved, or 0. */
-  BulkCommit(Client client, AtomicLong jobRevision) {
+  BulkCommit(Client client, TransactionOptions options, AtomicLong jobRevision) {
     this.client = client;
+    this.options = options;
     this.jobRevision = jobRevision;
   }
 
@@ -112,6 +114,7 @@ final class BulkCommit {
   private CompletableFuture<CommitResult<Integer>> startTransaction(List<RowWrite> part) {
     AtomicInteger attemptCount = new AtomicInteger();
     return client.transactAsync(
+        options,
         transaction ->
             applyWrites(part, (DefaultTransaction) transaction, attemptCount.incrementAndGet()));
   }

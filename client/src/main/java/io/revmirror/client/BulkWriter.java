@@ -32,6 +32,7 @@ public final class BulkWriter implements AutoCloseable {
   private static final int MAX_BYTES_IN_FLIGHT = 6 << 20;
 
   private final Client client;
+  private final TransactionOptions options;
   private final Deque<BulkCommit> commitsInFlight = new ArrayDeque<>();
   private final Set<ByteBuffer> keysInFlight = new HashSet<>();
   private final List<TransactionId> unresolvedIds = new ArrayList<>();
@@ -41,9 +42,10 @@ public final class BulkWriter implements AutoCloseable {
   private @Nullable RuntimeException failure;
   private boolean isClosed;
 
-  BulkWriter(Client client) {
+  BulkWriter(Client client, TransactionOptions options) {
     this.client = client;
-    this.openCommit = new BulkCommit(client, revision);
+    this.options = options;
+    this.openCommit = new BulkCommit(client, options, revision);
   }
 
   /** Writes {@code value} at a raw key. */
@@ -128,7 +130,7 @@ public final class BulkWriter implements AutoCloseable {
     openCommit.start();
     openCommit.forEachKey(keysInFlight::add);
     commitsInFlight.add(openCommit);
-    openCommit = new BulkCommit(client, revision);
+    openCommit = new BulkCommit(client, options, revision);
   }
 
   private void waitForOldestCommit() {

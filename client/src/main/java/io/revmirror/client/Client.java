@@ -186,12 +186,23 @@ public interface Client extends AutoCloseable {
    * the calling thread after each commit. An exception from it ends the deletion and propagates.
    */
   default DeletionResult deletePrefix(byte[] prefix, Consumer<DeletionResult> progressListener) {
-    return new PrefixDeletion(this, prefix).deleteRows(progressListener);
+    return deletePrefix(TransactionOptions.DEFAULT, prefix, progressListener);
+  }
+
+  /** Like {@link #deletePrefix(byte[], Consumer)}, with {@code options} for each commit. */
+  default DeletionResult deletePrefix(
+      TransactionOptions options, byte[] prefix, Consumer<DeletionResult> progressListener) {
+    return new PrefixDeletion(this, options, prefix).deleteRows(progressListener);
   }
 
   /** Returns a writer for jobs that are too large for one commit. */
   default BulkWriter openBulkWriter() {
-    return new BulkWriter(this);
+    return openBulkWriter(TransactionOptions.DEFAULT);
+  }
+
+  /** Like {@link #openBulkWriter()}, with {@code options} for each commit. */
+  default BulkWriter openBulkWriter(TransactionOptions options) {
+    return new BulkWriter(this, options);
   }
 
   /** Returns the counters of this client's transactions. */

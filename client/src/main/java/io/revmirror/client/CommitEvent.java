@@ -2,6 +2,7 @@ package io.revmirror.client;
 
 import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.batch.ChangeType;
+import io.revmirror.engine.model.CommitOrigin;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.engine.model.TransactionId;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ public final class CommitEvent {
 
   private final long revision;
   private final TransactionId transactionId;
+  private final Optional<CommitOrigin> origin;
   private final List<RawChange> changes = new ArrayList<>();
   private volatile boolean hasDecodeFailure;
 
@@ -22,6 +24,7 @@ public final class CommitEvent {
   CommitEvent(ChangeCursor cursor) {
     revision = cursor.getRevision();
     transactionId = cursor.getTransactionId();
+    origin = cursor.getOrigin();
     while (cursor.nextChange()) {
       if (cursor.getType() == ChangeType.PUT_ROW) {
         StoredRow row = cursor.copyRow();
@@ -40,6 +43,11 @@ public final class CommitEvent {
   /** Returns the id of the attempt that committed. */
   public TransactionId getTransactionId() {
     return transactionId;
+  }
+
+  /** Returns the time, identity and reason, or empty if the cluster still had a 0.2.0 node. */
+  public Optional<CommitOrigin> getOrigin() {
+    return origin;
   }
 
   /**

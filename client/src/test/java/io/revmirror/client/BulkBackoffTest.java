@@ -23,7 +23,7 @@ class BulkBackoffTest {
                 (_, _, _) ->
                     CompletableFuture.failedFuture(
                         new UnavailableException(refusals.next(), "refused")));
-    try (BulkWriter writer = new BulkWriter(client)) {
+    try (BulkWriter writer = new BulkWriter(client, TransactionOptions.DEFAULT)) {
       writer.put(new byte[] {1}, new byte[] {2});
       assertThatThrownBy(writer::flush)
           .isInstanceOfSatisfying(

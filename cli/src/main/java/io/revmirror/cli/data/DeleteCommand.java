@@ -100,7 +100,8 @@ final class DeleteCommand extends WriteCommand {
     ShutdownDelay.beginDelay(getErrorOutput());
     try {
       DeletionResult result =
-          getClient().deletePrefix(Keys.fromString(keyPrefix), progressListener);
+          getClient()
+              .deletePrefix(reason.createOptions(), Keys.fromString(keyPrefix), progressListener);
       printResult(
           result,
           "deleted %d rows by revision %d".formatted(result.deletedCount(), result.revision()));

@@ -76,7 +76,7 @@ final class IndexCommand {
 
     @Override
     CommitResult<?> commitWrites() {
-      return getClient().dropIndex(name);
+      return getClient().write(reason.createOptions(), transaction -> transaction.dropIndex(name));
     }
   }
 

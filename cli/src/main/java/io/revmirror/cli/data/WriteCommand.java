@@ -1,5 +1,6 @@
 package io.revmirror.cli.data;
 
+import io.revmirror.cli.command.ReasonOption;
 import io.revmirror.cli.command.ShutdownDelay;
 import io.revmirror.cli.command.Subcommand;
 import io.revmirror.client.Client;
@@ -7,10 +8,13 @@ import io.revmirror.client.CommitResult;
 import io.revmirror.client.Transaction;
 import java.io.IOException;
 import java.util.function.Consumer;
+import picocli.CommandLine.Mixin;
 
 /** A command that makes one commit and prints its revision and transaction id. */
 abstract class WriteCommand extends Subcommand {
   record Result(long revision, String transactionId) {}
+
+  @Mixin ReasonOption reason;
 
   abstract CommitResult<?> commitWrites() throws IOException;
 
@@ -29,6 +33,7 @@ abstract class WriteCommand extends Subcommand {
     ShutdownDelay.beginDelay(getErrorOutput());
     // A shell's writes need no view, like an application's: its mirror may be loading or stale.
     return client.write(
+        reason.createOptions(),
         getInvocation().isInShell() ? writes : writes.andThen(Transaction::validateWrittenKeys));
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.revmirror.cli.command.CommandException;
 import io.revmirror.cli.command.ProgressTimer;
+import io.revmirror.cli.command.ReasonOption;
 import io.revmirror.cli.command.ShutdownDelay;
 import io.revmirror.cli.command.Subcommand;
 import io.revmirror.client.BulkWriter;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -87,6 +89,8 @@ final class ImportCommand extends Subcommand {
   @Option(names = "--dry-run", description = "Check the file without connecting to the store.")
   boolean isDryRun;
 
+  @Mixin ReasonOption reason;
+
   @Override
   protected void run() throws IOException {
     if (firstLine < 1) {
@@ -113,7 +117,7 @@ final class ImportCommand extends Subcommand {
   private void importRows(InputStream input) {
     IndexedNameCheck nameCheck =
         new IndexedNameCheck(allowsSimilarNames ? List.of() : listIndexes());
-    BulkWriter writer = getClient().openBulkWriter();
+    BulkWriter writer = getClient().openBulkWriter(reason.createOptions());
     ShutdownDelay.beginDelay(getErrorOutput());
     ImportJob job = new ImportJob(writer, firstLine);
     ProgressTimer timer = new ProgressTimer();

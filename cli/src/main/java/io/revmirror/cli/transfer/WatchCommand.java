@@ -5,6 +5,7 @@ import io.revmirror.cli.command.Json;
 import io.revmirror.cli.command.Subcommand;
 import io.revmirror.cli.command.TerminalText;
 import io.revmirror.cli.data.JsonRow;
+import io.revmirror.cli.data.OriginFormat;
 import io.revmirror.client.Row;
 import io.revmirror.client.Table;
 import io.revmirror.engine.batch.ChangeBatch;
@@ -35,6 +36,12 @@ final class WatchCommand extends Subcommand {
       paramLabel = "REVISION",
       description = "Start after this revision. Default: the current one.")
   long afterRevision;
+
+  @Option(
+      names = "--origin",
+      description =
+          "Start each line with the commit's time, identity and reason. --json always has them.")
+  boolean showsOrigin;
 
   private long changeCount;
 
@@ -76,7 +83,12 @@ final class WatchCommand extends Subcommand {
     return !getOutput().checkError() && changeCount < maxChangeCount;
   }
 
-  private static String formatText(ChangeCursor cursor) {
+  private String formatText(ChangeCursor cursor) {
+    return (showsOrigin ? OriginFormat.formatColumns(cursor.getOrigin()) + "\t" : "")
+        + formatChange(cursor);
+  }
+
+  private static String formatChange(ChangeCursor cursor) {
     String key = TerminalText.formatBytes(cursor.copyKey());
     return cursor.getType() == ChangeType.PUT_ROW
         ? cursor.getRevision()
@@ -106,6 +118,7 @@ final class WatchCommand extends Subcommand {
             .createObjectNode()
             .put("revision", cursor.getRevision())
             .put("op", isPut ? "put" : "delete");
-    return change.setAll(isPut ? row : row.retain("key", "key_base64")).toString();
+    change.setAll(isPut ? row : row.retain("key", "key_base64"));
+    return OriginFormat.addMembers(change, cursor.getOrigin()).toString();
   }
 }

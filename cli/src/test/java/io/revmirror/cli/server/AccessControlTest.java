@@ -8,26 +8,34 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.ByteString;
 import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.stub.BlockingClientCall;
+import io.grpc.stub.MetadataUtils;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.revmirror.cli.certs.CertificateAuthority;
 import io.revmirror.cli.monitoring.MonitoringServer;
+import io.revmirror.client.BulkWriter;
+import io.revmirror.client.ChangeListener;
+import io.revmirror.client.CommitEvent;
 import io.revmirror.client.Mirror;
 import io.revmirror.client.MirrorState;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
+import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.View;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
+import io.revmirror.engine.model.CommitOrigin;
 import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.etcd.EtcdServer;
 import io.revmirror.etcd.api.CompactionRequest;
@@ -73,8 +81,10 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.UnaryOperator;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
@@ -137,6 +147,60 @@ class AccessControlTest {
       assertDenied(() -> mirror.put(SECRETS, "key", "changed"));
       assertDenied(admin.compact(TIMEOUT)::join);
     }
+  }
+
+  @Test
+  void commitsRecordTheirOriginOnEveryInterface() throws IOException {
+    List<CommitOrigin> origins = new CopyOnWriteArrayList<>();
+    TransactionOptions options = TransactionOptions.DEFAULT.withReason("ticket é");
+    Metadata headers = new Metadata();
+    headers.put(Metadata.Key.of("revmirror-reason", Metadata.ASCII_STRING_MARSHALLER), "nightly");
+    ManagedChannel channel = openChannel(billingTls);
+    Instant start = Instant.now();
+    try (Mirror mirror =
+            Mirror.builder().endpoints(cluster.getEndpoints()).tls(adminTls).connect();
+        StoreClient billing = connectClient(billingTls)) {
+      mirror.readFresh(View::getRevision);
+      mirror.addListener(
+          new ChangeListener() {
+            @Override
+            public void onCommit(CommitEvent event) {
+              origins.add(event.getOrigin().orElseThrow());
+            }
+
+            @Override
+            public void onReload(long revision) {}
+          });
+      mirror.put(INVOICES, "origin-1", "value");
+      billing.write(options, transaction -> transaction.put(INVOICES, "origin-2", "value"));
+      try (BulkWriter writer = billing.openBulkWriter(options)) {
+        writer.put(INVOICES, "origin-3", "value");
+      }
+      var _ =
+          KVGrpc.newBlockingStub(channel)
+              .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers))
+              .put(
+                  PutRequest.newBuilder()
+                      .setKey(ByteString.copyFromUtf8("invoices/origin-4"))
+                      .build());
+      billing.deletePrefix(options, Keys.fromString("invoices/origin-"), _ -> {});
+      await().atMost(TIMEOUT).until(() -> origins.size() >= 5);
+    } finally {
+      channel.shutdownNow();
+    }
+
+    assertThat(origins)
+        .map(origin -> origin.identity() + ":" + origin.reason())
+        .containsExactly(
+            "admin:",
+            "billing:ticket é",
+            "billing:ticket é",
+            "billing:nightly",
+            "billing:ticket é");
+    assertThat(origins)
+        .allSatisfy(
+            origin -> assertThat(origin.time()).isBetween(start.minusMillis(1), Instant.now()));
+    assertThatThrownBy(() -> options.withReason("é".repeat(129))).hasMessageContaining("256 bytes");
   }
 
   @Test

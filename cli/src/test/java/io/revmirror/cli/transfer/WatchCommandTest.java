@@ -74,7 +74,10 @@ class WatchCommandTest {
         cluster.waitUntilReady();
       }
 
+      String originPattern = ",'time':'[-0-9T:.]{23}Z','identity':'loopback','reason':null";
       assertThat(watch.waitForOutput().replace('"', '\'').lines())
+          .allSatisfy(line -> assertThat(line).containsPattern(originPattern))
+          .map(line -> line.replaceFirst(originPattern, ""))
           .containsExactlyElementsOf(expectedLines);
       assertThat(
               CommandRun.start(cluster.getEndpoints(), "watch", "--after=2", "--limit=2")

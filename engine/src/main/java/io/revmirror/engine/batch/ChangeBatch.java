@@ -19,7 +19,7 @@ import java.util.Arrays;
  *
  * <p>{@code historyHash} is the XXH3 hash of the bytes from {@code baseHistoryHash} to the end of
  * the commits, so it chains the whole history. A batch without commits keeps the base revision and
- * hash. {@code metadata} belongs to the store nodes; the engine ignores it.
+ * hash. {@code metadata} is an optional {@link OriginSection}, then state of the store nodes.
  */
 public final class ChangeBatch {
   static final int FORMAT_VERSION = 1;
@@ -118,7 +118,7 @@ public final class ChangeBatch {
   }
 
   public ChangeCursor openCursor() {
-    return new ChangeCursor(bytes, HEADER_BYTES, metadataOffset, baseRevision);
+    return new ChangeCursor(this, HEADER_BYTES, metadataOffset);
   }
 
   @Override

@@ -2,12 +2,15 @@ package io.revmirror.engine.batch;
 
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.engine.model.CommitOrigin;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.engine.model.TransactionId;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeCursor {
   private static final ChangeType[] TYPES = ChangeType.values();
 
+  private final ChangeBatch batch;
   private final byte[] buffer;
   private final ByteReader reader;
 
@@ -40,11 +44,13 @@ public final class ChangeCursor {
   private long createRevision;
   private long version;
   private @Nullable IndexDefinition indexDefinition;
+  private @Nullable List<Optional<CommitOrigin>> origins;
 
-  ChangeCursor(byte[] buffer, int start, int end, long baseRevision) {
-    this.buffer = buffer;
+  ChangeCursor(ChangeBatch batch, int start, int end) {
+    this.batch = batch;
+    this.buffer = batch.getBytes();
     this.reader = new ByteReader(buffer, start, end - start);
-    this.revision = baseRevision;
+    this.revision = batch.getBaseRevision();
     this.commitEnd = start;
   }
 
@@ -108,6 +114,14 @@ public final class ChangeCursor {
 
   public TransactionId getTransactionId() {
     return new TransactionId(sessionId, sequence);
+  }
+
+  /** Returns the origin of the current commit, or empty if its leader recorded none. */
+  public Optional<CommitOrigin> getOrigin() {
+    if (origins == null) {
+      origins = OriginSection.readOrigins(batch);
+    }
+    return origins.get((int) (revision - batch.getBaseRevision() - 1));
   }
 
   public ChangeType getType() {

@@ -1,5 +1,7 @@
 package io.revmirror.etcd.call;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.Grpc;
@@ -8,10 +10,12 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
+import io.revmirror.engine.model.CommitOrigin;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.security.CertificateIdentity;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.server.service.StoreService;
+import java.net.SocketAddress;
 import java.util.Objects;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
@@ -20,6 +24,11 @@ import javax.net.ssl.SSLSession;
 public final class CallerInterceptor implements ServerInterceptor {
   private static final Metadata.Key<String> REQUIRE_LEADER_HEADER =
       Metadata.Key.of("hasleader", Metadata.ASCII_STRING_MARSHALLER);
+
+  private static final Metadata.Key<String> REASON_HEADER =
+      Metadata.Key.of("revmirror-reason", Metadata.ASCII_STRING_MARSHALLER);
+  private static final Metadata.Key<byte[]> UTF8_REASON_HEADER =
+      Metadata.Key.of("revmirror-reason-bin", Metadata.BINARY_BYTE_MARSHALLER);
 
   private final StoreService store;
 
@@ -48,13 +57,36 @@ public final class CallerInterceptor implements ServerInterceptor {
     if (requiresLeader && store.getTopology().leaderId() == 0) {
       return refuseCall(call, EtcdErrors.NO_LEADER);
     }
-    int connectionHash =
-        Objects.hash(store.getNodeId(), call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
+    String reason = readReason(headers);
+    if (!CommitOrigin.isValidReason(reason)) {
+      return refuseCall(
+          call,
+          Status.INVALID_ARGUMENT.withDescription(
+              "LIMIT_EXCEEDED: revmirror-reason exceeds "
+                  + CommitOrigin.MAX_REASON_BYTES
+                  + " bytes"));
+    }
+    SocketAddress address = call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR);
+    String methodName = call.getMethodDescriptor().getFullMethodName();
+    Runnable onDenied = () -> store.getAuditLog().logDenial(identity, address, methodName);
+    int connectionHash = Objects.hash(store.getNodeId(), address);
     Caller caller =
         new Caller(
-            identity, expiryMillis, -1 - Integer.toUnsignedLong(connectionHash), requiresLeader);
+            identity,
+            expiryMillis,
+            -1 - Integer.toUnsignedLong(connectionHash),
+            requiresLeader,
+            reason,
+            onDenied);
     return Contexts.interceptCall(
         Context.current().withValue(Caller.CONTEXT_KEY, caller), call, headers, handler);
+  }
+
+  private static String readReason(Metadata headers) {
+    byte[] bytes = headers.get(UTF8_REASON_HEADER);
+    return bytes != null
+        ? new String(bytes, UTF_8)
+        : Objects.requireNonNullElse(headers.get(REASON_HEADER), "");
   }
 
   static <Q> ServerCall.Listener<Q> refuseCall(ServerCall<Q, ?> call, Status status) {

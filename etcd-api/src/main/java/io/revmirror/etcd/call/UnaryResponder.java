@@ -3,6 +3,7 @@ package io.revmirror.etcd.call;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.MessageLite;
+import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.netty.handler.codec.http2.Http2Error;
@@ -53,7 +54,7 @@ public final class UnaryResponder {
   public <T extends MessageLite> void sendResponse(
       StreamObserver<T> observer, Supplier<CompletableFuture<T>> operation) {
     ServerCallStreamObserver<T> call = (ServerCallStreamObserver<T>) observer;
-    long clientId = Caller.getCurrent().clientId();
+    Caller caller = Caller.getCurrent();
     Http2Call transport = Http2Call.getCurrent();
     CompletableFuture<@Nullable Void> callEnd = new CompletableFuture<>();
     call.setOnCloseHandler(() -> callEnd.complete(null));
@@ -64,10 +65,14 @@ public final class UnaryResponder {
             .whenComplete(
                 (response, exception) -> {
                   if (exception != null) {
-                    call.onError(EtcdErrors.fromException(exception).asRuntimeException());
+                    Status status = EtcdErrors.fromException(exception);
+                    if (status.getCode() == Status.Code.PERMISSION_DENIED) {
+                      caller.onDenied().run();
+                    }
+                    call.onError(status.asRuntimeException());
                     return;
                   }
-                  addResponse(transport, clientId, response.getSerializedSize());
+                  addResponse(transport, caller.clientId(), response.getSerializedSize());
                   var _ = callEnd.thenRun(() -> removeResponse(transport));
                   call.onNext(response);
                   call.onCompleted();

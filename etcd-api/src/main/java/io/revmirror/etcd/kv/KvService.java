@@ -109,6 +109,12 @@ public final class KvService extends KVGrpc.KVImplBase {
         () -> {
           EtcdErrors.requireCondition(
               Caller.getCurrent().identity().hasRole(Role.ADMIN), EtcdErrors.PERMISSION_DENIED);
+          store
+              .getAuditLog()
+              .logAction(
+                  Caller.getCurrent().identity(),
+                  "the etcd API",
+                  "compact to revision " + request.getRevision());
           return submitWrite(LeaderRequest.newBuilder().setCompaction(request).build())
               .thenCompose(this::finishCompaction);
         });
@@ -132,7 +138,12 @@ public final class KvService extends KVGrpc.KVImplBase {
       case WRITE -> {
         responder.requireCapacity(caller.clientId());
         yield submitWrite(
-            LeaderRequest.newBuilder().setClientId(caller.clientId()).setTxn(request).build());
+            LeaderRequest.newBuilder()
+                .setClientId(caller.clientId())
+                .setTxn(request)
+                .setIdentity(caller.identity().name())
+                .setReason(caller.reason())
+                .build());
       }
       case LINEARIZABLE_READ -> runRead(caller, request, store.openLinearizableView());
       case LOCAL_READ -> runRead(caller, request, revisions.openLocalView());

@@ -1,6 +1,7 @@
 package io.revmirror.etcd.kv;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.revmirror.engine.batch.CommitAuthor;
 import io.revmirror.etcd.api.LeaderRequest;
 import io.revmirror.etcd.api.ResponseHeader;
 import io.revmirror.etcd.api.TxnRequest;
@@ -49,19 +50,26 @@ final class LeaderWrites {
           .thenApply(revision -> encodeReply(TxnResponse.newBuilder(), revision));
     }
 
+    CommitAuthor author =
+        CommitAuthor.ofIdentity(request.getIdentity()).withReason(request.getReason());
     return store
         .submitProcedure(
-            request.getClientId(), requestBytes.length, createProcedure(request.getTxn()))
+            request.getClientId(), requestBytes.length, createProcedure(request.getTxn(), author))
         .thenCompose(result -> encodeResult(request, result));
   }
 
-  private Procedure<TxnResponse> createProcedure(TxnRequest request) {
+  private Procedure<TxnResponse> createProcedure(TxnRequest request, CommitAuthor author) {
     return new Procedure<>() {
       @Override
       public TxnResponse execute(CommitDraft draft) {
         TxnResponse response = transactionExecutor.apply(request, draft).build();
         var _ = response.getSerializedSize(); // Memoized, so the core loop need not compute it.
         return response;
+      }
+
+      @Override
+      public CommitAuthor getAuthor() {
+        return author;
       }
 
       @Override

@@ -285,6 +285,7 @@ final class WatchStream implements StreamObserver<WatchRequest> {
       return "mvcc: watcher range is empty";
     }
     if (!caller.identity().canReadRange(range)) {
+      caller.onDenied().run();
       return EtcdErrors.PERMISSION_DENIED.getDescription();
     }
     if (request.getWatchId() != 0 && watchersById.containsKey(request.getWatchId())) {

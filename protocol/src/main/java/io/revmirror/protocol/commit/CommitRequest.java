@@ -2,6 +2,8 @@ package io.revmirror.protocol.commit;
 
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.engine.model.CommitOrigin;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.Message;
 import java.util.List;
@@ -16,6 +18,7 @@ import java.util.List;
  * @param grantToken that of the conflict that this attempt follows, or {@link Conflict#NO_GRANT}
  * @param allowsDelayedReply whether the sender expects to see the commit in its stream, so that
  *     {@link Committed} may be delayed
+ * @param reason see {@link CommitOrigin#reason}
  */
 public record CommitRequest(
     TransactionId transactionId,
@@ -28,7 +31,8 @@ public record CommitRequest(
     List<Write> writes,
     long grantToken,
     boolean allowsDelayedReply,
-    RetryTiming timing)
+    RetryTiming timing,
+    String reason)
     implements Message {
   public CommitRequest(
       TransactionId transactionId,
@@ -52,7 +56,8 @@ public record CommitRequest(
         writes,
         grantToken,
         allowsDelayedReply,
-        RetryTiming.UNKNOWN);
+        RetryTiming.UNKNOWN,
+        "");
   }
 
   public static CommitRequest readFrom(ByteReader reader) {
@@ -67,7 +72,17 @@ public record CommitRequest(
         reader.readList(Write::readFrom),
         reader.readVarLong(),
         reader.readBoolean(),
-        reader.hasRemaining() ? RetryTiming.readFrom(reader) : RetryTiming.UNKNOWN);
+        reader.hasRemaining() ? RetryTiming.readFrom(reader) : RetryTiming.UNKNOWN,
+        reader.hasRemaining() ? readReason(reader) : "");
+  }
+
+  private static String readReason(ByteReader reader) {
+    String reason = reader.readString();
+    if (!CommitOrigin.isValidReason(reason)) {
+      throw new MalformedDataException(
+          "reason exceeds " + CommitOrigin.MAX_REASON_BYTES + " bytes");
+    }
+    return reason;
   }
 
   public CommitRequest withGuards(List<Guard> newGuards) {
@@ -82,7 +97,8 @@ public record CommitRequest(
         writes,
         grantToken,
         allowsDelayedReply,
-        timing);
+        timing,
+        reason);
   }
 
   @Override
@@ -103,5 +119,6 @@ public record CommitRequest(
   @Override
   public void writeExtensionTo(ByteWriter writer) {
     timing.writeTo(writer);
+    writer.writeString(reason);
   }
 }

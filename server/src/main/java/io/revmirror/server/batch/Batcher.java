@@ -2,6 +2,8 @@ package io.revmirror.server.batch;
 
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.batch.CommitAuthor;
+import io.revmirror.engine.batch.OriginSection;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
@@ -34,6 +36,7 @@ public final class Batcher {
   private final ArrayDeque<PendingBatch> inFlight = new ArrayDeque<>();
   private final BatchSpacing spacing = new BatchSpacing();
   private final ByteWriter openBatchWriter = new ByteWriter();
+  private final OriginSection origins = new OriginSection();
   private PendingBatch open;
   private long appliedRevision;
   private long bytesSinceCheckpoint;
@@ -61,7 +64,8 @@ public final class Batcher {
     return open.estimateBytes() < TARGET_BATCH_BYTES;
   }
 
-  public void addCommit(TransactionId transactionId, ChangeSet changes) {
+  public void addCommit(TransactionId transactionId, CommitAuthor author, ChangeSet changes) {
+    origins.addCommit(author);
     open.addCommit(transactionId, changes);
     pending.addCommit(changes);
   }
@@ -127,7 +131,10 @@ public final class Batcher {
         && bytesSinceCheckpoint >= state.getDataBytes() / 8) {
       open.raiseMark(BatchMark.CHECKPOINT);
     }
-    ChangeBatch batch = open.build(clockMillis);
+    byte[] originSection = origins.finishSection(environment.currentTimeMillis());
+    // A node of the previous version cannot decode metadata that has the section.
+    ChangeBatch batch =
+        open.build(clockMillis, pending.isClusterUpgraded() ? originSection : new byte[0]);
     bytesSinceCheckpoint =
         open.getMark() == BatchMark.NONE ? bytesSinceCheckpoint + batch.getBytes().length : 0;
     long proposalNanos = environment.nanoTime();

@@ -67,8 +67,9 @@ final class PendingBatch {
     return builder.getSizeBytes() + 16 * (sessionChanges.size() + waiters.size());
   }
 
-  ChangeBatch build(long clockMillis) {
+  ChangeBatch build(long clockMillis, byte[] originSection) {
     return builder.build(
-        new BatchMetadata(clockMillis, mark, compactRevision, sessionChanges).encode());
+        new BatchMetadata(clockMillis, mark, compactRevision, sessionChanges)
+            .encode(originSection));
   }
 }

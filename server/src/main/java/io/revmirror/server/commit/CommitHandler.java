@@ -66,11 +66,11 @@ final class CommitHandler {
   }
 
   WriteOperation createOperation(
-      long clientId,
+      Requester requester,
       CommitRequest request,
       @Nullable PreparedWrites prepared,
       ReplyReceiver receiver) {
-    return new CommitOperation(clientId, request, prepared, receiver);
+    return new CommitOperation(requester, request, prepared, receiver);
   }
 
   private void replyAfterCommit(Message reply, ReplyReceiver receiver) {
@@ -144,7 +144,7 @@ final class CommitHandler {
   }
 
   private final class CommitOperation implements WriteOperation {
-    private final long clientId;
+    private final Requester requester;
     private final CommitRequest request;
     private final @Nullable PreparedWrites prepared;
     private final ReplyReceiver receiver;
@@ -159,11 +159,11 @@ final class CommitHandler {
     private boolean mayDefer;
 
     CommitOperation(
-        long clientId,
+        Requester requester,
         CommitRequest request,
         @Nullable PreparedWrites prepared,
         ReplyReceiver receiver) {
-      this.clientId = clientId;
+      this.requester = requester;
       this.request = request;
       this.receiver = receiver;
       this.estimatedNanos =
@@ -173,7 +173,7 @@ final class CommitHandler {
 
     @Override
     public long getClientId() {
-      return clientId;
+      return requester.clientId();
     }
 
     @Override
@@ -242,7 +242,8 @@ final class CommitHandler {
         return;
       }
       pending.requireUnlocked(changes);
-      sessions.commit(request.transactionId(), changes);
+      sessions.commit(
+          request.transactionId(), requester.author().withReason(request.reason()), changes);
       replyAfterCommit(new Committed(pending.getRevision()), receiver);
     }
 

@@ -124,7 +124,7 @@ public final class CommitPipeline {
     }
     if (request instanceof CommitRequest commit) {
       WriteOperation operation =
-          commitHandler.createOperation(requester.clientId(), commit, prepared, receiver);
+          commitHandler.createOperation(requester, commit, prepared, receiver);
       // An expensive retry may wait for its turn, so its lease must still be able to expire.
       boolean hasPriority =
           operation.isExpensive()

@@ -1,5 +1,6 @@
 package io.revmirror.server.commit;
 
+import io.revmirror.engine.batch.CommitAuthor;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexUpgrade;
 import io.revmirror.engine.model.TransactionId;
@@ -68,7 +69,7 @@ final class IndexBackfill implements WriteOperation {
     ChangeSet changes = startsUpgrade() ? evaluate(pending) : evaluated.get();
     pending.requireUnlocked(changes);
     if (!changes.isEmpty()) {
-      batcher.addCommit(TransactionId.NONE, changes);
+      batcher.addCommit(TransactionId.NONE, CommitAuthor.STORE, changes);
     }
     isQueued = false;
     scheduleStep();

@@ -2,6 +2,7 @@ package io.revmirror.server.commit;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.revmirror.engine.batch.CommitAuthor;
 import io.revmirror.server.validation.CommitDraft;
 
 /**
@@ -20,6 +21,11 @@ public interface Procedure<T> {
   long TIMEOUT_NANOS = SECONDS.toNanos(4);
 
   T execute(CommitDraft draft);
+
+  /** Returns the author that its commit records. */
+  default CommitAuthor getAuthor() {
+    return CommitAuthor.STORE;
+  }
 
   /** Returns a committed revision that local views should include before it runs, or 0. */
   default long getMinRevision() {

@@ -103,7 +103,7 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
     long revisionShift = pending.getRevision() - evaluatedRevision;
     hasChanges = !changes.isEmpty();
     if (hasChanges) {
-      batcher.addCommit(TransactionId.NONE, changes);
+      batcher.addCommit(TransactionId.NONE, procedure.getAuthor(), changes);
     }
     ProcedureResult<T> result =
         new ProcedureResult<>(

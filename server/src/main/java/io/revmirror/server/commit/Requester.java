@@ -1,5 +1,6 @@
 package io.revmirror.server.commit;
 
+import io.revmirror.engine.batch.CommitAuthor;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.codec.Sha256;
 import io.revmirror.protocol.Message;
@@ -19,10 +20,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clientId the unit of fair admission, such as a connection
  * @param scopeId a positive hash of the role and the key prefixes
+ * @param author the name that its commits record
  */
-public record Requester(long clientId, long scopeId, boolean hasKeyPrefixes) {
+public record Requester(long clientId, long scopeId, boolean hasKeyPrefixes, CommitAuthor author) {
   public static Requester of(long clientId, Identity identity) {
-    return new Requester(clientId, computeScopeId(identity), !identity.canReadAll());
+    return new Requester(
+        clientId,
+        computeScopeId(identity),
+        !identity.canReadAll(),
+        CommitAuthor.ofIdentity(identity.name()));
   }
 
   /** Returns whether {@code request} would commit or fence an id of another scope's session. */

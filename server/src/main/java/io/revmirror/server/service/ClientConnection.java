@@ -81,9 +81,11 @@ final class ClientConnection {
             : received;
     Failure denial = accessPolicy.checkRequest(request);
     if (denial != null) {
+      store.getAuditLog().logReply(connection, denial);
       connection.send(requestId, denial);
       return;
     }
+    store.getAuditLog().logRequest(connection, request);
     switch (request) {
       case CommitRequest commit -> submitCommit(requestId, commit);
       case OpenSession _, ResolveRequest _, MirrorProgress _ ->

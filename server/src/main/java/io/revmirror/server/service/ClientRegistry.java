@@ -60,7 +60,7 @@ public final class ClientRegistry {
             connection,
             clientId,
             clientName,
-            new InFlightRequests(connection, clientId, requestBudget));
+            new InFlightRequests(connection, clientId, requestBudget, store.getAuditLog()));
     clientsById.put(clientId, client);
     return client;
   }

@@ -134,6 +134,7 @@ public final class ConnectionAcceptor {
       }
       Failure refusal = findRefusal(store, hello, connection.getIdentity());
       if (refusal != null) {
+        store.getAuditLog().logReply(connection, refusal);
         return refusal;
       }
       if (hello.hasPreviousVersion()) {

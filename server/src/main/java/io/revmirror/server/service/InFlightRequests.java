@@ -20,8 +20,11 @@ final class InFlightRequests {
   private final Connection connection;
   private final long clientId;
   private final MemoryBudget nodeBudget;
+  private final AuditLog auditLog;
 
-  InFlightRequests(Connection connection, long clientId, MemoryBudget nodeBudget) {
+  InFlightRequests(
+      Connection connection, long clientId, MemoryBudget nodeBudget, AuditLog auditLog) {
+    this.auditLog = auditLog;
     this.connection = connection;
     this.clientId = clientId;
     this.nodeBudget = nodeBudget;
@@ -56,6 +59,7 @@ final class InFlightRequests {
       if (allowsDelayedReply && (reply instanceof Committed || reply instanceof TraceReply)) {
         connection.sendLazily(requestId, reply);
       } else {
+        auditLog.logReply(connection, reply);
         connection.send(requestId, reply);
       }
     };

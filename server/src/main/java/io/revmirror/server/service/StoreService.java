@@ -44,6 +44,7 @@ public final class StoreService {
   private final ClientRegistry clients;
   private final LeaderForwarder forwarder;
   private final FairExecutor readers;
+  private final AuditLog auditLog;
   private volatile CommitObserver commitObserver = (_, _) -> {};
 
   public StoreService(
@@ -58,6 +59,11 @@ public final class StoreService {
     this.clients = clients;
     commitDispatcher = new CommitDispatcher(raft);
     forwarder = new LeaderForwarder(raft, forwardingLoop);
+    auditLog = new AuditLog(forwardingLoop);
+  }
+
+  public AuditLog getAuditLog() {
+    return auditLog;
   }
 
   public UUID getClusterId() {

@@ -2,6 +2,7 @@ package io.revmirror.server.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.revmirror.engine.batch.CommitAuthor;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.runtime.Environment;
@@ -91,11 +92,11 @@ public final class PendingSessions {
   }
 
   /** Adds the commit to the open batch and records its outcome. */
-  public void commit(TransactionId id, ChangeSet changes) {
+  public void commit(TransactionId id, CommitAuthor author, ChangeSet changes) {
     if (changes.isEmpty()) {
       recordChange(SessionChange.Type.COMMIT_NO_OP, id);
     } else {
-      batcher.addCommit(id, changes);
+      batcher.addCommit(id, author, changes);
       table.recordCommit(id, changes.revision());
     }
   }

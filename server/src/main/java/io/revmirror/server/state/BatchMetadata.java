@@ -1,5 +1,7 @@
 package io.revmirror.server.state;
 
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.batch.OriginSection;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import java.util.List;
@@ -15,8 +17,8 @@ public record BatchMetadata(
     long clockMillis, BatchMark mark, long compactRevision, List<SessionChange> sessionChanges) {
   private static final BatchMark[] MARKS = BatchMark.values();
 
-  static BatchMetadata decode(byte[] bytes) {
-    ByteReader reader = new ByteReader(bytes);
+  static BatchMetadata decode(ChangeBatch batch) {
+    ByteReader reader = OriginSection.skipSection(batch);
     BatchMetadata metadata =
         new BatchMetadata(
             reader.readVarLong(),
@@ -27,8 +29,10 @@ public record BatchMetadata(
     return metadata;
   }
 
-  public byte[] encode() {
-    return new ByteWriter()
+  /** Returns the whole metadata of a batch, which starts with {@code originSection}. */
+  public byte[] encode(byte[] originSection) {
+    return new ByteWriter(originSection.length + 64)
+        .writeRaw(originSection)
         .writeVarLong(clockMillis)
         .writeEnum(mark)
         .writeVarLong(compactRevision)

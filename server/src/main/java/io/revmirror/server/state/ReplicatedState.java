@@ -50,7 +50,7 @@ public final class ReplicatedState {
 
   /** Applies {@code batch} to all but the engine, and returns the work that it asks for. */
   public BatchMark apply(ChangeBatch batch) {
-    BatchMetadata metadata = BatchMetadata.decode(batch.getMetadata());
+    BatchMetadata metadata = BatchMetadata.decode(batch);
     catalog = window.recordBatch(batch, catalog);
     if (window.getFloorRevision() > initialRevision) {
       rebuiltWindow = null;

@@ -9,12 +9,14 @@ import io.revmirror.protocol.runtime.WorkerPool;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import java.util.Random;
 import java.util.SplittableRandom;
 
 /** A clock and an event loop that move only when a test tells them to. */
 public final class ManualRuntime implements Environment, EventLoop {
   private record Task(long dueNanos, long sequence, Runnable action) {}
 
+  private final Random wallClock = new Random(1);
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(
           Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::sequence));
@@ -62,7 +64,8 @@ public final class ManualRuntime implements Environment, EventLoop {
 
   @Override
   public long currentTimeMillis() {
-    throw new AssertionError("the write path must not read the wall clock");
+    // Only the origins of commits may depend on it, so it steps by decades at every reading.
+    return wallClock.nextLong(1L << 42);
   }
 
   @Override

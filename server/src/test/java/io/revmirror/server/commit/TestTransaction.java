@@ -153,6 +153,7 @@ final class TestTransaction {
         writes,
         grantToken,
         false,
-        timing);
+        timing,
+        "");
   }
 }

@@ -82,7 +82,8 @@ final class ClientSession {
         payload.writes(),
         grantToken,
         allowsDelayedReply,
-        payload.timing());
+        payload.timing(),
+        payload.reason());
   }
 
   /** Records that the store has replicated the unresolved sequences of {@code request}. */

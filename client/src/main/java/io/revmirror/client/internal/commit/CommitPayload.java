@@ -19,4 +19,5 @@ public record CommitPayload(
     List<Guard> guards,
     List<Write> writes,
     int byteCount,
-    RetryTiming timing) {}
+    RetryTiming timing,
+    String reason) {}

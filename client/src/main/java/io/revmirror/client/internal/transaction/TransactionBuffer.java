@@ -190,7 +190,7 @@ public final class TransactionBuffer implements SourceView {
     return writes.isEmpty() && guards.isEmpty();
   }
 
-  CommitPayload buildPayload(RetryTiming timing) {
+  CommitPayload buildPayload(RetryTiming timing, String reason) {
     if (writeValidationRevision > 0) {
       writes.forEach(this::addToReadSet);
     }
@@ -201,7 +201,7 @@ public final class TransactionBuffer implements SourceView {
     boolean hasReads = !readKeys.isEmpty() || !readRanges.isEmpty();
     long readRevision = hasReads && base != null ? base.getRevision() : writeValidationRevision;
     return new CommitPayload(
-        readRevision, readKeys, readRanges, guards, writes, limits.getByteCount(), timing);
+        readRevision, readKeys, readRanges, guards, writes, limits.getByteCount(), timing, reason);
   }
 
   @Override

@@ -44,6 +44,7 @@ final class TransactionRun<T extends @Nullable Object> {
   private final long startNanos;
   private final long deadlineNanos;
   private final long minRevision;
+  private final String reason;
   private final TraceRecorder trace;
   private final TransactionFuture<CommitResult<T>> result = new TransactionFuture<>();
   private int attemptCount;
@@ -69,6 +70,7 @@ final class TransactionRun<T extends @Nullable Object> {
                 .map(Duration::toNanos)
                 .orElse(runner.context.getConfig().commitTimeoutNanos());
     minRevision = options.getMinRevision();
+    reason = options.getReason();
   }
 
   CompletableFuture<CommitResult<T>> start(boolean mayRunInline) {
@@ -139,7 +141,7 @@ final class TransactionRun<T extends @Nullable Object> {
     Consumer<TransactionId> action = buffer.getBeforeCommitAction();
     CommitSubmission submission =
         new CommitSubmission(
-            buffer.buildPayload(timing),
+            buffer.buildPayload(timing, reason),
             grantToken,
             deadlineNanos,
             result,

@@ -91,7 +91,7 @@ class TransactionBufferTest {
         assertThat(buffer.countMembers(Keys.ROW_SPACE, KeyRange.ALL))
             .isEqualTo(ROW_COUNT + limit - index - 2L);
       }
-      assertThat(buffer.buildPayload(RetryTiming.UNKNOWN).readRanges()).hasSize(1);
+      assertThat(buffer.buildPayload(RetryTiming.UNKNOWN, "").readRanges()).hasSize(1);
     }
     assertThat(view.visitCount).isLessThan(5L * limit * ROW_COUNT);
   }

@@ -1,0 +1,25 @@
+package io.revmirror.engine.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Instant;
+
+/**
+ * When, by whom and why a commit was made.
+ *
+ * @param time the leader's wall clock when it proposed the commit. It can step backward, so only
+ *     revisions order commits.
+ * @param identity the common name in the writer's certificate, {@code loopback} without TLS, or
+ *     empty for a commit of the store itself
+ * @param reason the unverified actor or reason that the writer gave, or empty
+ */
+public record CommitOrigin(Instant time, String identity, String reason) {
+  /** The limit on the UTF-8 length of a reason. */
+  public static final int MAX_REASON_BYTES = 256;
+
+  /** Returns whether {@code reason} is within {@link #MAX_REASON_BYTES}. */
+  public static boolean isValidReason(String reason) {
+    return reason.length() <= MAX_REASON_BYTES / 3
+        || reason.getBytes(UTF_8).length <= MAX_REASON_BYTES;
+  }
+}
