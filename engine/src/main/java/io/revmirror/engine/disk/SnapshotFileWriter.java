@@ -1,5 +1,6 @@
 package io.revmirror.engine.disk;
 
+import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.engine.EngineView;
@@ -54,29 +55,31 @@ public final class SnapshotFileWriter implements Closeable {
   /** Writes {@code view} at full speed. The caller keeps it open until the future completes. */
   public static CompletableFuture<Void> writeView(
       Disk disk, Path path, EngineView view, UUID clusterId, Executor workers, int parallelism) {
+ return writeView(disk, path, view, clusterId, workers, parallelism, () -> false);
+}
+
+/** Writes {@code view}, and yields the processor to other threads while {@code isBackground}. */
+public static CompletableFuture<Void> writeView(Disk disk, Path path, EngineView view, UUID clusterId, Executor workers, int parallelism, BooleanSupplier isBackground) {
     return DiskTasks.submitTask(
             workers, () -> new SnapshotFileWriter(disk, path, LARGE_SYNC_INTERVAL_BYTES))
         .thenCompose(
-            writer -> {
-              SnapshotWriter source = new SnapshotWriter(view);
-              return DiskTasks.repeatStep(
-                      workers, parallelism, () -> writer.appendNextChunk(source) > 0)
-                  .<Void>handleAsync(
-                      (_, error) -> {
-                        try (writer;
-                            source) {
-                          if (error != null) {
-                            throw new CompletionException(error.getCause());
-                          }
-                          writer.commit(source.finish(clusterId, new byte[0]));
-                          return null;
-                        } catch (IOException e) {
-                          throw new CompletionException(e);
-                        }
-                      },
-                      workers);
-            });
-  }
+            writer -> DiskTasks.submitTask(workers, () -> new SnapshotWriter(view, isBackground))
+ .thenCompose(source -> writer.writeChunks(source, clusterId, workers, parallelism))
+ .<Void>handleAsync((_, error) -> {
+   try (writer) {
+     if (error != null) { throw new CompletionException(error.getCause()); }
+     return null;
+   } catch (IOException e) { throw new CompletionException(e); }
+ }, workers)); }
+
+private CompletableFuture<SnapshotManifest> writeChunks(SnapshotWriter source, UUID clusterId, Executor workers, int parallelism) {
+ return DiskTasks.repeatStep(workers, parallelism, () -> appendNextChunk(source) > 0)
+  .thenCompose(_ -> DiskTasks.submitTask(workers, () -> {
+     SnapshotManifest manifest = source.finish(clusterId, new byte[0]);
+     commit(manifest);
+     return manifest; }))
+  .whenComplete((_, _) -> source.close());
+}
 
   /** Encodes and appends the next chunk of {@code source}. Returns its size, or 0 at the end. */
   public int appendNextChunk(SnapshotWriter source) throws IOException {

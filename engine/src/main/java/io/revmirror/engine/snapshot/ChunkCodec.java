@@ -1,5 +1,8 @@
 package io.revmirror.engine.snapshot;
 
+import com.github.luben.zstd.EndDirective;
+import com.github.luben.zstd.ZstdCompressCtx;
+import java.nio.ByteBuffer;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import io.revmirror.engine.codec.ByteReader;
@@ -23,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChunkCodec {
   private static final int COMPRESSION_LEVEL = 1;
+private static final int ZSTD_BLOCK_BYTES = 128 << 10;
   private static final int NEW_INDEX_KEY = 0;
 
   private ChunkCodec() {}
@@ -76,7 +80,7 @@ final class ChunkCodec {
     }
   }
 
-  static void readMembers(ByteReader reader, int memberCount, ChunkImporter importer) {
+  static void readMembers(ByteReader reader, int memberCount, ChunkImporter importer, ProcessorYielder yielder) {
     byte[] indexKey = null;
     long rowRank = 0;
     for (int count = 0; count < memberCount; count++) {
@@ -88,7 +92,7 @@ final class ChunkCodec {
         throw new MalformedDataException("the first member of a chunk has no index key");
       }
       rowRank += rankDelta;
-      importer.addMember(indexKey, rowRank);
+      importer.addMember(indexKey, rowRank); yielder.countEntry();
     }
   }
 
@@ -103,15 +107,23 @@ final class ChunkCodec {
       return raw;
     }
 
-    byte[] compressChunk() {
+    byte[] compressChunk(ProcessorYielder yielder) {
       int maxBytes = Math.toIntExact(Zstd.compressBound(raw.getSize()));
       if (compressed.length < maxBytes) {
         compressed = new byte[maxBytes];
       }
-      long size =
-          Zstd.compressByteArray(
-              compressed, 0, maxBytes, raw.getBuffer(), 0, raw.getSize(), COMPRESSION_LEVEL);
-      return Arrays.copyOf(compressed, Math.toIntExact(size));
+      ByteBuffer source = ByteBuffer.wrap(raw.getBuffer(), 0, 0);
+ByteBuffer target = ByteBuffer.wrap(compressed);
+try (ZstdCompressCtx context = new ZstdCompressCtx()) {
+ context.setLevel(COMPRESSION_LEVEL).setPledgedSrcSize(raw.getSize());
+ for (boolean isComplete = false; !isComplete; ) {
+   source.limit(Math.min(raw.getSize(), source.position() + ZSTD_BLOCK_BYTES));
+   boolean isLast = source.limit() == raw.getSize();
+   isComplete = context.compressByteBufferStream(target, source, isLast ? EndDirective.END : EndDirective.CONTINUE) && isLast;
+   yielder.yieldProcessor();
+ }
+}
+return Arrays.copyOf(compressed, target.position());
     }
   }
 

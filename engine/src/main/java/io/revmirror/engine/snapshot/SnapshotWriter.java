@@ -1,5 +1,6 @@
 package io.revmirror.engine.snapshot;
 
+import java.util.function.BooleanSupplier;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.codec.Sha256;
@@ -28,8 +29,12 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotWriter implements AutoCloseable {
   private static final int TARGET_CHUNK_BYTES = 1 << 20;
 
+/** About twice the time of each half of the work on a chunk, delimiting and encoding. */
+private static final long YIELD_DURATION_NANOS = 8_000_000;
+
   private final EngineView view;
   private final int targetChunkBytes;
+private final BooleanSupplier isBackground;
   private final StateExporter exporter;
   private final ResourceGuard exporterGuard;
   private final Queue<Compressor> idleCompressors = new ConcurrentLinkedQueue<>();
@@ -43,7 +48,12 @@ public final class SnapshotWriter implements AutoCloseable {
     this(view, TARGET_CHUNK_BYTES);
   }
 
-  SnapshotWriter(EngineView view, int targetChunkBytes) {
+  /** Creates a writer that yields the processor to other threads while {@code isBackground}. */
+public SnapshotWriter(EngineView view, BooleanSupplier isBackground) { this(view, TARGET_CHUNK_BYTES, isBackground); }
+
+SnapshotWriter(EngineView view, int targetChunkBytes) { this(view, targetChunkBytes, () -> false); }
+
+private SnapshotWriter(EngineView view, int targetChunkBytes, BooleanSupplier isBackground) { this.isBackground = isBackground;
     this.view = view;
     this.targetChunkBytes = targetChunkBytes;
     exporter = new StateExporter(view);
@@ -58,7 +68,7 @@ public final class SnapshotWriter implements AutoCloseable {
       int space = remainingSpaces.getFirst();
       int fromRank = nextRank;
       int entryCount =
-          exporterGuard.callGuarded(() -> exporter.delimitChunk(space, fromRank, targetChunkBytes));
+          exporterGuard.callGuarded(() -> exporter.delimitChunk(space, fromRank, targetChunkBytes, createYielder()::countEntry));
       if (entryCount > 0) {
         nextRank += entryCount;
         return new PendingChunk(chunkCount++, space, fromRank, entryCount);
@@ -93,7 +103,9 @@ public final class SnapshotWriter implements AutoCloseable {
     exporterGuard.close();
   }
 
-  /** A delimited chunk that any thread can encode. */
+  private ProcessorYielder createYielder() { return new ProcessorYielder(isBackground.getAsBoolean() ? YIELD_DURATION_NANOS : 0); }
+
+/** A delimited chunk that any thread can encode. */
   public final class PendingChunk {
     private final int index;
     private final int space;
@@ -117,8 +129,9 @@ public final class SnapshotWriter implements AutoCloseable {
       Compressor idleCompressor = idleCompressors.poll();
       Compressor compressor = idleCompressor != null ? idleCompressor : new Compressor();
       ByteWriter raw = compressor.beginChunk();
-      exporterGuard.runGuarded(() -> writeEntries(raw));
-      byte[] chunk = compressor.compressChunk();
+      ProcessorYielder yielder = createYielder();
+exporterGuard.runGuarded(() -> writeEntries(raw, yielder));
+      byte[] chunk = compressor.compressChunk(yielder);
       byte[] sha256 = Sha256.computeHash(chunk);
       descriptorsByIndex.put(
           index, new ChunkDescriptor(space, entryCount, raw.getSize(), chunk.length, sha256));
@@ -126,11 +139,12 @@ public final class SnapshotWriter implements AutoCloseable {
       return chunk;
     }
 
-    private void writeEntries(ByteWriter raw) {
+    private void writeEntries(ByteWriter raw, ProcessorYielder yielder) {
       if (space == Keys.ROW_SPACE) {
-        exporter.exportRows(fromRank, entryCount, row -> ChunkCodec.writeRow(row, raw));
+        exporter.exportRows(fromRank, entryCount, row -> { ChunkCodec.writeRow(row, raw); yielder.countEntry(); });
       } else {
-        exporter.exportMembers(space, fromRank, entryCount, new ChunkCodec.MemberWriter(raw));
+        ChunkCodec.MemberWriter members = new ChunkCodec.MemberWriter(raw);
+exporter.exportMembers(space, fromRank, entryCount, (indexKey, rowRank) -> { members.accept(indexKey, rowRank); yielder.countEntry(); });
       }
     }
   }

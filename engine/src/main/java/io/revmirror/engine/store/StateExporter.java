@@ -40,13 +40,13 @@ public final class StateExporter {
     rankTable = NativeRegions.allocateRegion(tableBytes);
   }
 
-  /** Returns how many entries of {@code space}, from {@code fromRank} on, fill the target size. */
-  public int delimitChunk(int space, int fromRank, int targetBytes) {
+  /** Returns how many entries of {@code space}, from {@code fromRank} on, fill the target size. {@code onEntry} runs for each. */
+  public int delimitChunk(int space, int fromRank, int targetBytes, Runnable onEntry) {
     view.beginAccess(state);
     try {
       return space == Keys.ROW_SPACE
-          ? delimitRows(fromRank, targetBytes)
-          : delimitMembers(state.findIndexRoot(space), fromRank, targetBytes);
+          ? delimitRows(fromRank, targetBytes, onEntry)
+          : delimitMembers(state.findIndexRoot(space), fromRank, targetBytes, onEntry);
     } finally {
       view.endAccess();
     }
@@ -91,7 +91,7 @@ public final class StateExporter {
     NativeRegions.freeRegion(rankTable);
   }
 
-  private int delimitRows(int fromRank, int targetBytes) {
+  private int delimitRows(int fromRank, int targetBytes, Runnable onEntry) {
     if (fromRank == 0) {
       NativeMemory.clearBytes(rankTable, getRankAddress(state.rowIdLimit()) - rankTable);
     }
@@ -100,12 +100,12 @@ public final class StateExporter {
     for (int totalBytes = 0; totalBytes < targetBytes && rank < state.rowCount(); rank++) {
       long version = scanner.nextVersion();
       NativeMemory.putInt(getRankAddress(RowVersion.getRowId(version)), rank + 1);
-      totalBytes += RowVersion.getDataBytes(version) + ROW_OVERHEAD_BYTES;
+      totalBytes += RowVersion.getDataBytes(version) + ROW_OVERHEAD_BYTES; onEntry.run();
     }
     return rank - fromRank;
   }
 
-  private static int delimitMembers(long root, int fromRank, int targetBytes) {
+  private static int delimitMembers(long root, int fromRank, int targetBytes, Runnable onEntry) {
     if (root == NULL) {
       return 0;
     }
@@ -116,7 +116,7 @@ public final class StateExporter {
       cursor.nextRowId();
       byte[] key = cursor.getIndexKey();
       totalBytes += MEMBER_OVERHEAD_BYTES + (Arrays.equals(key, previousKey) ? 0 : key.length);
-      previousKey = key;
+      previousKey = key; onEntry.run();
     }
     return count;
   }

@@ -143,7 +143,7 @@ public final class CheckpointWriter {
 
   private CompletableFuture<Void> writeFile(Request request, NewCheckpoint file) {
     return background
-        .submitTask(() -> new SnapshotWriter(request.view()))
+        .submitTask(() -> new SnapshotWriter(request.view(), this::isPaced))
         .thenCompose(
             source ->
                 background
@@ -167,10 +167,9 @@ public final class CheckpointWriter {
       file.close();
       return 0;
     }
-    return waitingRequest != null || failureCount > 0
-        ? 1
-        : Math.max(request.chunkIntervalNanos(), background.getWriteNanos(chunkBytes));
-  }
+    return isPaced() ? Math.max(request.chunkIntervalNanos(), background.getWriteNanos(chunkBytes)) : 1; }
+
+private boolean isPaced() { return waitingRequest == null && failureCount == 0; }
 
   private void finishRequest(Request request, @Nullable Throwable error) {
     request.view().close();
