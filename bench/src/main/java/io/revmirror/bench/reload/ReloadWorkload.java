@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 public record ReloadWorkload(int readRate, boolean usesCache, @Nullable Integer peerBasePort)
     implements Workload {
   static final String CONNECT_OFFSET_NANOS = "connectOffsetNanos";
-  static final String SNAPSHOT_BYTES = "snapshotBytes";
+  static final String CLOSE_NANOS = "closeNanos";
+static final String SNAPSHOT_BYTES = "snapshotBytes";
 
   @Override
   public List<Tasks.Task> createTasks(Worker worker, PhaseRecorder recorder) {
@@ -39,8 +40,10 @@ public record ReloadWorkload(int readRate, boolean usesCache, @Nullable Integer 
   }
 
   private void restartMirror(Worker worker, PhaseRecorder recorder) throws Exception {
-    worker.closeClient();
     Phase phase = recorder.getPhase();
+long closeStartNanos = phase.getElapsedNanos();
+worker.closeClient();
+recorder.putValues(CLOSE_NANOS, phase.getElapsedNanos() - closeStartNanos);
     phase.sleepUntil(phase.warmUpNanos());
     recorder.putValues(CONNECT_OFFSET_NANOS, phase.getElapsedNanos());
     worker.setMirror(new RevmirrorMirror(connectMirror(worker)));
