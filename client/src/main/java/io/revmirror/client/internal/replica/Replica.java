@@ -51,6 +51,7 @@ public final class Replica {
   private volatile long confirmedNanos;
   private volatile boolean hasServed;
   private @Nullable Engine retiredEngine;
+private CatchUpGate catchUpGate = new CatchUpGate();
 
   public Replica(ClientContext context, Observer observer) {
     this.context = context;
@@ -95,7 +96,8 @@ public final class Replica {
     context.checkLoopThread();
     EngineView view = loaded.getWriterView();
     digestHistory.recordState(view.getRevision(), view.getHistoryHash(), view.getDigest());
-    engine = loaded;
+    catchUpGate = new CatchUpGate();
+engine = loaded;
   }
 
   /** Applies consecutive batches and publishes them together. */
@@ -170,6 +172,8 @@ public final class Replica {
           digestHistory.findState(Math.max(probe.reply().revision(), probe.appliedRevision()));
       if (probe.reply().equals(actual)) {
         boolean isFirst = confirmation == null;
+long nowNanos = context.getNanoTime();
+if (isFirst && !catchUpGate.isCaughtUp(nowNanos - probe.sentNanos(), nowNanos)) { continue; }
         confirmedNanos = probe.sentNanos();
         confirmation =
             new Confirmation(
