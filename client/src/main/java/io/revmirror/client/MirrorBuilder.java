@@ -24,8 +24,8 @@ public final class MirrorBuilder extends ClientBuilder<MirrorBuilder> {
   }
 
   /**
-   * Sets a directory in which the mirror saves its copy when it closes, so that the next start
-   * needs only the changes since. The file holds all data, unencrypted. Default: none.
+   * Sets a directory in which the mirror keeps a current copy, so that the next start, also after a
+   * crash, needs only the changes since. The files hold all data, unencrypted. Default: none.
    */
   public MirrorBuilder cacheDirectory(Path cacheDirectory) {
     this.cacheDirectory = cacheDirectory.toAbsolutePath();

@@ -22,17 +22,22 @@ final class ChunkCompressionTable {
     List<byte[]> chunks = new ArrayList<>();
     try (SnapshotFile file = SnapshotFile.open(new LocalDisk(), Path.of(arguments[0]))) {
       for (int index = 0; index < file.getManifest().getChunkCount(); index += SAMPLING_INTERVAL) {
-        chunks.add(Zstd.decompress(file.readChunk(index), file.getManifest().chunks().get(index).rawBytes()));
+        chunks.add(
+            Zstd.decompress(
+                file.readChunk(index), file.getManifest().chunks().get(index).rawBytes()));
       }
     }
     double rawBytes = (double) chunks.stream().mapToLong(chunk -> chunk.length).sum();
     System.out.println("| Level | Least match | Ratio | MB/s |");
     for (int level : List.of(1, 3, 6, 9, 16)) {
       for (int minMatch : List.of(0, 7)) {
-        try (ZstdCompressCtx context = new ZstdCompressCtx().setLevel(level).setMinMatch(minMatch)) {
+        try (ZstdCompressCtx context =
+            new ZstdCompressCtx().setLevel(level).setMinMatch(minMatch)) {
           long startNanos = System.nanoTime();
           long size = chunks.stream().mapToLong(chunk -> context.compress(chunk).length).sum();
-          System.out.printf("| %d | %d | %.2f | %.0f |%n", level, minMatch, rawBytes / size, 1e3 * rawBytes / (System.nanoTime() - startNanos));
+          System.out.printf(
+              "| %d | %d | %.2f | %.0f |%n",
+              level, minMatch, rawBytes / size, 1e3 * rawBytes / (System.nanoTime() - startNanos));
         }
       }
     }

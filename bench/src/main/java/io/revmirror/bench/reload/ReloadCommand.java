@@ -127,8 +127,11 @@ public final class ReloadCommand extends FixedRateScenario {
         report,
         result,
         result.getWorkers(getReloadingRole()).stream().map(intervalOfMirror).toList());
-    if (mode == Mode.CACHE) { ReloadReport.addRestartTimes(report, result.getWorkers(getReloadingRole())); }
-report.putValue("snapshot_bytes",
+    if (mode == Mode.CACHE) {
+      ReloadReport.addRestartTimes(report, result.getWorkers(getReloadingRole()));
+    }
+    report.putValue(
+        "snapshot_bytes",
         result.getValues(getReloadingRole(), ReloadWorkload.SNAPSHOT_BYTES).sum());
     ReloadReport.addStoreCosts(report, initialStatus, admin.getStatus().get());
     report.putAll(FleetReport.createReport(background, result));

@@ -1,12 +1,13 @@
 package io.revmirror.bench.reload;
 
 import static java.util.Objects.requireNonNull;
-import io.revmirror.bench.worker.WorkerResult;
+
 import io.revmirror.bench.coordinator.PhaseResult;
 import io.revmirror.bench.fleet.FleetWorkload;
 import io.revmirror.bench.report.Latencies;
 import io.revmirror.bench.report.Report;
 import io.revmirror.bench.worker.Phase;
+import io.revmirror.bench.worker.WorkerResult;
 import io.revmirror.client.admin.ClusterStatus;
 import io.revmirror.protocol.admin.NodeStatus;
 import java.util.List;
@@ -35,16 +36,25 @@ final class ReloadReport {
   }
 
   /** Adds the longest {@code close()}, and the longest sum of that and the following start. */
-static void addRestartTimes(Report report, List<WorkerResult> mirrors) {
- report.putNumber("close_seconds", mirrors.stream().mapToDouble(ReloadReport::getCloseSeconds).max().orElseThrow());
- report.putNumber("restart_seconds", mirrors.stream().mapToDouble(mirror -> getCloseSeconds(mirror) + LoadInterval.fromColdMirror(mirror).getSeconds()).max().orElseThrow());
-}
+  static void addRestartTimes(Report report, List<WorkerResult> mirrors) {
+    report.putNumber(
+        "close_seconds",
+        mirrors.stream().mapToDouble(ReloadReport::getCloseSeconds).max().orElseThrow());
+    report.putNumber(
+        "restart_seconds",
+        mirrors.stream()
+            .mapToDouble(
+                mirror ->
+                    getCloseSeconds(mirror) + LoadInterval.fromColdMirror(mirror).getSeconds())
+            .max()
+            .orElseThrow());
+  }
 
-private static double getCloseSeconds(WorkerResult mirror) {
- return requireNonNull(mirror.values().get(ReloadWorkload.CLOSE_NANOS))[0] / 1e9;
-}
+  private static double getCloseSeconds(WorkerResult mirror) {
+    return requireNonNull(mirror.values().get(ReloadWorkload.CLOSE_NANOS))[0] / 1e9;
+  }
 
-/** Adds the elections, and the snapshot bytes that nodes sent, between two statuses. */
+  /** Adds the elections, and the snapshot bytes that nodes sent, between two statuses. */
   static void addStoreCosts(Report report, ClusterStatus before, ClusterStatus after) {
     int leaderId = before.findLeader().orElseThrow().id();
     report.putValue("elections", getTerm(after) - getTerm(before));

@@ -27,7 +27,7 @@ public record ReloadWorkload(int readRate, boolean usesCache, @Nullable Integer 
     implements Workload {
   static final String CONNECT_OFFSET_NANOS = "connectOffsetNanos";
   static final String CLOSE_NANOS = "closeNanos";
-static final String SNAPSHOT_BYTES = "snapshotBytes";
+  static final String SNAPSHOT_BYTES = "snapshotBytes";
 
   @Override
   public List<Tasks.Task> createTasks(Worker worker, PhaseRecorder recorder) {
@@ -41,9 +41,9 @@ static final String SNAPSHOT_BYTES = "snapshotBytes";
 
   private void restartMirror(Worker worker, PhaseRecorder recorder) throws Exception {
     Phase phase = recorder.getPhase();
-long closeStartNanos = phase.getElapsedNanos();
-worker.closeClient();
-recorder.putValues(CLOSE_NANOS, phase.getElapsedNanos() - closeStartNanos);
+    long closeStartNanos = phase.getElapsedNanos();
+    worker.closeClient();
+    recorder.putValues(CLOSE_NANOS, phase.getElapsedNanos() - closeStartNanos);
     phase.sleepUntil(phase.warmUpNanos());
     recorder.putValues(CONNECT_OFFSET_NANOS, phase.getElapsedNanos());
     worker.setMirror(new RevmirrorMirror(connectMirror(worker)));

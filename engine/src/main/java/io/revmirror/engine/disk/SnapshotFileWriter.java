@@ -1,6 +1,5 @@
 package io.revmirror.engine.disk;
 
-import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.engine.EngineView;
@@ -16,6 +15,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /**
  * Writes a {@link SnapshotFile} under a temporary name, and renames it once it is complete and
@@ -55,31 +55,53 @@ public final class SnapshotFileWriter implements Closeable {
   /** Writes {@code view} at full speed. The caller keeps it open until the future completes. */
   public static CompletableFuture<Void> writeView(
       Disk disk, Path path, EngineView view, UUID clusterId, Executor workers, int parallelism) {
- return writeView(disk, path, view, clusterId, workers, parallelism, () -> false);
-}
+    return writeView(disk, path, view, clusterId, workers, parallelism, () -> false);
+  }
 
-/** Writes {@code view}, and yields the processor to other threads while {@code isBackground}. */
-public static CompletableFuture<Void> writeView(Disk disk, Path path, EngineView view, UUID clusterId, Executor workers, int parallelism, BooleanSupplier isBackground) {
+  /** Writes {@code view}, and yields the processor to other threads while {@code isBackground}. */
+  public static CompletableFuture<Void> writeView(
+      Disk disk,
+      Path path,
+      EngineView view,
+      UUID clusterId,
+      Executor workers,
+      int parallelism,
+      BooleanSupplier isBackground) {
     return DiskTasks.submitTask(
             workers, () -> new SnapshotFileWriter(disk, path, LARGE_SYNC_INTERVAL_BYTES))
         .thenCompose(
-            writer -> DiskTasks.submitTask(workers, () -> new SnapshotWriter(view, isBackground))
- .thenCompose(source -> writer.writeChunks(source, clusterId, workers, parallelism))
- .<Void>handleAsync((_, error) -> {
-   try (writer) {
-     if (error != null) { throw new CompletionException(error.getCause()); }
-     return null;
-   } catch (IOException e) { throw new CompletionException(e); }
- }, workers)); }
+            writer ->
+                DiskTasks.submitTask(workers, () -> new SnapshotWriter(view, isBackground))
+                    .thenCompose(
+                        source -> writer.writeChunks(source, clusterId, workers, parallelism))
+                    .<Void>handleAsync(
+                        (_, error) -> {
+                          try (writer) {
+                            if (error != null) {
+                              throw new CompletionException(error.getCause());
+                            }
+                            return null;
+                          } catch (IOException e) {
+                            throw new CompletionException(e);
+                          }
+                        },
+                        workers));
+  }
 
-private CompletableFuture<SnapshotManifest> writeChunks(SnapshotWriter source, UUID clusterId, Executor workers, int parallelism) {
- return DiskTasks.repeatStep(workers, parallelism, () -> appendNextChunk(source) > 0)
-  .thenCompose(_ -> DiskTasks.submitTask(workers, () -> {
-     SnapshotManifest manifest = source.finish(clusterId, new byte[0]);
-     commit(manifest);
-     return manifest; }))
-  .whenComplete((_, _) -> source.close());
-}
+  private CompletableFuture<SnapshotManifest> writeChunks(
+      SnapshotWriter source, UUID clusterId, Executor workers, int parallelism) {
+    return DiskTasks.repeatStep(workers, parallelism, () -> appendNextChunk(source) > 0)
+        .thenCompose(
+            _ ->
+                DiskTasks.submitTask(
+                    workers,
+                    () -> {
+                      SnapshotManifest manifest = source.finish(clusterId, new byte[0]);
+                      commit(manifest);
+                      return manifest;
+                    }))
+        .whenComplete((_, _) -> source.close());
+  }
 
   /** Encodes and appends the next chunk of {@code source}. Returns its size, or 0 at the end. */
   public int appendNextChunk(SnapshotWriter source) throws IOException {

@@ -1,9 +1,8 @@
 package io.revmirror.engine.snapshot;
 
 import com.github.luben.zstd.EndDirective;
-import com.github.luben.zstd.ZstdCompressCtx;
-import java.nio.ByteBuffer;
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdException;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
@@ -11,6 +10,7 @@ import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.row.RowSlice;
 import io.revmirror.engine.store.ChunkImporter;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChunkCodec {
   private static final int COMPRESSION_LEVEL = 1;
-private static final int ZSTD_BLOCK_BYTES = 128 << 10;
+  private static final int ZSTD_BLOCK_BYTES = 128 << 10;
   private static final int NEW_INDEX_KEY = 0;
 
   private ChunkCodec() {}
@@ -80,7 +80,8 @@ private static final int ZSTD_BLOCK_BYTES = 128 << 10;
     }
   }
 
-  static void readMembers(ByteReader reader, int memberCount, ChunkImporter importer, ProcessorYielder yielder) {
+  static void readMembers(
+      ByteReader reader, int memberCount, ChunkImporter importer, ProcessorYielder yielder) {
     byte[] indexKey = null;
     long rowRank = 0;
     for (int count = 0; count < memberCount; count++) {
@@ -92,7 +93,8 @@ private static final int ZSTD_BLOCK_BYTES = 128 << 10;
         throw new MalformedDataException("the first member of a chunk has no index key");
       }
       rowRank += rankDelta;
-      importer.addMember(indexKey, rowRank); yielder.countEntry();
+      importer.addMember(indexKey, rowRank);
+      yielder.countEntry();
     }
   }
 
@@ -113,17 +115,20 @@ private static final int ZSTD_BLOCK_BYTES = 128 << 10;
         compressed = new byte[maxBytes];
       }
       ByteBuffer source = ByteBuffer.wrap(raw.getBuffer(), 0, 0);
-ByteBuffer target = ByteBuffer.wrap(compressed);
-try (ZstdCompressCtx context = new ZstdCompressCtx()) {
- context.setLevel(COMPRESSION_LEVEL).setPledgedSrcSize(raw.getSize());
- for (boolean isComplete = false; !isComplete; ) {
-   source.limit(Math.min(raw.getSize(), source.position() + ZSTD_BLOCK_BYTES));
-   boolean isLast = source.limit() == raw.getSize();
-   isComplete = context.compressByteBufferStream(target, source, isLast ? EndDirective.END : EndDirective.CONTINUE) && isLast;
-   yielder.yieldProcessor();
- }
-}
-return Arrays.copyOf(compressed, target.position());
+      ByteBuffer target = ByteBuffer.wrap(compressed);
+      try (ZstdCompressCtx context = new ZstdCompressCtx()) {
+        context.setLevel(COMPRESSION_LEVEL).setPledgedSrcSize(raw.getSize());
+        for (boolean isComplete = false; !isComplete; ) {
+          source.limit(Math.min(raw.getSize(), source.position() + ZSTD_BLOCK_BYTES));
+          boolean isLast = source.limit() == raw.getSize();
+          isComplete =
+              context.compressByteBufferStream(
+                      target, source, isLast ? EndDirective.END : EndDirective.CONTINUE)
+                  && isLast;
+          yielder.yieldProcessor();
+        }
+      }
+      return Arrays.copyOf(compressed, target.position());
     }
   }
 

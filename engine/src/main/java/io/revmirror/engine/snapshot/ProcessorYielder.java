@@ -1,9 +1,9 @@
 package io.revmirror.engine.snapshot;
 
 /**
- * Gives the work on one chunk a low priority, by offering the processor to other threads about every
- * 100 microseconds. A priority of the operating system would not do: a starved thread delays every
- * collection in its JVM, whereas one that yields is already at a safepoint. See
+ * Gives the work on one chunk a low priority, by offering the processor to other threads about
+ * every 100 microseconds. A priority of the operating system would not do: a starved thread delays
+ * every collection in its JVM, whereas one that yields is already at a safepoint. See
  * journal/background-priority.md.
  */
 final class ProcessorYielder {

@@ -16,9 +16,9 @@ import java.util.BitSet;
  */
 public final class SnapshotLoader implements AutoCloseable {
   /** About the time that a chunk takes, so yielding can at most double a load. */
-private static final long YIELD_DURATION_NANOS = 5_000_000;
+  private static final long YIELD_DURATION_NANOS = 5_000_000;
 
-private final SnapshotManifest manifest;
+  private final SnapshotManifest manifest;
 
   /** For each chunk, the number of rows in the chunks before it; then the total. */
   private final int[] firstRowRanks;
@@ -105,12 +105,13 @@ private final SnapshotManifest manifest;
   private void decodeChunk(int chunkIndex, byte[] chunk, ChunkImporter target) {
     ChunkDescriptor descriptor = manifest.chunks().get(chunkIndex);
     ProcessorYielder yielder = new ProcessorYielder(YIELD_DURATION_NANOS);
-byte[] buffer = target.getChunkBuffer(descriptor.rawBytes());
+    byte[] buffer = target.getChunkBuffer(descriptor.rawBytes());
     ChunkCodec.decompressChunk(chunk, buffer, descriptor.rawBytes());
     ByteReader reader = new ByteReader(buffer, 0, descriptor.rawBytes());
     if (descriptor.space() == Keys.ROW_SPACE) {
       for (int rank = firstRowRanks[chunkIndex]; rank < firstRowRanks[chunkIndex + 1]; rank++) {
-        target.addRow(requireVisible(ChunkCodec.readRow(reader, buffer)), rank); yielder.countEntry();
+        target.addRow(requireVisible(ChunkCodec.readRow(reader, buffer)), rank);
+        yielder.countEntry();
       }
     } else {
       ChunkCodec.readMembers(reader, descriptor.entryCount(), target, yielder);

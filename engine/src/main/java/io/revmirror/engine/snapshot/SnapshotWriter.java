@@ -1,6 +1,5 @@
 package io.revmirror.engine.snapshot;
 
-import java.util.function.BooleanSupplier;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.codec.Sha256;
@@ -17,6 +16,7 @@ import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,12 +29,12 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotWriter implements AutoCloseable {
   private static final int TARGET_CHUNK_BYTES = 1 << 20;
 
-/** About twice the time of each half of the work on a chunk, delimiting and encoding. */
-private static final long YIELD_DURATION_NANOS = 8_000_000;
+  /** About twice the time of each half of the work on a chunk, delimiting and encoding. */
+  private static final long YIELD_DURATION_NANOS = 8_000_000;
 
   private final EngineView view;
   private final int targetChunkBytes;
-private final BooleanSupplier isBackground;
+  private final BooleanSupplier isBackground;
   private final StateExporter exporter;
   private final ResourceGuard exporterGuard;
   private final Queue<Compressor> idleCompressors = new ConcurrentLinkedQueue<>();
@@ -49,11 +49,16 @@ private final BooleanSupplier isBackground;
   }
 
   /** Creates a writer that yields the processor to other threads while {@code isBackground}. */
-public SnapshotWriter(EngineView view, BooleanSupplier isBackground) { this(view, TARGET_CHUNK_BYTES, isBackground); }
+  public SnapshotWriter(EngineView view, BooleanSupplier isBackground) {
+    this(view, TARGET_CHUNK_BYTES, isBackground);
+  }
 
-SnapshotWriter(EngineView view, int targetChunkBytes) { this(view, targetChunkBytes, () -> false); }
+  SnapshotWriter(EngineView view, int targetChunkBytes) {
+    this(view, targetChunkBytes, () -> false);
+  }
 
-private SnapshotWriter(EngineView view, int targetChunkBytes, BooleanSupplier isBackground) { this.isBackground = isBackground;
+  private SnapshotWriter(EngineView view, int targetChunkBytes, BooleanSupplier isBackground) {
+    this.isBackground = isBackground;
     this.view = view;
     this.targetChunkBytes = targetChunkBytes;
     exporter = new StateExporter(view);
@@ -68,7 +73,10 @@ private SnapshotWriter(EngineView view, int targetChunkBytes, BooleanSupplier is
       int space = remainingSpaces.getFirst();
       int fromRank = nextRank;
       int entryCount =
-          exporterGuard.callGuarded(() -> exporter.delimitChunk(space, fromRank, targetChunkBytes, createYielder()::countEntry));
+          exporterGuard.callGuarded(
+              () ->
+                  exporter.delimitChunk(
+                      space, fromRank, targetChunkBytes, createYielder()::countEntry));
       if (entryCount > 0) {
         nextRank += entryCount;
         return new PendingChunk(chunkCount++, space, fromRank, entryCount);
@@ -103,9 +111,11 @@ private SnapshotWriter(EngineView view, int targetChunkBytes, BooleanSupplier is
     exporterGuard.close();
   }
 
-  private ProcessorYielder createYielder() { return new ProcessorYielder(isBackground.getAsBoolean() ? YIELD_DURATION_NANOS : 0); }
+  private ProcessorYielder createYielder() {
+    return new ProcessorYielder(isBackground.getAsBoolean() ? YIELD_DURATION_NANOS : 0);
+  }
 
-/** A delimited chunk that any thread can encode. */
+  /** A delimited chunk that any thread can encode. */
   public final class PendingChunk {
     private final int index;
     private final int space;
@@ -130,7 +140,7 @@ private SnapshotWriter(EngineView view, int targetChunkBytes, BooleanSupplier is
       Compressor compressor = idleCompressor != null ? idleCompressor : new Compressor();
       ByteWriter raw = compressor.beginChunk();
       ProcessorYielder yielder = createYielder();
-exporterGuard.runGuarded(() -> writeEntries(raw, yielder));
+      exporterGuard.runGuarded(() -> writeEntries(raw, yielder));
       byte[] chunk = compressor.compressChunk(yielder);
       byte[] sha256 = Sha256.computeHash(chunk);
       descriptorsByIndex.put(
@@ -141,10 +151,23 @@ exporterGuard.runGuarded(() -> writeEntries(raw, yielder));
 
     private void writeEntries(ByteWriter raw, ProcessorYielder yielder) {
       if (space == Keys.ROW_SPACE) {
-        exporter.exportRows(fromRank, entryCount, row -> { ChunkCodec.writeRow(row, raw); yielder.countEntry(); });
+        exporter.exportRows(
+            fromRank,
+            entryCount,
+            row -> {
+              ChunkCodec.writeRow(row, raw);
+              yielder.countEntry();
+            });
       } else {
         ChunkCodec.MemberWriter members = new ChunkCodec.MemberWriter(raw);
-exporter.exportMembers(space, fromRank, entryCount, (indexKey, rowRank) -> { members.accept(indexKey, rowRank); yielder.countEntry(); });
+        exporter.exportMembers(
+            space,
+            fromRank,
+            entryCount,
+            (indexKey, rowRank) -> {
+              members.accept(indexKey, rowRank);
+              yielder.countEntry();
+            });
       }
     }
   }

@@ -40,7 +40,10 @@ public final class StateExporter {
     rankTable = NativeRegions.allocateRegion(tableBytes);
   }
 
-  /** Returns how many entries of {@code space}, from {@code fromRank} on, fill the target size. {@code onEntry} runs for each. */
+  /**
+   * Returns how many entries of {@code space}, from {@code fromRank} on, fill the target size.
+   * {@code onEntry} runs for each.
+   */
   public int delimitChunk(int space, int fromRank, int targetBytes, Runnable onEntry) {
     view.beginAccess(state);
     try {
@@ -100,7 +103,8 @@ public final class StateExporter {
     for (int totalBytes = 0; totalBytes < targetBytes && rank < state.rowCount(); rank++) {
       long version = scanner.nextVersion();
       NativeMemory.putInt(getRankAddress(RowVersion.getRowId(version)), rank + 1);
-      totalBytes += RowVersion.getDataBytes(version) + ROW_OVERHEAD_BYTES; onEntry.run();
+      totalBytes += RowVersion.getDataBytes(version) + ROW_OVERHEAD_BYTES;
+      onEntry.run();
     }
     return rank - fromRank;
   }
@@ -116,7 +120,8 @@ public final class StateExporter {
       cursor.nextRowId();
       byte[] key = cursor.getIndexKey();
       totalBytes += MEMBER_OVERHEAD_BYTES + (Arrays.equals(key, previousKey) ? 0 : key.length);
-      previousKey = key; onEntry.run();
+      previousKey = key;
+      onEntry.run();
     }
     return count;
   }

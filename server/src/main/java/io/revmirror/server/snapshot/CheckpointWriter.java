@@ -167,9 +167,14 @@ public final class CheckpointWriter {
       file.close();
       return 0;
     }
-    return isPaced() ? Math.max(request.chunkIntervalNanos(), background.getWriteNanos(chunkBytes)) : 1; }
+    return isPaced()
+        ? Math.max(request.chunkIntervalNanos(), background.getWriteNanos(chunkBytes))
+        : 1;
+  }
 
-private boolean isPaced() { return waitingRequest == null && failureCount == 0; }
+  private boolean isPaced() {
+    return waitingRequest == null && failureCount == 0;
+  }
 
   private void finishRequest(Request request, @Nullable Throwable error) {
     request.view().close();

@@ -3,20 +3,16 @@ package io.revmirror.systemtests.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.revmirror.client.admin.AdminClient;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.snapshot.DownloadOptions;
 import io.revmirror.protocol.snapshot.SnapshotDownload;
 import io.revmirror.protocol.snapshot.SnapshotSink;
-import io.revmirror.systemtests.simulation.runtime.ApplicationThread;
 import io.revmirror.systemtests.simulation.runtime.Machine;
 import io.revmirror.systemtests.simulation.runtime.SimulatedProcess;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 
 /** Machines that download the snapshot of a {@link SimulatedFleet} again and again. */
@@ -93,25 +89,15 @@ final class ReloadStorm {
   }
 
   private void writeCheckpoint() {
-    SimulatedFleet.Member writer = fleet.members.getFirst();
-    AtomicBoolean isDone = new AtomicBoolean();
-    ApplicationThread.start(
-        writer.machine().getProcess(),
-        () -> {
+    fleet.runOnFirstMirror(
+        writer -> {
           for (int index = 0; index < ROW_COUNT; index++) {
             byte[] entropy = new byte[VALUE_BYTES / COMPRESSION_RATIO];
             new SplittableRandom(index).nextBytes(entropy);
-            writer
-                .mirror()
-                .put(("row/" + index).getBytes(UTF_8), Arrays.copyOf(entropy, VALUE_BYTES));
+            writer.put(("row/" + index).getBytes(UTF_8), Arrays.copyOf(entropy, VALUE_BYTES));
           }
-          try (AdminClient admin =
-              new AdminClient(fleet.getEndpoints(), writer.machine().getProcess())) {
-            admin.compact(Duration.ofSeconds(30)).join();
-          }
-          isDone.set(true);
         });
-    fleet.scheduler.runUntil(isDone::get, SECONDS.toNanos(60));
+    fleet.compactHistory();
   }
 
   private void repeatDownload(SimulatedProcess process, EventLoop loop) {

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.revmirror.client.ClientBuilder;
 import io.revmirror.client.Mirror;
 import io.revmirror.client.RevisionFloor;
+import io.revmirror.client.admin.AdminClient;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.server.NodeConfig;
 import io.revmirror.server.StoreNode;
@@ -18,6 +19,7 @@ import io.revmirror.systemtests.simulation.runtime.SimulatedProcess;
 import io.revmirror.systemtests.simulation.runtime.SimulationLog;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -25,6 +27,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
 /**
  * Nodes with the default configuration, and mirrors that run transactions at random times, for
@@ -110,6 +114,31 @@ final class SimulatedFleet implements AutoCloseable {
     return Collections.max(
         getFollowerIds(),
         Comparator.comparingInt(nodeId -> Collections.frequency(sourceIds, nodeId)));
+  }
+
+  /** Returns once {@code task} has ended on an application thread. */
+  void runOnFirstMirror(Consumer<Mirror> task) {
+    AtomicBoolean isDone = new AtomicBoolean();
+    ApplicationThread.start(
+        members.getFirst().machine().getProcess(),
+        () -> {
+          task.accept(members.getFirst().mirror());
+          isDone.set(true);
+        });
+    scheduler.runUntil(isDone::get, SECONDS.toNanos(60));
+    if (!isDone.get()) {
+      throw new AssertionError("the task did not end within 60 simulated seconds");
+    }
+  }
+
+  void compactHistory() {
+    runOnFirstMirror(
+        _ -> {
+          try (AdminClient admin =
+              new AdminClient(getEndpoints(), members.getFirst().machine().getProcess())) {
+            admin.compact(Duration.ofSeconds(30)).join();
+          }
+        });
   }
 
   /** Clears the latencies and the count of moves, and runs for {@code seconds}. */

@@ -51,7 +51,7 @@ public final class Replica {
   private volatile long confirmedNanos;
   private volatile boolean hasServed;
   private @Nullable Engine retiredEngine;
-private CatchUpGate catchUpGate = new CatchUpGate();
+  private CatchUpGate catchUpGate = new CatchUpGate();
 
   public Replica(ClientContext context, Observer observer) {
     this.context = context;
@@ -97,7 +97,7 @@ private CatchUpGate catchUpGate = new CatchUpGate();
     EngineView view = loaded.getWriterView();
     digestHistory.recordState(view.getRevision(), view.getHistoryHash(), view.getDigest());
     catchUpGate = new CatchUpGate();
-engine = loaded;
+    engine = loaded;
   }
 
   /** Applies consecutive batches and publishes them together. */
@@ -172,8 +172,10 @@ engine = loaded;
           digestHistory.findState(Math.max(probe.reply().revision(), probe.appliedRevision()));
       if (probe.reply().equals(actual)) {
         boolean isFirst = confirmation == null;
-long nowNanos = context.getNanoTime();
-if (isFirst && !catchUpGate.isCaughtUp(nowNanos - probe.sentNanos(), nowNanos)) { continue; }
+        long nowNanos = context.getNanoTime();
+        if (isFirst && !catchUpGate.isCaughtUp(nowNanos - probe.sentNanos(), nowNanos)) {
+          continue;
+        }
         confirmedNanos = probe.sentNanos();
         confirmation =
             new Confirmation(

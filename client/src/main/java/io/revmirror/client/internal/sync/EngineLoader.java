@@ -1,9 +1,12 @@
 package io.revmirror.client.internal.sync;
 
 import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.cache.CacheWriter;
+import io.revmirror.client.internal.cache.SnapshotCache;
 import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.client.internal.peer.PeerServer;
 import io.revmirror.engine.Engine;
+import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.runtime.Environment;
@@ -13,6 +16,7 @@ import io.revmirror.protocol.snapshot.EngineSink;
 import io.revmirror.protocol.snapshot.SnapshotDownload;
 import io.revmirror.protocol.snapshot.SnapshotSink;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
@@ -32,6 +36,7 @@ final class EngineLoader {
   private final ClusterConnections cluster;
   private final WorkerPool workers;
   private final @Nullable SnapshotCache cache;
+  private final @Nullable CacheWriter cacheWriter;
   private final @Nullable PeerServer peers;
   private final AtomicLong finishedDownloadBytes = new AtomicLong();
   private volatile @Nullable SnapshotDownload<Engine> download;
@@ -54,6 +59,10 @@ final class EngineLoader {
         cacheDirectory == null
             ? null
             : new SnapshotCache(environment.getDisk(), cacheDirectory, workers, WORKER_COUNT);
+    cacheWriter =
+        cacheDirectory == null || cache == null
+            ? null
+            : new CacheWriter(context, cacheDirectory, cache);
   }
 
   /** Starts a load, whose future completes on the loop. One load runs at a time. */
@@ -61,15 +70,30 @@ final class EngineLoader {
     if (initialLoad != null) {
       return downloadEngine(clusterId);
     }
-    CompletableFuture<Optional<Engine>> cached =
+    CompletableFuture<Optional<SnapshotCache.CachedCopy>> cached =
         cache == null
             ? CompletableFuture.completedFuture(Optional.empty())
-            : cache.readEngine(clusterId);
+            : cache.readCopy(clusterId);
     initialLoad =
         cached.thenApplyAsync(
-            engine -> engine.orElseGet(() -> Engine.createEmpty(Engine.INITIAL_REVISION, 0)),
+            copy ->
+                copy.map(this::resumeFromCache)
+                    .orElseGet(() -> Engine.createEmpty(Engine.INITIAL_REVISION, 0)),
             context.getLoop());
     return initialLoad;
+  }
+
+  void cacheBatches(List<ChangeBatch> batches) {
+    if (cacheWriter != null) {
+      cacheWriter.addBatches(batches);
+    }
+  }
+
+  /** Call it in each tick in which {@code engine} serves. */
+  void updateCache(Engine engine, UUID clusterId) {
+    if (cacheWriter != null) {
+      cacheWriter.updateCache(engine, clusterId);
+    }
   }
 
   /** Returns the compressed bytes of all downloads so far. */
@@ -111,13 +135,23 @@ final class EngineLoader {
     }
     CompletableFuture<?> pendingWork =
         Objects.requireNonNullElseGet(initialLoad, CompletableFuture::allOf);
-    if (cache != null && engine != null && clusterId != null) {
-      pendingWork = cache.writeView(engine.openView(), clusterId);
+    if (cacheWriter != null) {
+      pendingWork = CompletableFuture.allOf(pendingWork, cacheWriter.close(engine, clusterId));
     }
     return pendingWork.whenComplete((_, _) -> workers.close());
   }
 
+  private Engine resumeFromCache(SnapshotCache.CachedCopy copy) {
+    if (cacheWriter != null && !context.isClosed()) {
+      cacheWriter.resumeLog(copy);
+    }
+    return copy.engine();
+  }
+
   private CompletableFuture<Engine> downloadEngine(UUID clusterId) {
+    if (cacheWriter != null) {
+      cacheWriter.stopLog();
+    }
     Hello hello = Hello.forClient(clusterId, context.getConfig().clientName());
     DownloadOptions options =
         new DownloadOptions(

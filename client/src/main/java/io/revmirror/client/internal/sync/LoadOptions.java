@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where a mirror may get its copy besides the store nodes.
  *
- * @param cacheDirectory holds the snapshot written at close, or null for none
+ * @param cacheDirectory holds a copy for the next start, or null for none
  * @param peerEndpoint the address on which chunks are served to other mirrors, or null for none
  */
 public record LoadOptions(@Nullable Path cacheDirectory, @Nullable Endpoint peerEndpoint) {}

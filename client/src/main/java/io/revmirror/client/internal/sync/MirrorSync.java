@@ -172,6 +172,7 @@ public final class MirrorSync
       long startNanos = context.getNanoTime();
       tracer.beginApply(startNanos);
       replica.applyBatches(batches);
+      loader.cacheBatches(batches);
       batches.forEach(streamedOutcomes::onBatchApplied);
       progressReporter.onBatchesApplied(batches, startNanos);
     } catch (RuntimeException | OutOfMemoryError e) {
@@ -251,6 +252,9 @@ public final class MirrorSync
     Engine engine = replica.getEngine();
     if (engine != null) {
       engine.reclaimMemory();
+      if (loadedClusterId != null && isServing()) {
+        loader.updateCache(engine, loadedClusterId);
+      }
     }
     reconcileCopy();
   }

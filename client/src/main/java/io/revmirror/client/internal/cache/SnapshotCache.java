@@ -1,4 +1,4 @@
-package io.revmirror.client.internal.sync;
+package io.revmirror.client.internal.cache;
 
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
@@ -12,15 +12,20 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The snapshot that a mirror leaves for its next start. It only saves time: a missing, damaged or
- * foreign file is ignored, and a loaded one is served only after the store has confirmed it.
+ * The snapshot and log that a mirror keeps for its next start. It only saves time: a missing,
+ * damaged or foreign file is ignored, and a loaded one is served only after the store has confirmed
+ * it.
  */
-final class SnapshotCache {
+public final class SnapshotCache {
+  /** An engine from the cache, and the size of the log that was replayed into it. */
+  public record CachedCopy(Engine engine, long logBytes) {}
+
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotCache.class);
 
   private final Disk disk;
@@ -29,7 +34,7 @@ final class SnapshotCache {
   private final Executor workers;
   private final int parallelism;
 
-  SnapshotCache(Disk disk, Path directory, Executor workers, int parallelism) {
+  public SnapshotCache(Disk disk, Path directory, Executor workers, int parallelism) {
     this.disk = disk;
     this.directory = directory;
     this.path = directory.resolve("mirror.snapshot");
@@ -38,13 +43,15 @@ final class SnapshotCache {
   }
 
   /** Loads the cached copy of {@code clusterId}, if there is a usable one. Never fails. */
-  CompletableFuture<Optional<Engine>> readEngine(UUID clusterId) {
+  public CompletableFuture<Optional<CachedCopy>> readCopy(UUID clusterId) {
     return DiskTasks.submitTask(workers, () -> disk.exists(path))
         .thenCompose(
             exists ->
                 exists
-                    ? loadFile(clusterId).thenApply(Optional::of)
-                    : CompletableFuture.completedFuture(Optional.<Engine>empty()))
+                    ? loadFile(clusterId)
+                        .thenApplyAsync(this::replayLog, workers)
+                        .thenApply(Optional::of)
+                    : CompletableFuture.completedFuture(Optional.<CachedCopy>empty()))
         .exceptionally(
             failure -> {
               LOGGER.warn("Ignoring the cached snapshot {}: {}", path, failure.getMessage());
@@ -52,20 +59,23 @@ final class SnapshotCache {
             });
   }
 
-  /** Replaces the cached copy, and closes {@code view}. A failure is logged. */
-  CompletableFuture<?> writeView(EngineView view, UUID clusterId) {
-    return DiskTasks.submitTask(workers, this::lockDirectory)
-        .thenCompose(
-            lock ->
-                SnapshotFileWriter.writeView(disk, path, view, clusterId, workers, parallelism)
-                    .whenComplete((_, _) -> closeResource(lock)))
-        .whenComplete(
-            (_, failure) -> {
-              view.close();
-              if (failure != null) {
-                LOGGER.warn("Cannot write the cached snapshot {}: {}", path, failure.getMessage());
-              }
-            });
+  Executor getWorkers() {
+    return workers;
+  }
+
+  /** Replaces the snapshot. The caller holds the lock on the directory. */
+  CompletableFuture<Void> writeView(EngineView view, UUID clusterId, ThrottledExecutor executor) {
+    return SnapshotFileWriter.writeView(
+        disk, path, view, clusterId, executor, parallelism, executor::isLimited);
+  }
+
+  private CachedCopy replayLog(Engine engine) {
+    try {
+      return new CachedCopy(engine, new CacheLog(disk, directory).replayBatches(engine));
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+      engine.close();
+      throw new CompletionException(e);
+    }
   }
 
   private CompletableFuture<Engine> loadFile(UUID clusterId) {
@@ -80,11 +90,6 @@ final class SnapshotCache {
         ? file.loadEngine(workers, parallelism)
         : CompletableFuture.failedFuture(
             new IOException("it belongs to cluster " + cachedClusterId + ", not " + clusterId));
-  }
-
-  private Closeable lockDirectory() throws IOException {
-    disk.createDirectories(directory);
-    return disk.acquireLock(directory.resolve("mirror.lock"));
   }
 
   private void closeResource(Closeable resource) {

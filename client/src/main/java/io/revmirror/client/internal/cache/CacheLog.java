@@ -1,0 +1,163 @@
+package io.revmirror.client.internal.cache;
+
+import io.revmirror.engine.Engine;
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.engine.disk.Disk;
+import io.revmirror.engine.disk.DiskFile;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The segment files with the batches after the cached snapshot. All methods block, and one thread
+ * calls them at a time.
+ *
+ * <pre>
+ * segment = block*
+ * block   = byteCount:i32 (batch:bytes)*
+ * </pre>
+ *
+ * <p>Nothing is synced. A batch's history hash covers its commits and its predecessor, so replay
+ * detects a torn block, a missing segment and one from another history, and stops there.
+ */
+final class CacheLog implements Closeable {
+  static final int MAX_BLOCK_BYTES = 64 << 20;
+
+  /** Publishing frees replaced rows, whose memory is then reused while it is still cached. */
+  private static final int APPLY_GROUP_BYTES = 32 << 10;
+
+  private static final Pattern SEGMENT_NAME = Pattern.compile("mirror-[0-9a-f]{16}\\.log");
+
+  private final Disk disk;
+  private final Path directory;
+  private @Nullable Closeable lock;
+  private @Nullable DiskFile segment;
+  private String segmentName = "";
+
+  CacheLog(Disk disk, Path directory) {
+    this.disk = disk;
+    this.directory = directory;
+  }
+
+  /**
+   * Applies the batches that continue the history of {@code engine}. Returns the size of the log.
+   */
+  long replayBatches(Engine engine) throws IOException {
+    long logBytes = 0;
+    for (String name : listSegmentNames()) {
+      try (DiskFile file = disk.openForReading(directory.resolve(name))) {
+        logBytes += file.getSize();
+        for (long position = 0; position >= 0; ) {
+          position = replayBlock(file, position, engine);
+        }
+      }
+    }
+    return logBytes;
+  }
+
+  /** Locks the directory until {@link #close}, and starts a segment after {@code revision}. */
+  void startSegment(long revision) throws IOException {
+    closeSegment();
+    if (lock == null) {
+      disk.createDirectories(directory);
+      lock = disk.acquireLock(directory.resolve("mirror.lock"));
+    }
+    segmentName = "mirror-%016x.log".formatted(revision);
+    disk.delete(directory.resolve(segmentName));
+    segment = disk.openForWriting(directory.resolve(segmentName));
+  }
+
+  void appendBlock(List<ChangeBatch> batches) throws IOException {
+    if (segment == null) {
+      throw new IOException("no log segment is open");
+    }
+    ByteWriter body = new ByteWriter();
+    batches.forEach(batch -> body.writeBytes(batch.getBytes()));
+    long position = segment.getSize();
+    segment.write(position, new ByteWriter().writeInt(body.getSize()).toByteArray());
+    segment.write(position + Integer.BYTES, body.getBuffer(), 0, body.getSize());
+  }
+
+  /** Keeps only the open segment. Call it once the snapshot before that one is durable. */
+  void deleteOtherSegments() throws IOException {
+    for (String name : listSegmentNames()) {
+      if (!name.equals(segmentName)) {
+        disk.delete(directory.resolve(name));
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (Closeable _ = lock) {
+      closeSegment();
+    }
+  }
+
+  private void closeSegment() throws IOException {
+    try (DiskFile _ = segment) {
+      segment = null;
+    }
+  }
+
+  private List<String> listSegmentNames() throws IOException {
+    return disk.listNames(directory).stream().filter(SEGMENT_NAME.asMatchPredicate()).toList();
+  }
+
+  /** Returns the position of the next block, or -1 if the rest of the file is unusable. */
+  private static long replayBlock(DiskFile file, long position, Engine engine) throws IOException {
+    long bodyPosition = position + Integer.BYTES;
+    long remainingBytes = file.getSize() - bodyPosition;
+    int byteCount =
+        remainingBytes <= 0 ? 0 : new ByteReader(file.read(position, Integer.BYTES)).readInt();
+    if (byteCount <= 0 || byteCount > Math.min(remainingBytes, MAX_BLOCK_BYTES)) {
+      return -1;
+    }
+    List<ChangeBatch> batches = new ArrayList<>();
+    try {
+      for (ByteReader body = new ByteReader(file.read(bodyPosition, byteCount));
+          body.hasRemaining(); ) {
+        batches.add(ChangeBatch.decode(body.readBytes()));
+      }
+    } catch (MalformedDataException _) {
+      return -1;
+    }
+    applySuccessors(batches, engine);
+    return bodyPosition + byteCount;
+  }
+
+  private static void applySuccessors(List<ChangeBatch> batches, Engine engine) {
+    long revision = engine.getRevision();
+    long historyHash = engine.getWriterView().getHistoryHash();
+    List<ChangeBatch> group = new ArrayList<>();
+    int groupBytes = 0;
+    for (ChangeBatch batch : batches) {
+      if (batch.getBaseRevision() == revision && batch.getBaseHistoryHash() == historyHash) {
+        revision = batch.getRevision();
+        historyHash = batch.getHistoryHash();
+        group.add(batch);
+        groupBytes += batch.getBytes().length;
+      }
+      if (groupBytes >= APPLY_GROUP_BYTES) {
+        applyGroup(group, engine);
+        groupBytes = 0;
+      }
+    }
+    applyGroup(group, engine);
+  }
+
+  private static void applyGroup(List<ChangeBatch> group, Engine engine) {
+    if (!group.isEmpty()) {
+      engine.applyBatches(group);
+      engine.publish();
+      group.clear();
+    }
+  }
+}

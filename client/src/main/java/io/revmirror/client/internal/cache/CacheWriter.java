@@ -1,0 +1,219 @@
+package io.revmirror.client.internal.cache;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.revmirror.client.internal.ClientContext;
+import io.revmirror.engine.Engine;
+import io.revmirror.engine.EngineView;
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.disk.DiskTasks;
+import io.revmirror.protocol.runtime.WorkerPool;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the cache directory within a second of the mirror. Applied batches go to the {@link
+ * CacheLog}, and a new snapshot is written in the background once replaying them would take about
+ * as long as loading it. A failure is logged, and repaired by a later snapshot. Loop-confined.
+ */
+public final class CacheWriter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CacheWriter.class);
+  private static final long FLUSH_INTERVAL_NANOS = SECONDS.toNanos(1);
+  private static final int FLUSH_BYTES = 256 << 10;
+  private static final long RETRY_DELAY_NANOS = SECONDS.toNanos(60);
+  private static final long MIN_LOG_LIMIT_BYTES = 16 << 20;
+  private static final int DATA_TO_LOG_RATIO = 8;
+
+  /** A blocking call of the log. */
+  private interface LogTask {
+    void run() throws IOException;
+  }
+
+  /** {@code isRequired} if the cache has no earlier snapshot that the log continues. */
+  private record SnapshotWrite(
+      EngineView view,
+      ThrottledExecutor executor,
+      boolean isRequired,
+      CompletableFuture<?> result) {}
+
+  private final ClientContext context;
+  private final Path directory;
+  private final SnapshotCache cache;
+  private final CacheLog log;
+  private final WorkerPool logWorker;
+
+  /** Between a half and one, so that the mirrors of a fleet write at different times. */
+  private final double logLimitFactor;
+
+  private List<ChangeBatch> unflushedBatches = new ArrayList<>();
+  private int unflushedBytes;
+  private long queuedBytes;
+  private long logBytes;
+  private long nextFlushNanos;
+  private long nextSnapshotNanos;
+
+  /** Whether the log has every batch after the newest snapshot, which may be incomplete. */
+  private boolean isLogging;
+
+  private @Nullable SnapshotWrite snapshotWrite;
+
+  public CacheWriter(ClientContext context, Path directory, SnapshotCache cache) {
+    this.context = context;
+    this.directory = directory;
+    this.cache = cache;
+    log = new CacheLog(context.getEnvironment().getDisk(), directory);
+    logWorker = context.getEnvironment().createWorkerPool("revmirror-cache", 1);
+    logLimitFactor = context.getEnvironment().getRandom().nextDouble(0.5, 1);
+    nextFlushNanos = context.getNanoTime();
+    nextSnapshotNanos = nextFlushNanos;
+  }
+
+  /** Continues the log from which {@code copy} was loaded. */
+  public void resumeLog(SnapshotCache.CachedCopy copy) {
+    var _ = startSegment(copy.engine().getRevision());
+    logBytes = copy.logBytes();
+  }
+
+  /** Ignores batches until the next snapshot, because they do not continue the log. */
+  public void stopLog() {
+    flushBatches();
+    isLogging = false;
+  }
+
+  public void addBatches(List<ChangeBatch> batches) {
+    if (!isLogging) {
+      return;
+    }
+    unflushedBatches.addAll(batches);
+    batches.forEach(batch -> unflushedBytes += batch.getBytes().length);
+    if (queuedBytes + unflushedBytes > CacheLog.MAX_BLOCK_BYTES / 2) {
+      recordFailure(new IOException(queuedBytes + " bytes are waiting for the disk"));
+    } else if (unflushedBytes >= FLUSH_BYTES) {
+      flushBatches();
+    }
+  }
+
+  /** Starts the writes that are due. Call it in each tick in which the mirror serves. */
+  public void updateCache(Engine engine, UUID clusterId) {
+    if (context.hasPassed(nextFlushNanos)) {
+      flushBatches();
+    }
+    long logLimitBytes =
+        Math.max(MIN_LOG_LIMIT_BYTES, engine.getWriterView().getDataBytes() / DATA_TO_LOG_RATIO);
+    if ((!isLogging || logBytes > logLimitFactor * logLimitBytes)
+        && findRunningWrite() == null
+        && context.hasPassed(nextSnapshotNanos)) {
+      startSnapshot(engine, clusterId);
+    }
+  }
+
+  /** Brings the cache up to {@code engine} if it is given. The engine must outlive the future. */
+  public CompletableFuture<?> close(@Nullable Engine engine, @Nullable UUID clusterId) {
+    flushBatches();
+    SnapshotWrite write = findRunningWrite();
+    if (write != null) {
+      if (!write.isRequired() || !isLogging) {
+        snapshotWrite = null;
+        write.view().close(); // This aborts the write.
+      }
+      write.executor().removeLimit();
+    }
+    CompletableFuture<?> lastFlush = submitLogTask(() -> {});
+    return CompletableFuture.allOf(lastFlush, write == null ? lastFlush : write.result())
+        .thenComposeAsync(_ -> writeMissingSnapshot(engine, clusterId), context.getLoop())
+        .handle((_, _) -> submitLogTask(log::close))
+        .thenCompose(closed -> closed)
+        .whenComplete((_, _) -> logWorker.close());
+  }
+
+  private CompletableFuture<Void> writeMissingSnapshot(
+      @Nullable Engine engine, @Nullable UUID clusterId) {
+    if (isLogging || engine == null || clusterId == null) {
+      return CompletableFuture.allOf();
+    }
+    SnapshotWrite write = startSnapshot(engine, clusterId);
+    write.executor().removeLimit();
+    return CompletableFuture.allOf(write.result());
+  }
+
+  private @Nullable SnapshotWrite findRunningWrite() {
+    return snapshotWrite == null || snapshotWrite.result().isDone() ? null : snapshotWrite;
+  }
+
+  private SnapshotWrite startSnapshot(Engine engine, UUID clusterId) {
+    boolean isRequired = !isLogging;
+    EngineView view = engine.openView();
+    ThrottledExecutor executor =
+        new ThrottledExecutor(cache.getWorkers(), context.getLoop(), context::getNanoTime);
+    CompletableFuture<?> result =
+        startSegment(view.getRevision())
+            .thenCompose(_ -> cache.writeView(view, clusterId, executor))
+            .thenCompose(_ -> submitLogTask(log::deleteOtherSegments))
+            .handleAsync(
+                (_, failure) -> {
+                  view.close();
+                  if (failure != null && snapshotWrite != null) {
+                    recordFailure(failure);
+                  }
+                  return failure == null;
+                },
+                context.getLoop());
+    SnapshotWrite write = new SnapshotWrite(view, executor, isRequired, result);
+    snapshotWrite = write;
+    return write;
+  }
+
+  private CompletableFuture<?> startSegment(long revision) {
+    flushBatches();
+    isLogging = true;
+    logBytes = 0;
+    return submitLogTask(() -> log.startSegment(revision));
+  }
+
+  private void flushBatches() {
+    nextFlushNanos = context.getNanoTime() + FLUSH_INTERVAL_NANOS;
+    List<ChangeBatch> batches = unflushedBatches;
+    int byteCount = unflushedBytes;
+    unflushedBatches = new ArrayList<>();
+    unflushedBytes = 0;
+    if (isLogging && !batches.isEmpty()) {
+      queuedBytes += byteCount;
+      logBytes += byteCount;
+      var _ =
+          submitLogTask(() -> log.appendBlock(batches))
+              .whenCompleteAsync((_, _) -> queuedBytes -= byteCount, context.getLoop());
+    }
+  }
+
+  /** The future completes on the loop, after a failure has been recorded. */
+  private CompletableFuture<?> submitLogTask(LogTask task) {
+    return DiskTasks.submitTask(
+            logWorker,
+            () -> {
+              task.run();
+              return task;
+            })
+        .whenCompleteAsync(
+            (_, failure) -> {
+              if (failure != null) {
+                recordFailure(failure);
+              }
+            },
+            context.getLoop());
+  }
+
+  private void recordFailure(Throwable failure) {
+    if (isLogging) {
+      LOGGER.warn("Cannot write the cache in {}: {}", directory, failure.getMessage());
+    }
+    isLogging = false;
+    nextSnapshotNanos = context.getNanoTime() + RETRY_DELAY_NANOS;
+  }
+}

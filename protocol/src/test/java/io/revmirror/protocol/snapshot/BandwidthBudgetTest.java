@@ -1,0 +1,72 @@
+package io.revmirror.protocol.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** One sender on a link with a queue, whose round trips vary like those between cloud machines. */
+class BandwidthBudgetTest {
+  private static final int CHUNK_BYTES = 210_000;
+  private static final long STEP_NANOS = 100_000;
+  private static final int STEPS_PER_SAMPLE = 100;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private long nowNanos;
+  private final BandwidthBudget budget =
+      new BandwidthBudget(() -> nowNanos, 100_000_000, 500_000_000);
+  private double linkBytesPerSecond = 215e6;
+  private long pathNanos = 1_500_000;
+  private long busyUntilNanos;
+  private long maxQueueNanos;
+
+  @Test
+  void fillsTheLinkDespiteJitterAndKeepsItsQueueShort() {
+    measureRate(3);
+    assertThat(measureRate(120)).isGreaterThan(0.85 * linkBytesPerSecond);
+    assertThat(maxQueueNanos).isLessThan(8_000_000);
+  }
+
+  @Test
+  void followsALinkThatNarrows() {
+    measureRate(3);
+    linkBytesPerSecond = 50e6;
+    measureRate(3);
+    assertThat(measureRate(10)).isGreaterThan(0.85 * linkBytesPerSecond);
+    assertThat(maxQueueNanos).isLessThan(15_000_000);
+  }
+
+  @Test
+  void recoversWhenThePathGetsLongerDuringATransfer() {
+    measureRate(3);
+    pathNanos = 200_000_000;
+    measureRate(10);
+    assertThat(measureRate(10)).isGreaterThan(0.85 * linkBytesPerSecond);
+  }
+
+  @Test
+  void staysAtTheConfiguredLimit() {
+    linkBytesPerSecond = 1e11;
+    measureRate(3);
+    assertThat(measureRate(10)).isBetween(400e6, 501e6);
+  }
+
+  private double measureRate(int seconds) {
+    maxQueueNanos = 0;
+    double sentBytes = 0;
+    for (long step = 0; step < seconds * 1_000_000_000L / STEP_NANOS; step++) {
+      long queueNanos = Math.max(0, busyUntilNanos - nowNanos);
+      maxQueueNanos = Math.max(maxQueueNanos, queueNanos);
+      if (step % STEPS_PER_SAMPLE == 0) {
+        budget.addRoundTrip(pathNanos + queueNanos + (long) (1e6 * random.nextExponential()));
+      }
+      if (budget.pollDelayNanos() == 0) {
+        budget.chargeBytes(CHUNK_BYTES);
+        sentBytes += CHUNK_BYTES;
+        busyUntilNanos = nowNanos + queueNanos + (long) (1e9 * CHUNK_BYTES / linkBytesPerSecond);
+      }
+      nowNanos += STEP_NANOS;
+    }
+    return sentBytes / seconds;
+  }
+}

@@ -1,0 +1,22 @@
+package io.revmirror.systemtests.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Downloads beside transactions on links of 150 MB/s, in simulated time. */
+class SnapshotCongestionTest {
+  @ParameterizedTest
+  @EnumSource
+  void chunksFillTheLinkWithoutDoublingTheTransactionLatency(ReloadStorm.Bottleneck bottleneck)
+      throws IOException {
+    try (SimulatedFleet fleet = new SimulatedFleet(0, 3, 8, 2_000_000)) {
+      ReloadStorm.Result result = ReloadStorm.measureStorm(fleet, 12, bottleneck, 150e6, 1);
+
+      assertThat(result.stormMillis()).isLessThan(2 * result.healthyMillis());
+      assertThat(result.utilization()).isGreaterThan(0.8);
+    }
+  }
+}
