@@ -16,9 +16,7 @@ import io.revmirror.engine.memory.NativeMemory;
  * 8  rowId:32
  * </pre>
  *
- * <p>The value's length is the block's size less {@code keyLength} and {@code overheadBytes}. That
- * overhead is at most 63: 16 bytes of headers, 24 of numbers and 23 that the allocator adds. It is
- * recorded as 0 in a tombstone.
+ * <p>The value's length is the block's size less both headers, {@code keyLength} and {@code overheadBytes}. That overhead is from 3 to 55: up to 24 bytes of numbers, 8 of a digest term and 23 that the allocator adds. It is recorded as 0 in a tombstone.
  */
 final class VersionHeader {
   static final int HEADER_BYTES = 12;
@@ -39,7 +37,7 @@ final class VersionHeader {
     long overheadBytes =
         valueLength == NO_VALUE
             ? 0
-            : BlockAllocator.getBlockBytes(version) - keyLength - valueLength;
+            : getBodyBytes(version) - keyLength - valueLength;
     long link = previousVersion >>> ALIGNMENT_BITS;
     putLong(version, (link << LINK_SHIFT) | (overheadBytes << KEY_LENGTH_BITS) | keyLength);
     putInt(version + ROW_ID_OFFSET, rowId);
@@ -50,7 +48,7 @@ final class VersionHeader {
   }
 
   static int getValueLength(long version) {
-    return BlockAllocator.getBlockBytes(version)
+    return getBodyBytes(version)
         - getOverheadBytes(version)
         - getKeyLength(version);
   }
@@ -75,5 +73,9 @@ final class VersionHeader {
 
   private static int getOverheadBytes(long version) {
     return ((int) getLong(version) >>> KEY_LENGTH_BITS) & ((1 << OVERHEAD_BITS) - 1);
+  }
+
+  private static int getBodyBytes(long version) {
+    return BlockAllocator.getBlockBytes(version) - BlockAllocator.HEADER_BYTES - HEADER_BYTES;
   }
 }

@@ -56,14 +56,15 @@ public final class ChunkImporter {
             >= 0) {
       throw new MalformedDataException("the key of row " + rank + " is not above its predecessor");
     }
-    long version = RowVersion.createVersion(rowAllocator, row, rank, NativeMemory.NULL);
+    long keyHash = Digests.hashKey(row);
+    long digestTerm = Digests.computeRowTerm(keyHash, row);
+    long version = RowVersion.createVersion(rowAllocator, row, digestTerm, rank, NativeMemory.NULL);
     previousVersion = version;
     memory.rowIds().setNewestVersion(rank, version);
     treeLoader.appendMember(EMPTY_INDEX_KEY, rank);
 
-    long keyHash = Digests.hashKey(row);
     NativeMemory.putLong(owner.getKeyHashAddress(rank), keyHash);
-    rowDigest += Digests.computeRowTerm(keyHash, row);
+    rowDigest += digestTerm;
     dataBytes += row.getDataBytes();
 
     pendingHashes[pendingCount] =

@@ -21,7 +21,7 @@ class RowVersionTest {
     long[] blocks = new long[100];
     Arrays.setAll(blocks, allocator::allocateBlock);
     for (int step = 0; step < 100_000; step++) {
-      byte[] data = new byte[random.nextInt(100)];
+      byte[] data = new byte[random.nextInt(random.nextBoolean() ? 100 : 1200)];
       random.nextBytes(data);
       int keyLength = random.nextInt(data.length + 1);
       RowSlice row =
@@ -34,7 +34,7 @@ class RowVersionTest {
               nextNumber(random),
               nextNumber(random),
               nextNumber(random));
-      long version = RowVersion.createVersion(allocator, row, step, HIGHEST_ADDRESS);
+      long version = RowVersion.createVersion(allocator, row, ~step, step, HIGHEST_ADDRESS);
       if (random.nextBoolean()) {
         long original = version;
         version = RowVersion.copyVersion(allocator, original);
@@ -49,6 +49,10 @@ class RowVersionTest {
                   row.createRevision(),
                   row.modRevision(),
                   row.version()));
+      assertThat(RowVersion.hasDigestTerm(version)).isEqualTo(row.valueLength() >= 512);
+      if (RowVersion.hasDigestTerm(version)) {
+ assertThat(RowVersion.getDigestTerm(version)).isEqualTo(~step);
+}
       assertThat(RowVersion.isPresent(version)).isTrue();
       assertThat(RowVersion.getRowId(version)).isEqualTo(step);
       assertThat(VersionHeader.getPreviousVersion(version)).isEqualTo(HIGHEST_ADDRESS);
