@@ -80,7 +80,7 @@ public interface Engine extends AutoCloseable {
 
   /**
    * Estimates the largest length of a key and value for which {@code totalBytes} of reserved memory
-   * are free. Rows never move, so deleting scattered small rows makes no room for large ones.
+   * are free. Until compaction has run, deleting scattered small rows makes no room for large ones.
    */
   int estimateReusableRowBytes(long totalBytes);
 

@@ -57,6 +57,13 @@ final class ChurnTable {
     }
   }
 
+  void rewriteOneRow(int commitCount) {
+    generations[0] = (short) Math.max(0, generations[0]);
+    for (int count = 0; count < commitCount; count++) {
+      client.put(getKey(0), getValue(0));
+    }
+  }
+
   /** Checks every row of {@code reader}, and returns the total length of their keys and values. */
   long verifyRows(Client reader) {
     long rowCount = 0;

@@ -31,6 +31,9 @@ public final class MemoryCommand implements Callable<Integer> {
   private static final double BYTES_PER_MEGABYTE = 1e6;
   private static final int MAX_REPLACEMENTS_PER_RECORD = 10_000;
 
+  /** A node keeps the row history of its last 1,000 revisions, however old they are. */
+  private static final int SETTLING_COMMIT_COUNT = 1000;
+
   @Option(names = "--records", paramLabel = "N", description = "Rows in the table.")
   int recordCount = 2_000_000;
 
@@ -89,6 +92,7 @@ public final class MemoryCommand implements Callable<Integer> {
       report.putNumber("data_mb", table.verifyRows(mirror) / BYTES_PER_MEGABYTE);
       table.deleteRandomRows(DELETED_FRACTION);
       addSample("deleted", cluster, mirror);
+      table.rewriteOneRow(SETTLING_COMMIT_COUNT);
       Thread.sleep(Duration.ofSeconds(settleSeconds));
       report.putNumber("remaining_data_mb", table.verifyRows(mirror) / BYTES_PER_MEGABYTE);
       addSample("settled", cluster, mirror);

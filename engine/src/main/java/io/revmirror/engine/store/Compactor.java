@@ -24,6 +24,9 @@ final class Compactor {
   /** Bounds a run of steps that each copy a large value. */
   private static final int MAX_MEAN_STEP_BYTES = 32 << 10;
 
+  /** Each checkpoint frees a copy of the trees, which is not worth a pass. */
+  private static final int ROW_BYTES_PER_TOLERATED_BYTE = 8;
+
   private final EngineMemory memory;
   private final Queue<Task> tasks = new ArrayDeque<>();
 
@@ -51,8 +54,8 @@ final class Compactor {
   }
 
   private boolean tryBeginPass() {
-    boolean movesRows = memory.rowAllocator().tryBeginEvacuation();
-    boolean movesStructures = memory.allocator().tryBeginEvacuation();
+    boolean movesRows = memory.rowAllocator().tryBeginEvacuation(0);
+    boolean movesStructures = memory.allocator().tryBeginEvacuation(memory.rowAllocator().getAllocatedBytes() / ROW_BYTES_PER_TOLERATED_BYTE);
     if (!movesRows && !movesStructures) {
       return false;
     }

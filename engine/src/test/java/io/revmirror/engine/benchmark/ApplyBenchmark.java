@@ -55,9 +55,7 @@ public final class ApplyBenchmark {
     for (String location : Arrays.copyOfRange(arguments, 2, arguments.length)) {
       benchmark.drivers.add(loadDriver(location));
     }
-    for (int count = 0; count < rowCount; count += SLICE_ROWS) {
-      benchmark.measureSlice("load:1000:1:1", 0);
-    }
+    benchmark.loadRows(rowCount);
     System.out.printf("%-20s", "bytes a row");
     for (var driver : benchmark.drivers) {
       System.out.printf(
@@ -69,6 +67,15 @@ public final class ApplyBenchmark {
       Thread.sleep(150); // For the JIT compiler.
     }
     workloadNames.forEach(benchmark::printWorkload);
+  }
+
+  private void loadRows(int rowCount) {
+    for (int count = 0; count < rowCount; count += SLICE_ROWS) {
+      Slice slice = createSlice(new String[] {"load", "1000", "1", "1"});
+      drivers.parallelStream().forEach(driver -> slice.inputs.forEach(input -> {
+        long _ = driver.apply(slice.operation, input).getAsLong();
+      }));
+    }
   }
 
   private void printWorkload(String name) {
