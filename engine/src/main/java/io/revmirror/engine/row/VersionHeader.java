@@ -16,7 +16,9 @@ import io.revmirror.engine.memory.NativeMemory;
  * 8  rowId:32
  * </pre>
  *
- * <p>The value's length is the block's size less both headers, {@code keyLength} and {@code overheadBytes}. That overhead is from 3 to 55: up to 24 bytes of numbers, 8 of a digest term and 23 that the allocator adds. It is recorded as 0 in a tombstone.
+ * <p>The value's length is the block's size less both headers, {@code keyLength} and {@code
+ * overheadBytes}. That overhead is from 3 to 55: up to 24 bytes of numbers, 8 of a digest term and
+ * 23 that the allocator adds. It is recorded as 0 in a tombstone.
  */
 final class VersionHeader {
   static final int HEADER_BYTES = 12;
@@ -35,9 +37,7 @@ final class VersionHeader {
   static void putHeader(
       long version, int keyLength, int valueLength, int rowId, long previousVersion) {
     long overheadBytes =
-        valueLength == NO_VALUE
-            ? 0
-            : getBodyBytes(version) - keyLength - valueLength;
+        valueLength == NO_VALUE ? 0 : getBodyBytes(version) - keyLength - valueLength;
     long link = previousVersion >>> ALIGNMENT_BITS;
     putLong(version, (link << LINK_SHIFT) | (overheadBytes << KEY_LENGTH_BITS) | keyLength);
     putInt(version + ROW_ID_OFFSET, rowId);
@@ -48,9 +48,7 @@ final class VersionHeader {
   }
 
   static int getValueLength(long version) {
-    return getBodyBytes(version)
-        - getOverheadBytes(version)
-        - getKeyLength(version);
+    return getBodyBytes(version) - getOverheadBytes(version) - getKeyLength(version);
   }
 
   static boolean isTombstone(long version) {

@@ -55,7 +55,11 @@ final class Compactor {
 
   private boolean tryBeginPass() {
     boolean movesRows = memory.rowAllocator().tryBeginEvacuation(0);
-    boolean movesStructures = memory.allocator().tryBeginEvacuation(memory.rowAllocator().getAllocatedBytes() / ROW_BYTES_PER_TOLERATED_BYTE);
+    boolean movesStructures =
+        memory
+            .allocator()
+            .tryBeginEvacuation(
+                memory.rowAllocator().getAllocatedBytes() / ROW_BYTES_PER_TOLERATED_BYTE);
     if (!movesRows && !movesStructures) {
       return false;
     }

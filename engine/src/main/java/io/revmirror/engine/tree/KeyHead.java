@@ -10,7 +10,8 @@ import java.nio.ByteOrder;
  * is the order of the keys, which a search can use without a branch.
  */
 final class KeyHead {
-  private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private KeyHead() {}
 

@@ -72,9 +72,13 @@ public final class ApplyBenchmark {
   private void loadRows(int rowCount) {
     for (int count = 0; count < rowCount; count += SLICE_ROWS) {
       Slice slice = createSlice(new String[] {"load", "1000", "1", "1"});
-      drivers.parallelStream().forEach(driver -> slice.inputs.forEach(input -> {
-        long _ = driver.apply(slice.operation, input).getAsLong();
-      }));
+      drivers.parallelStream()
+          .forEach(
+              driver ->
+                  slice.inputs.forEach(
+                      input -> {
+                        long _ = driver.apply(slice.operation, input).getAsLong();
+                      }));
     }
   }
 

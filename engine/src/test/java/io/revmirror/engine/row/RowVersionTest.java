@@ -51,8 +51,8 @@ class RowVersionTest {
                   row.version()));
       assertThat(RowVersion.hasDigestTerm(version)).isEqualTo(row.valueLength() >= 512);
       if (RowVersion.hasDigestTerm(version)) {
- assertThat(RowVersion.getDigestTerm(version)).isEqualTo(~step);
-}
+        assertThat(RowVersion.getDigestTerm(version)).isEqualTo(~step);
+      }
       assertThat(RowVersion.isPresent(version)).isTrue();
       assertThat(RowVersion.getRowId(version)).isEqualTo(step);
       assertThat(VersionHeader.getPreviousVersion(version)).isEqualTo(HIGHEST_ADDRESS);
