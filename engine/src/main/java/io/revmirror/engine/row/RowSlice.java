@@ -31,6 +31,7 @@ public final class RowSlice {
         .setRevisions(createRevision, modRevision, version);
   }
 
+  @SuppressWarnings("ReferenceEquality")
   public RowSlice setData(
       byte[] buffer, int keyOffset, int keyLength, int valueOffset, int valueLength) {
     if (keyLength > Limits.MAX_KEY_BYTES || valueLength > Limits.MAX_VALUE_BYTES) {
