@@ -8,8 +8,9 @@ import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 
 /**
- * Obtains large uninitialized regions from the C library. {@code Arena} is unsuitable: it zeroes a
- * region, which makes all of it resident, in small pages, before {@code madvise} can be called.
+ * Maps large regions. {@code Arena} is unsuitable: it zeroes a region, which makes all of it
+ * resident, in small pages, before {@code madvise} can be called. So is {@code malloc}, which keeps
+ * freed regions resident.
  */
 public final class NativeRegions {
   static final int HUGE_PAGE_BYTES = 2 << 20;
@@ -21,31 +22,33 @@ public final class NativeRegions {
   private static final int MADV_HUGEPAGE = 14;
   private static final int MADV_POPULATE_WRITE = 23;
 
-  private static final MethodHandle ALIGNED_ALLOC =
-      linkFunction("aligned_alloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
+  private static final int PROT_READ_WRITE = 3;
+  private static final int MAP_PRIVATE = 2;
+
+  /** The other value is that of macOS and the BSDs. */
+  private static final int MAP_ANONYMOUS = System.getProperty("os.name").equals("Linux") ? 0x20 : 0x1000;
+
+  private static final long MAP_FAILED = -1;
+
+  private static final MethodHandle MMAP =
+      linkFunction("mmap", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
   private static final MethodHandle MADVISE =
       linkFunction("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
-  private static final MethodHandle FREE =
-      linkFunction("free", FunctionDescriptor.ofVoid(JAVA_LONG));
+  private static final MethodHandle MUNMAP = linkFunction("munmap", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG));
 
   private NativeRegions() {}
 
   /** Returns the address of at least {@code sizeBytes}, in huge pages where the kernel agrees. */
   public static long allocateRegion(long sizeBytes) {
-    long alignment = sizeBytes < HUGE_PAGE_BYTES ? NativeMemory.CACHE_LINE_BYTES : HUGE_PAGE_BYTES;
-    long alignedBytes = Math.max(1, Math.ceilDiv(sizeBytes, alignment)) * alignment;
-    long address;
-    try {
-      address = (long) ALIGNED_ALLOC.invokeExact(alignment, alignedBytes);
-      if (address != NativeMemory.NULL && alignment == HUGE_PAGE_BYTES) {
-        MADVISE.invokeExact(address, alignedBytes, MADV_HUGEPAGE);
-      }
-    } catch (Throwable e) {
-      throw new IllegalStateException("the call to aligned_alloc or madvise failed", e);
+    long mappedBytes = getMappedBytes(sizeBytes);
+    if (mappedBytes < HUGE_PAGE_BYTES) {
+      return mapRange(mappedBytes);
     }
-    if (address == NativeMemory.NULL) {
-      throw new OutOfMemoryError("cannot allocate " + alignedBytes + " bytes of off-heap memory");
-    }
+    long start = mapRange(mappedBytes + HUGE_PAGE_BYTES);
+    long address = (start + HUGE_PAGE_BYTES) & -HUGE_PAGE_BYTES;
+    unmapRange(start, address);
+    unmapRange(address + mappedBytes, start + mappedBytes + HUGE_PAGE_BYTES);
+    adviseRange(address, address + mappedBytes, MADV_HUGEPAGE);
     return address;
   }
 
@@ -71,12 +74,36 @@ public final class NativeRegions {
     }
   }
 
-  /** Frees a result of {@link #allocateRegion}; does nothing for {@link NativeMemory#NULL}. */
-  public static void freeRegion(long address) {
+  /** Frees the result of {@link #allocateRegion} for the same {@code sizeBytes}. */
+  public static void freeRegion(long address, long sizeBytes) {
+    unmapRange(address, address + getMappedBytes(sizeBytes));
+  }
+
+  private static long getMappedBytes(long sizeBytes) {
+    long unitBytes = sizeBytes < HUGE_PAGE_BYTES ? PAGE_ALIGNMENT_BYTES : HUGE_PAGE_BYTES;
+    return Math.max(1, Math.ceilDiv(sizeBytes, unitBytes)) * unitBytes;
+  }
+
+  private static long mapRange(long sizeBytes) {
+    long address;
     try {
-      FREE.invokeExact(address);
+      address = (long) MMAP.invokeExact(NativeMemory.NULL, sizeBytes, PROT_READ_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0L);
     } catch (Throwable e) {
-      throw new IllegalStateException("the call to free failed", e);
+      throw new IllegalStateException("the call to mmap failed", e);
+    }
+    if (address == MAP_FAILED) {
+      throw new OutOfMemoryError("cannot allocate " + sizeBytes + " bytes of off-heap memory");
+    }
+    return address;
+  }
+
+  private static void unmapRange(long start, long end) {
+    try {
+      if (start < end) {
+        MUNMAP.invokeExact(start, end - start);
+      }
+    } catch (Throwable e) {
+      throw new IllegalStateException("the call to munmap failed", e);
     }
   }
 

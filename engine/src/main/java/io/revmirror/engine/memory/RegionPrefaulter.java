@@ -60,7 +60,9 @@ final class RegionPrefaulter {
   }
 
   void freeSpareRegion() {
-    NativeRegions.freeRegion(spareRegion);
-    spareRegion = NULL;
+    if (spareRegion != NULL) {
+      NativeRegions.freeRegion(spareRegion, spareBytes);
+      spareRegion = NULL;
+    }
   }
 }

@@ -31,9 +31,7 @@ final class RegionTable {
     System.arraycopy(addresses, index + 1, addresses, index, regions.size() - index);
     reservedBytes -= region.sizeBytes;
     evacuatingBytes -= region.isEvacuating ? region.sizeBytes : 0;
-    // The C library keeps some freed memory resident.
-    NativeRegions.discardPages(region.address, region.sizeBytes);
-    NativeRegions.freeRegion(region.address);
+    NativeRegions.freeRegion(region.address, region.sizeBytes);
   }
 
   void releaseAllRegions() {

@@ -91,7 +91,7 @@ public final class StateExporter {
 
   /** Must be called exactly once, when no other method is running. */
   public void freeMemory() {
-    NativeRegions.freeRegion(rankTable);
+    NativeRegions.freeRegion(rankTable, (long) state.rowIdLimit() * Integer.BYTES);
   }
 
   private int delimitRows(int fromRank, int targetBytes, Runnable onEntry) {

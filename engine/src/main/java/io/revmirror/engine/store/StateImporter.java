@@ -95,7 +95,7 @@ public final class StateImporter {
 
   /** Frees all that the engine has not taken over. Must be called exactly once, last. */
   public void freeMemory() {
-    NativeRegions.freeRegion(keyHashTable);
+    NativeRegions.freeRegion(keyHashTable, (long) rowCount * Long.BYTES);
     if (!isEngineBuilt) {
       mergeAllocators();
       memory.freeAll();

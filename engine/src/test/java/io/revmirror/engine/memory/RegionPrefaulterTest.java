@@ -40,7 +40,7 @@ class RegionPrefaulterTest {
     NativeRegions.populatePages(region + 1, content.length - 1);
 
     assertThat(NativeMemory.copyToNewArray(region, content.length)).isEqualTo(content);
-    NativeRegions.freeRegion(region);
+    NativeRegions.freeRegion(region, content.length);
   }
 
   /** Bit 63 of a little-endian pagemap entry is set for a resident page. */
