@@ -26,15 +26,20 @@ public final class NativeRegions {
   private static final int MAP_PRIVATE = 2;
 
   /** The other value is that of macOS and the BSDs. */
-  private static final int MAP_ANONYMOUS = System.getProperty("os.name").equals("Linux") ? 0x20 : 0x1000;
+  private static final int MAP_ANONYMOUS =
+      System.getProperty("os.name").equals("Linux") ? 0x20 : 0x1000;
 
   private static final long MAP_FAILED = -1;
 
   private static final MethodHandle MMAP =
-      linkFunction("mmap", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
+      linkFunction(
+          "mmap",
+          FunctionDescriptor.of(
+              JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
   private static final MethodHandle MADVISE =
       linkFunction("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
-  private static final MethodHandle MUNMAP = linkFunction("munmap", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG));
+  private static final MethodHandle MUNMAP =
+      linkFunction("munmap", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG));
 
   private NativeRegions() {}
 
@@ -87,7 +92,15 @@ public final class NativeRegions {
   private static long mapRange(long sizeBytes) {
     long address;
     try {
-      address = (long) MMAP.invokeExact(NativeMemory.NULL, sizeBytes, PROT_READ_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0L);
+      address =
+          (long)
+              MMAP.invokeExact(
+                  NativeMemory.NULL,
+                  sizeBytes,
+                  PROT_READ_WRITE,
+                  MAP_PRIVATE | MAP_ANONYMOUS,
+                  -1,
+                  0L);
     } catch (Throwable e) {
       throw new IllegalStateException("the call to mmap failed", e);
     }
