@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Index member changes that the engine does not include yet. An index's changes are sorted only
- * when something queries that index, so a bulk load that nobody reads from pays for a queue alone.
+ * when a guard or a unique check counts its members. Otherwise they cost a queue alone.
  */
 final class MemberOverlay {
   private record QueuedChange(MemberChange change, long revision) {}
@@ -23,7 +23,7 @@ final class MemberOverlay {
   private record SortedChange(byte[] position, int delta, long revision) {}
 
   /**
-   * The sum of a position's changes, and the revision of the newest. A sum of 0 still conflicts.
+   * The sum of a position's changes, and the revision of the newest.
    */
   private record NetChange(int delta, long revision, boolean hasNullField) {
     NetChange add(NetChange later) {
@@ -90,18 +90,6 @@ final class MemberOverlay {
       }
     }
     return sum;
-  }
-
-  @Nullable RecentChange findChange(int indexId, KeyRange positions, long readRevision) {
-    RecentChange newest = null;
-    for (Map.Entry<byte[], NetChange> entry : selectChanges(indexId, positions).entrySet()) {
-      long revision = entry.getValue().revision();
-      if (revision > readRevision) {
-        newest =
-            RecentChange.selectLater(newest, new RecentChange(indexId, entry.getKey(), revision));
-      }
-    }
-    return newest;
   }
 
   private Map<byte[], NetChange> selectChanges(int indexId, KeyRange positions) {

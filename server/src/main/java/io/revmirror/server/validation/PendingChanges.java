@@ -80,12 +80,15 @@ final class PendingChanges {
     return change;
   }
 
-  /** Returns the newest change after {@code readRevision} in a range of rows or of an index. */
-  @Nullable RecentChange findChange(int space, KeyRange range, long readRevision) {
-    RecentChange newest =
-        space == Keys.ROW_SPACE
-            ? rows.findChange(range, readRevision)
-            : members.findChange(space, range, readRevision);
+  /** Returns the newest change of a row in {@code range} after {@code readRevision}. */
+  @Nullable RecentChange findRowChange(KeyRange range, long readRevision) {
+    return RecentChange.selectLater(
+        rows.findChange(range, readRevision), findLayerChange(Keys.ROW_SPACE, range, readRevision));
+  }
+
+  /** Returns the newest change by an expensive commit in {@code range} after {@code readRevision}. */
+  @Nullable RecentChange findLayerChange(int space, KeyRange range, long readRevision) {
+    RecentChange newest = null;
     for (ChangeLayer layer : layers) {
       if (layer.getRevision() > readRevision) {
         newest = RecentChange.selectLater(newest, layer.findChange(space, range));

@@ -1,5 +1,7 @@
 package io.revmirror.server.validation;
 
+import io.revmirror.server.state.ConflictWindow;
+import io.revmirror.server.index.MemberChange;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.engine.Engine;
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * those commits.
  */
 public final class PendingState {
+  /** Several times what the unpublished batches can hold. */
+  private static final int MEMBER_WINDOW_BYTES = 16 << 20;
+
   private final Engine engine;
   private final CostMeter meter = new CostMeter(Long.MAX_VALUE);
   private final PendingChanges changes;
@@ -35,6 +40,7 @@ public final class PendingState {
 
   private final BackfillQueue backfillQueue;
   private final MemberUpdateWindow updateWindow;
+  private final ConflictWindow memberWindow;
   private IndexCatalog catalog;
   private IndexDeriver deriver;
   private @Nullable EngineView view;
@@ -52,6 +58,7 @@ public final class PendingState {
     this.deriver = new IndexDeriver(catalog);
     this.backfillQueue = new BackfillQueue(catalog);
     this.updateWindow = new MemberUpdateWindow(engine.getRevision());
+    this.memberWindow = new ConflictWindow(MEMBER_WINDOW_BYTES, engine.getRevision());
   }
 
   private PendingState(PendingState source, EngineView view, Dependencies dependencies) {
@@ -63,6 +70,7 @@ public final class PendingState {
     this.catalog = source.catalog;
     this.deriver = source.deriver;
     this.updateWindow = source.updateWindow;
+    this.memberWindow = source.memberWindow;
     this.backfillQueue = source.backfillQueue.createSnapshot();
     this.isClusterUpgraded = source.isClusterUpgraded;
   }
@@ -106,6 +114,11 @@ public final class PendingState {
 
     changes.addCommit(commit);
     updateWindow.recordCommit(commit);
+    if (commit.layer() == null) {
+      for (MemberChange change : commit.memberChanges()) {
+        memberWindow.recordPosition(change.index(), change.buildPosition(), commit.revision());
+      }
+    }
     commitObserver.accept(commit);
     if (!commit.catalogChange().isEmpty()) {
       catalog = commit.catalogChange().applyTo(catalog);
@@ -186,6 +199,11 @@ public final class PendingState {
 
   MemberUpdateWindow getUpdateWindow() {
     return updateWindow;
+  }
+
+  /** Returns the member changes of this leader's commits, except for those with a layer. */
+  ConflictWindow getMemberWindow() {
+    return memberWindow;
   }
 
   PendingChanges getChanges() {

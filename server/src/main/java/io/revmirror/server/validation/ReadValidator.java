@@ -121,7 +121,7 @@ public final class ReadValidator {
     for (KeyRange range : keys.getRanges()) {
       newest =
           RecentChange.selectLater(
-              newest, pending.getChanges().findChange(Keys.ROW_SPACE, range, readRevision));
+              newest, pending.getChanges().findRowChange(range, readRevision));
     }
     for (ConflictWindow window : windows) {
       newest =
@@ -168,9 +168,14 @@ public final class ReadValidator {
       Runnable onComparison) {
 
     IndexDefinition index = pending.requireReadyIndex(indexId);
-    RecentChange newest = null;
+    ConflictWindow accepted = pending.getMemberWindow();
+    long coveredRevision = Math.max(readRevision, pending.getPublishedRevision());
+    if (coveredRevision < accepted.getFloorRevision()) {
+      throw createTooOldFailure(readRevision);
+    }
+    RecentChange newest = accepted.findMemberChange(index, positions, coveredRevision, onComparison);
     for (KeyRange range : positions.getRanges()) {
-      RecentChange change = pending.getChanges().findChange(indexId, range, readRevision);
+      RecentChange change = pending.getChanges().findLayerChange(indexId, range, readRevision);
       newest = RecentChange.selectLater(newest, change);
     }
     for (ConflictWindow window : windows) {
