@@ -1,5 +1,6 @@
 package io.revmirror.server.commit;
 
+import io.revmirror.server.validation.CommitPrefetcher;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
@@ -46,6 +47,7 @@ final class CommitHandler {
   private final ReadValidator readValidator;
   private final LeaseManager leases;
   private final HotEntries hotEntries;
+  private final CommitPrefetcher prefetcher = new CommitPrefetcher();
   private final int maxCommitBytes;
 
   CommitHandler(
@@ -169,6 +171,9 @@ final class CommitHandler {
       this.estimatedNanos =
           prepared != null ? prepared.costNanos() : CostMeter.estimateCostNanos(request);
       this.prepared = estimatedNanos > CostMeter.MAX_INLINE_NANOS ? null : prepared;
+      if (this.prepared != null) {
+        prefetcher.prefetchCommit(request, this.prepared.changes());
+      }
     }
 
     @Override
