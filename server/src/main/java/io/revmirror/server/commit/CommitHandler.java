@@ -1,6 +1,5 @@
 package io.revmirror.server.commit;
 
-import io.revmirror.server.validation.CommitPrefetcher;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
@@ -22,6 +21,7 @@ import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.state.Session;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.CommitException;
+import io.revmirror.server.validation.CommitPrefetcher;
 import io.revmirror.server.validation.CostMeter;
 import io.revmirror.server.validation.MemberScan;
 import io.revmirror.server.validation.PendingState;

@@ -8,11 +8,10 @@ import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.server.state.RecentChange;
 import io.revmirror.server.validation.PendingState;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 
 /** Counts recent conflicts by row or index entry, in bounded memory, for operators. */
@@ -21,10 +20,7 @@ public final class HotEntries {
   private static final int MAX_LISTED_COUNT = 10;
   private static final long HALF_LIFE_MILLIS = 30_000;
 
-  private record Entry(int space, byte[] key) {}
-
-  private final TreeMap<Entry, Long> conflictCounts =
-      new TreeMap<>(Comparator.comparingInt(Entry::space).thenComparing(Entry::key, Keys.ORDER));
+  private final Map<SpaceKey, Long> conflictCounts = new HashMap<>();
   private final PendingState pending;
   private long lastDecayMillis;
 
@@ -41,7 +37,7 @@ public final class HotEntries {
             : Arrays.copyOf(
                 change.position(),
                 IndexKeyBuilder.getIndexKeyLength(index.spec(), change.position()));
-    conflictCounts.merge(new Entry(space, key), 1L, Long::sum);
+    conflictCounts.merge(new SpaceKey(space, key), 1L, Long::sum);
     if (conflictCounts.size() > MAX_TRACKED_COUNT) {
       // Misra-Gries: an entry with more than 1 / MAX_TRACKED_COUNT of all conflicts survives.
       reduceCounts(count -> count - 1);
@@ -58,7 +54,10 @@ public final class HotEntries {
 
   public List<HotEntryStatus> listHottest() {
     return conflictCounts.entrySet().stream()
-        .sorted(Map.Entry.<Entry, Long>comparingByValue().reversed())
+        .sorted(
+            Map.Entry.<SpaceKey, Long>comparingByValue()
+                .reversed()
+                .thenComparing(Map.Entry.comparingByKey()))
         .flatMap(counted -> describeEntry(counted.getKey(), counted.getValue()).stream())
         .limit(MAX_LISTED_COUNT)
         .toList();
@@ -70,9 +69,10 @@ public final class HotEntries {
   }
 
   /** Returns nothing for an entry of a dropped index. */
-  private Optional<HotEntryStatus> describeEntry(Entry entry, long conflictCount) {
+  private Optional<HotEntryStatus> describeEntry(SpaceKey entry, long conflictCount) {
     if (entry.space() == Keys.ROW_SPACE) {
-      return Optional.of(new HotEntryStatus("", Keys.toDisplayString(entry.key()), conflictCount));
+      return Optional.of(
+          new HotEntryStatus("", Keys.toDisplayString(entry.key().bytes()), conflictCount));
     }
     return Optional.ofNullable(pending.getCatalog().findById(entry.space()))
         .map(IndexDefinition::spec)
@@ -80,7 +80,7 @@ public final class HotEntries {
             spec ->
                 new HotEntryStatus(
                     spec.name(),
-                    IndexKeyBuilder.decodeValues(spec, entry.key()).toString(),
+                    IndexKeyBuilder.decodeValues(spec, entry.key().bytes()).toString(),
                     conflictCount));
   }
 }

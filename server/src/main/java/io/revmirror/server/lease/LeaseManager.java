@@ -112,7 +112,7 @@ public final class LeaseManager {
    * then lasts until it is redeemed.
    */
   public boolean tryExpediteRetry(CommitRequest request) {
-    return leases.cancelExpiry(request.grantToken());
+    return request.grantToken() != Conflict.NO_GRANT && leases.cancelExpiry(request.grantToken());
   }
 
   /**
@@ -201,7 +201,7 @@ public final class LeaseManager {
     }
     endWait(waiter);
     Iterator<ReadRange> ranges = waiter.ranges.iterator();
-    lockRequest.queues().forEach(queue -> queue.acquireLock(ranges.next().range()));
+    lockRequest.queues().forEach(queue -> locks.acquireLock(queue, ranges.next().range()));
     if (waiter.estimate.acceptsPendingRevision() || batcher.isApplied(revision)) {
       grantLease(lockRequest, revision);
       return;
@@ -257,7 +257,7 @@ public final class LeaseManager {
   }
 
   private void releaseLocks(LockRequest holder) {
-    holder.queues().forEach(LockQueue::releaseLock);
+    holder.queues().forEach(locks::releaseLock);
     for (LockQueue queue : holder.queues()) {
       LockRequest nextHolder = queue.findNextHolder();
       if (nextHolder != null) {

@@ -1,7 +1,6 @@
 package io.revmirror.server.lease;
 
 import io.revmirror.engine.model.KeyRange;
-import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.server.scheduler.Operation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,7 +30,7 @@ final class LockQueue {
   private record DeferredWrite(Operation operation, RetryEstimate estimate) {}
 
   /** The key of this queue in the {@link LockTable}. */
-  final ReadRange range;
+  final SpaceKey start;
 
   private final ArrayDeque<LockWaiter> parkedWaiters = new ArrayDeque<>(0);
   private final ArrayDeque<LockWaiter> waiters = new ArrayDeque<>(2);
@@ -48,8 +47,8 @@ final class LockQueue {
   /** What the lock's holder read, or null while the lock is free. */
   private @Nullable KeyRange lockedRange;
 
-  LockQueue(ReadRange range) {
-    this.range = range;
+  LockQueue(SpaceKey start) {
+    this.start = start;
   }
 
   int getLength() {

@@ -41,18 +41,8 @@ public final class LockRanges {
       boolean heldLease) {
     NavigableSet<ReadRange> ranges = new TreeSet<>(BY_START);
     ranges.add(changedRead);
-    request.readRanges().stream()
-        .filter(read -> heldLease || isSameQuery(read, changedRead))
-        .limit(MAX_OPERATION_COUNT)
-        .forEach(ranges::add);
-    boolean locksAllKeys = heldLease && request.readKeys().size() <= MAX_OPERATION_COUNT;
-    request.readKeys().stream()
-        .limit(MAX_CHECKED_KEY_COUNT)
-        .filter(
-            key ->
-                locksAllKeys || !validator.areRowsUnchanged(List.of(key), request.readRevision()))
-        .limit(MAX_OPERATION_COUNT)
-        .forEach(key -> ranges.add(ReadRange.ofKey(key)));
+    addRanges(request, changedRead, heldLease, ranges);
+    addKeys(request, validator, heldLease, ranges);
     int readCount = request.readKeys().size() + request.readRanges().size();
     if (readCount > 1 && readCount + request.writes().size() <= MAX_OPERATION_COUNT) {
       try {
@@ -62,6 +52,41 @@ public final class LockRanges {
       }
     }
     return ranges;
+  }
+
+  private static void addRanges(
+      CommitRequest request,
+      ReadRange changedRead,
+      boolean heldLease,
+      NavigableSet<ReadRange> ranges) {
+    int addedCount = 0;
+    for (int index = 0;
+        index < request.readRanges().size() && addedCount < MAX_OPERATION_COUNT;
+        index++) {
+      ReadRange read = request.readRanges().get(index);
+      if (heldLease || isSameQuery(read, changedRead)) {
+        ranges.add(read);
+        addedCount++;
+      }
+    }
+  }
+
+  private static void addKeys(
+      CommitRequest request,
+      ReadValidator validator,
+      boolean heldLease,
+      NavigableSet<ReadRange> ranges) {
+    List<byte[]> keys = request.readKeys();
+    boolean locksAllKeys = heldLease && keys.size() <= MAX_OPERATION_COUNT;
+    int endIndex = Math.min(keys.size(), MAX_CHECKED_KEY_COUNT);
+    int addedCount = 0;
+    for (int index = 0; index < endIndex && addedCount < MAX_OPERATION_COUNT; index++) {
+      byte[] key = keys.get(index);
+      if (locksAllKeys || !validator.areRowsUnchanged(List.of(key), request.readRevision())) {
+        ranges.add(ReadRange.ofKey(key));
+        addedCount++;
+      }
+    }
   }
 
   /** A query of the rows of an index reads the same positions in both of its spaces. */

@@ -8,16 +8,21 @@ import io.revmirror.server.validation.ChangeSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link LockQueue} of every key or range that has waiters, a holder or a cooldown. */
 final class LockTable {
-  private final TreeMap<ReadRange, LockQueue> queues = new TreeMap<>(LockRanges.BY_START);
+  private final Map<SpaceKey, LockQueue> queues = new LinkedHashMap<>();
+
+  /** The queues whose locks extend beyond their start, which a hash lookup would miss. */
+  private final TreeMap<SpaceKey, LockQueue> rangeLocks = new TreeMap<>();
 
   /** Returns the queue of {@code range}, which is created if there is none. */
   LockQueue openQueue(ReadRange range) {
-    return queues.computeIfAbsent(range, LockQueue::new);
+    return queues.computeIfAbsent(getStart(range), LockQueue::new);
   }
 
   LockQueue openLongestQueue(Collection<ReadRange> ranges) {
@@ -26,7 +31,7 @@ final class LockTable {
 
   @Nullable LockQueue findCoolingQueue(LockWaiter waiter) {
     for (ReadRange range : waiter.ranges) {
-      LockQueue queue = queues.get(range);
+      LockQueue queue = queues.get(getStart(range));
       if (queue != null && queue.hasCooldownFor(waiter.estimate)) {
         return queue;
       }
@@ -34,9 +39,21 @@ final class LockTable {
     return null;
   }
 
+  void acquireLock(LockQueue queue, KeyRange range) {
+    queue.acquireLock(range);
+    if (!range.equals(KeyRange.ofKey(range.from()))) {
+      rangeLocks.put(queue.start, queue);
+    }
+  }
+
+  void releaseLock(LockQueue queue) {
+    queue.releaseLock();
+    rangeLocks.remove(queue.start);
+  }
+
   void removeIfIdle(LockQueue queue) {
     if (queue.isIdle()) {
-      queues.remove(queue.range, queue);
+      queues.remove(queue.start, queue);
     }
   }
 
@@ -45,11 +62,8 @@ final class LockTable {
     return !queues.isEmpty()
         && changes.changesPosition(
             (space, position) -> {
-              var nearest = queues.floorEntry(new ReadRange(space, new KeyRange(position, null)));
-              return nearest != null
-                  && nearest.getKey().space() == space
-                  && nearest.getValue().isLocked(position)
-                  && nearest.getValue().tryDeferWrite(write, estimate);
+              LockQueue queue = findLockedQueue(new SpaceKey(space, position));
+              return queue != null && queue.tryDeferWrite(write, estimate);
             });
   }
 
@@ -59,8 +73,26 @@ final class LockTable {
     }
   }
 
+  private @Nullable LockQueue findLockedQueue(SpaceKey position) {
+    byte[] bytes = position.key().bytes();
+    LockQueue queue = queues.get(position);
+    if (queue != null && queue.isLocked(bytes)) {
+      return queue;
+    }
+    Map.Entry<SpaceKey, LockQueue> nearest = rangeLocks.floorEntry(position);
+    return nearest != null
+            && nearest.getKey().space() == position.space()
+            && nearest.getValue().isLocked(bytes)
+        ? nearest.getValue()
+        : null;
+  }
+
+  private static SpaceKey getStart(ReadRange range) {
+    return new SpaceKey(range.space(), range.range().from());
+  }
+
   private int getQueueLength(ReadRange range) {
-    LockQueue queue = queues.get(range);
+    LockQueue queue = queues.get(getStart(range));
     return queue == null ? 0 : queue.getLength();
   }
 }

@@ -5,10 +5,10 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
 
 /** A row key for hash maps. Being comparable keeps lookups logarithmic if hashes collide. */
-record HashedKey(byte[] bytes, int hash) implements Comparable<HashedKey> {
+public record HashedKey(byte[] bytes, int hash) implements Comparable<HashedKey> {
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
-  HashedKey(byte[] bytes) {
+  public HashedKey(byte[] bytes) {
     this(bytes, HASHER.hashBytesToInt(bytes));
   }
 

@@ -4,7 +4,6 @@ import io.revmirror.engine.model.IndexTrees;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.server.index.MemberChange;
-import io.revmirror.server.state.RecentChange;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
@@ -22,9 +21,7 @@ final class MemberOverlay {
 
   private record SortedChange(byte[] position, int delta, long revision) {}
 
-  /**
-   * The sum of a position's changes, and the revision of the newest.
-   */
+  /** The sum of a position's changes, and the revision of the newest. */
   private record NetChange(int delta, long revision, boolean hasNullField) {
     NetChange add(NetChange later) {
       return new NetChange(delta + later.delta, later.revision, hasNullField);

@@ -86,7 +86,9 @@ final class PendingChanges {
         rows.findChange(range, readRevision), findLayerChange(Keys.ROW_SPACE, range, readRevision));
   }
 
-  /** Returns the newest change by an expensive commit in {@code range} after {@code readRevision}. */
+  /**
+   * Returns the newest change by an expensive commit in {@code range} after {@code readRevision}.
+   */
   @Nullable RecentChange findLayerChange(int space, KeyRange range, long readRevision) {
     RecentChange newest = null;
     for (ChangeLayer layer : layers) {

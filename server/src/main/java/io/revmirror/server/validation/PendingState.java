@@ -1,7 +1,5 @@
 package io.revmirror.server.validation;
 
-import io.revmirror.server.state.ConflictWindow;
-import io.revmirror.server.index.MemberChange;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.engine.Engine;
@@ -14,6 +12,8 @@ import io.revmirror.engine.model.IndexTrees;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.server.index.IndexDeriver;
+import io.revmirror.server.index.MemberChange;
+import io.revmirror.server.state.ConflictWindow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

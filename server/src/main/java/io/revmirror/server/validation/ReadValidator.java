@@ -120,8 +120,7 @@ public final class ReadValidator {
     RecentChange newest = null;
     for (KeyRange range : keys.getRanges()) {
       newest =
-          RecentChange.selectLater(
-              newest, pending.getChanges().findRowChange(range, readRevision));
+          RecentChange.selectLater(newest, pending.getChanges().findRowChange(range, readRevision));
     }
     for (ConflictWindow window : windows) {
       newest =
@@ -173,7 +172,8 @@ public final class ReadValidator {
     if (coveredRevision < accepted.getFloorRevision()) {
       throw createTooOldFailure(readRevision);
     }
-    RecentChange newest = accepted.findMemberChange(index, positions, coveredRevision, onComparison);
+    RecentChange newest =
+        accepted.findMemberChange(index, positions, coveredRevision, onComparison);
     for (KeyRange range : positions.getRanges()) {
       RecentChange change = pending.getChanges().findLayerChange(indexId, range, readRevision);
       newest = RecentChange.selectLater(newest, change);
