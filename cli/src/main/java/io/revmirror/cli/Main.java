@@ -10,6 +10,8 @@ import io.revmirror.cli.command.CommandRunner;
 import io.revmirror.cli.command.Invocation;
 import io.revmirror.cli.command.VersionCommand;
 import io.revmirror.cli.demo.DemoCommand;
+import io.revmirror.cli.history.HistoryCommand;
+import io.revmirror.cli.history.RevertCommand;
 import io.revmirror.cli.server.FormatCommand;
 import io.revmirror.cli.server.ServerCommand;
 import io.revmirror.cli.shell.ShellCommand;
@@ -54,6 +56,8 @@ public final class Main {
     List<Class<?>> types = new ArrayList<>(ShellCommand.getClientCommandTypes());
 
     types.addAll(TransferCommands.getTypes());
+    types.add(HistoryCommand.class);
+    types.add(RevertCommand.class);
     types.add(ShellCommand.class);
     types.add(ClusterCommand.class);
     types.add(CertsCommand.class);

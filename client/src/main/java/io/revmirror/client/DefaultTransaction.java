@@ -3,6 +3,7 @@ package io.revmirror.client;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.client.internal.transaction.TransactionBuffer;
+import io.revmirror.client.internal.transaction.WriteValidation;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.commit.Guard;
@@ -10,7 +11,7 @@ import io.revmirror.protocol.commit.Write;
 import java.util.function.Consumer;
 
 /** The typed writes and guards of one attempt. Arrays from the caller are copied. */
-final class DefaultTransaction extends DefaultView implements Transaction {
+final class DefaultTransaction extends DefaultView implements Transaction, WriteValidation {
   private final TransactionBuffer buffer;
 
   DefaultTransaction(TransactionBuffer buffer) {
@@ -79,7 +80,8 @@ final class DefaultTransaction extends DefaultView implements Transaction {
   }
 
   /** Validates from {@code committedRevision} on, which needs no view. */
-  void validateWrittenKeys(long committedRevision) {
+  @Override
+  public void validateWrittenKeys(long committedRevision) {
     buffer.validateWrittenKeys(committedRevision);
   }
 

@@ -2,44 +2,139 @@ package io.revmirror.cli.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import io.revmirror.cli.command.Invocation;
+import io.revmirror.cli.command.ShutdownDelay;
 import io.revmirror.client.admin.AdminClient;
+import io.revmirror.client.history.BackupSchedule;
+import io.revmirror.client.history.ContinuousBackup;
+import io.revmirror.client.history.HistoryGap;
 import io.revmirror.engine.snapshot.SnapshotManifest;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
     name = "backup",
-    description = "Save all rows and indexes at the current revision, while commits continue.")
+    description = {
+      "Save all rows and indexes at the current revision, while commits continue.",
+      "With --continuous, also save every later commit, until the command is stopped."
+    })
 final class BackupCommand extends AdminCommand {
+  private static final Pattern DURATION = Pattern.compile("[0-9]{1,9}[smhd]");
+
   record Result(long revision, UUID clusterId, long fileBytes) {}
 
-  @Parameters(paramLabel = "FILE", description = "The file to create. It must not exist.")
-  Path backupFile;
+  record ContinuousResult(long revision, List<HistoryGap> gaps) {}
 
-  @Option(names = "--timeout", paramLabel = "SECONDS", description = "Default: ${DEFAULT-VALUE}.")
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "0..1",
+      description = "The file to create. It must not exist.")
+  @Nullable Path backupFile;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "For FILE. Default: ${DEFAULT-VALUE}.")
   int timeoutSeconds = 600;
+
+  @Option(
+      names = "--continuous",
+      paramLabel = "DIR",
+      description = "The directory to create or to continue, in place of FILE.")
+  @Nullable Path backupDirectory;
+
+  @Option(
+      names = "--snapshot-interval",
+      paramLabel = "DURATION",
+      description =
+          "The time between snapshots in DIR, such as 30m. Default: as in the previous run, or 1h.")
+  @Nullable String snapshotInterval;
+
+  @Option(
+      names = "--retention",
+      paramLabel = "DURATION",
+      description = "How long DIR keeps history. Default: as in the previous run, or 7d.")
+  @Nullable String retention;
 
   @Override
   void runWithClient(AdminClient admin) throws IOException {
-    if (Files.exists(backupFile)) {
-      throw new FileAlreadyExistsException(backupFile.toString());
+    if (backupDirectory != null && backupFile == null) {
+      saveContinuously(backupDirectory);
+    } else if (backupFile == null || backupDirectory != null) {
+      throw new IllegalArgumentException("backup needs either FILE or --continuous DIR");
+    } else if (snapshotInterval != null || retention != null) {
+      throw new IllegalArgumentException("--snapshot-interval and --retention need --continuous");
+    } else {
+      saveFile(admin, backupFile);
     }
-    Path directory = requireNonNull(backupFile.toAbsolutePath().getParent());
+  }
+
+  private void saveFile(AdminClient admin, Path file) throws IOException {
+    if (Files.exists(file)) {
+      throw new FileAlreadyExistsException(file.toString());
+    }
+    Path directory = requireNonNull(file.toAbsolutePath().getParent());
     if (!Files.isDirectory(directory)) {
       throw new NoSuchFileException(directory.toString());
     }
-    SnapshotManifest manifest = admin.backup(backupFile, toTimeout(timeoutSeconds)).join();
-    Result result = new Result(manifest.revision(), manifest.clusterId(), Files.size(backupFile));
+    SnapshotManifest manifest = admin.backup(file, toTimeout(timeoutSeconds)).join();
+    Result result = new Result(manifest.revision(), manifest.clusterId(), Files.size(file));
     printResult(
         result,
         "saved revision %d to %s (%d bytes)"
-            .formatted(result.revision(), backupFile, result.fileBytes()));
+            .formatted(result.revision(), file, result.fileBytes()));
+  }
+
+  private void saveContinuously(Path directory) throws IOException {
+    BackupSchedule previous = ContinuousBackup.readSchedule(directory);
+    BackupSchedule schedule =
+        new BackupSchedule(
+            parseDuration("--snapshot-interval", snapshotInterval, previous.snapshotInterval()),
+            parseDuration("--retention", retention, previous.retention()));
+    Invocation options = getInvocation();
+    ContinuousBackup backup =
+        ContinuousBackup.start(
+            options.getEndpoints(),
+            options.getTlsConfig(),
+            options.getExpectedClusterId(),
+            directory,
+            schedule);
+    try (backup) {
+      ShutdownDelay.beginDelay(getErrorOutput());
+      getErrorOutput().println("saving the commits after revision " + backup.getSavedRevision());
+      backup.getCompletion().get();
+    } catch (InterruptedException | ExecutionException _) {
+      // A signal ends the backup normally, and the next statement throws a failure.
+    }
+    backup.getCompletion().join();
+    ContinuousResult result = new ContinuousResult(backup.getSavedRevision(), backup.listGaps());
+    printResult(
+        result,
+        "saved up to revision %d in %s, with %d gaps"
+            .formatted(result.revision(), directory, result.gaps().size()));
+  }
+
+  private static Duration parseDuration(
+      String optionName, @Nullable String text, Duration defaultValue) {
+    if (text == null) {
+      return defaultValue;
+    }
+    if (!DURATION.matcher(text).matches()) {
+      throw new IllegalArgumentException(
+          optionName + " must be a number followed by s, m, h or d: " + text);
+    }
+    return Duration.parse((text.endsWith("d") ? "P" : "PT") + text);
   }
 }

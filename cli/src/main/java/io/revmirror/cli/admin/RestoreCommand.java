@@ -1,6 +1,8 @@
 package io.revmirror.cli.admin;
 
+import io.revmirror.cli.history.StateOptions;
 import io.revmirror.cli.server.NodeCommand;
+import io.revmirror.client.history.ArchivedState;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.engine.disk.SnapshotFile;
@@ -9,11 +11,13 @@ import io.revmirror.server.NodeConfig;
 import io.revmirror.server.RestoredClusterId;
 import io.revmirror.server.StoreNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -22,13 +26,17 @@ import picocli.CommandLine.Parameters;
     name = "restore",
     description = {
       "Format a data directory for a new cluster that starts from a backup.",
-      "Run it on each founding node with the same file: on the first without --cluster-id, on the others with the id that it printed."
+      "Run it on each founding node with the same file and revision: on the first without --cluster-id, on the others with the id that it printed."
     })
 public final class RestoreCommand extends NodeCommand {
   record Result(UUID clusterId, long backupRevision, long revision) {}
 
-  @Parameters(paramLabel = "FILE", description = "A file written by `backup`.")
-  Path backupFile;
+  @Parameters(
+      paramLabel = "FILE",
+      description = "A file written by `backup`, or the directory of `backup --continuous`.")
+  Path backupPath;
+
+  @Mixin StateOptions stateOptions;
 
   @Option(
       names = "--cluster-id",
@@ -39,6 +47,24 @@ public final class RestoreCommand extends NodeCommand {
 
   @Override
   protected void run() throws IOException {
+    NodeConfig config = createNodeConfig();
+    if (!Files.isDirectory(backupPath)) {
+      stateOptions.requireUnset();
+      restoreFile(config, backupPath);
+      return;
+    }
+    Path temporaryDirectory = Files.createTempDirectory("revmirror-restore-");
+    Path snapshotFile = temporaryDirectory.resolve("snapshot");
+    try (ArchivedState state = stateOptions.loadState(backupPath)) {
+      state.saveSnapshot(snapshotFile);
+      restoreFile(config, snapshotFile);
+    } finally {
+      Files.deleteIfExists(snapshotFile);
+      Files.delete(temporaryDirectory);
+    }
+  }
+
+  private void restoreFile(NodeConfig config, Path backupFile) throws IOException {
     Disk disk = new LocalDisk();
     SnapshotManifest backup;
     try (SnapshotFile file = SnapshotFile.open(disk, backupFile)) {
@@ -48,7 +74,6 @@ public final class RestoreCommand extends NodeCommand {
         clusterId != null
             ? clusterId
             : RestoredClusterId.generateId(backup, System.currentTimeMillis(), new SecureRandom());
-    NodeConfig config = createNodeConfig();
     long revision = StoreNode.restore(config, disk, restoredId, backupFile);
     printResult(
         new Result(restoredId, backup.revision(), revision),

@@ -11,13 +11,16 @@ import io.revmirror.cli.command.Json;
 import io.revmirror.cli.command.ProgressTimer;
 import io.revmirror.cli.command.Subcommand;
 import io.revmirror.cli.data.JsonRow;
+import io.revmirror.cli.history.StateOptions;
 import io.revmirror.client.Query;
 import io.revmirror.client.Row;
 import io.revmirror.client.Snapshot;
 import io.revmirror.client.Table;
+import io.revmirror.client.history.ArchivedState;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.DiskFile;
 import io.revmirror.engine.disk.LocalDisk;
+import io.revmirror.engine.model.Keys;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
@@ -25,8 +28,10 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -54,6 +59,14 @@ final class ExportCommand extends Subcommand {
 
   @Option(names = "--prefix", description = "Export only the keys that start with this.")
   String prefix = "";
+
+  @Option(
+      names = "--backup",
+      paramLabel = "DIR",
+      description = "Read the directory of `backup --continuous` instead of the cluster.")
+  @Nullable Path backupDirectory;
+
+  @Mixin StateOptions stateOptions;
 
   @Override
   protected void run() throws IOException {
@@ -86,24 +99,43 @@ final class ExportCommand extends Subcommand {
   }
 
   private Result writeRows(Writer writer) throws IOException {
+    if (backupDirectory != null) {
+      byte[] keyPrefix = Keys.fromString(prefix);
+      try (ArchivedState state = stateOptions.loadState(backupDirectory)) {
+        return writeRows(
+            writer,
+            state.getRevision(),
+            state.countRows(keyPrefix),
+            action -> state.forEachRow(keyPrefix, action));
+      }
+    }
+    stateOptions.requireUnset();
     try (Snapshot snapshot = getClient().pinSnapshot()) {
       Query<byte[]> query = Table.RAW.selectPrefix(prefix);
-      long totalCount = snapshot.count(query);
-      JsonGenerator generator = createGenerator(writer);
-      ProgressTimer timer = new ProgressTimer();
-      AtomicLong rowCount = new AtomicLong();
-      snapshot.forEach(
-          query,
-          row -> {
-            writeRow(generator, row);
-            rowCount.incrementAndGet();
-            if (timer.isReportDue()) {
-              reportProgress(rowCount.get(), totalCount);
-            }
-          });
-      generator.flush();
-      return new Result(rowCount.get(), snapshot.getRevision());
+      return writeRows(
+          writer,
+          snapshot.getRevision(),
+          snapshot.count(query),
+          action -> snapshot.forEach(query, action));
     }
+  }
+
+  private Result writeRows(
+      Writer writer, long revision, long totalCount, Consumer<Consumer<Row<byte[]>>> rowSource)
+      throws IOException {
+    JsonGenerator generator = createGenerator(writer);
+    ProgressTimer timer = new ProgressTimer();
+    AtomicLong rowCount = new AtomicLong();
+    rowSource.accept(
+        row -> {
+          writeRow(generator, row);
+          rowCount.incrementAndGet();
+          if (timer.isReportDue()) {
+            reportProgress(rowCount.get(), totalCount);
+          }
+        });
+    generator.flush();
+    return new Result(rowCount.get(), revision);
   }
 
   private JsonGenerator createGenerator(Writer writer) throws IOException {

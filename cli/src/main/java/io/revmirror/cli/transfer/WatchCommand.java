@@ -8,6 +8,7 @@ import io.revmirror.cli.data.JsonRow;
 import io.revmirror.cli.data.OriginFormat;
 import io.revmirror.client.Row;
 import io.revmirror.client.Table;
+import io.revmirror.client.internal.history.BatchStream;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.batch.ChangeType;
@@ -46,7 +47,7 @@ final class WatchCommand extends Subcommand {
   private long changeCount;
 
   @Override
-  protected void run() throws InterruptedException {
+  protected void run() {
     if (maxChangeCount < 1) {
       throw new IllegalArgumentException("--limit must be positive: " + maxChangeCount);
     }
@@ -56,12 +57,13 @@ final class WatchCommand extends Subcommand {
     ClusterSelector selector =
         new ClusterSelector(getInvocation().getEndpoints(), getInvocation().getExpectedClusterId());
     try (Environment environment = SystemEnvironment.create(getInvocation().getTlsConfig())) {
-      new WatchStream(
+      new BatchStream(
               environment,
               afterRevision,
               revision -> getErrorOutput().println("watching after revision " + revision),
               this::printBatch)
-          .followStream(selector);
+          .start(selector)
+          .join();
     }
   }
 
@@ -71,9 +73,7 @@ final class WatchCommand extends Subcommand {
     ChangeCursor cursor = batch.openCursor();
     while (changeCount < maxChangeCount && cursor.nextCommit()) {
       while (cursor.getRevision() > afterRevision && cursor.nextChange()) {
-        boolean isRowChange =
-            cursor.getType() == ChangeType.PUT_ROW || cursor.getType() == ChangeType.DELETE_ROW;
-        if (isRowChange && Keys.hasPrefix(cursor.copyKey(), keyPrefix)) {
+        if (cursor.isRowChange() && cursor.hasKeyPrefix(keyPrefix)) {
           changeCount++;
           getOutput()
               .print((getInvocation().isJson() ? formatJson(cursor) : formatText(cursor)) + "\n");

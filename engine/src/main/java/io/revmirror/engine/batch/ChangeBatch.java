@@ -3,8 +3,10 @@ package io.revmirror.engine.batch;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.codec.MalformedDataException;
 import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * Immutable, encoded commits with consecutive revisions. The same bytes are the log entry, the
@@ -115,6 +117,21 @@ public final class ChangeBatch {
   /** Returns the encoding itself, which callers must not modify. */
   public byte[] getBytes() {
     return bytes;
+  }
+
+  /** Returns the commits up to {@code revision}, which must be one of them, without metadata. */
+  public ChangeBatch truncateTo(long revision) {
+    int keptCount =
+        Math.toIntExact(Objects.checkIndex(revision - baseRevision - 1, commitCount) + 1);
+    ChangeCursor cursor = openCursor();
+    for (int index = 0; index < keptCount; index++) {
+      cursor.nextCommit();
+    }
+    ByteWriter writer = new ByteWriter().writeRaw(bytes, 0, cursor.getCommitEnd());
+    writer.setInt(COMMIT_COUNT_OFFSET, keptCount);
+    writer.setInt(COMMIT_BYTES_OFFSET, writer.getSize() - HEADER_BYTES);
+    writer.setLong(HISTORY_HASH_OFFSET, computeHistoryHash(writer.getBuffer(), writer.getSize()));
+    return new ChangeBatch(writer.toByteArray());
   }
 
   public ChangeCursor openCursor() {

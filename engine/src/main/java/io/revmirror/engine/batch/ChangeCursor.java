@@ -124,6 +124,26 @@ public final class ChangeCursor {
     return origins.get((int) (revision - batch.getBaseRevision() - 1));
   }
 
+  int getCommitEnd() {
+    return Math.toIntExact(commitEnd);
+  }
+
+  public boolean isRowChange() {
+    return type == ChangeType.PUT_ROW || type == ChangeType.DELETE_ROW;
+  }
+
+  public boolean hasKeyPrefix(byte[] prefix) {
+    return keyLength >= prefix.length
+        && Arrays.equals(buffer, keyOffset, keyOffset + prefix.length, prefix, 0, prefix.length);
+  }
+
+  /** Returns the value that a row change writes, or null if it deletes the row. */
+  public byte @Nullable [] copyValue() {
+    return type == ChangeType.PUT_ROW
+        ? Arrays.copyOfRange(buffer, valueOffset, valueOffset + valueLength)
+        : null;
+  }
+
   public ChangeType getType() {
     return type;
   }

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,14 @@ public final class OriginSection {
       origins.add(origin);
     }
     return origins;
+  }
+
+  /** Returns the time of the commits of {@code batch}, if it has a section. */
+  public static OptionalLong readTimeMillis(ChangeBatch batch) {
+    byte[] metadata = batch.getMetadata();
+    return Keys.hasPrefix(metadata, MARKER)
+        ? OptionalLong.of(new ByteReader(metadata, MARKER.length, Long.BYTES).readLong())
+        : OptionalLong.empty();
   }
 
   /** Returns a reader of the metadata that follows the section. */

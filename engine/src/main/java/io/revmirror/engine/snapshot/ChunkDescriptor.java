@@ -4,7 +4,10 @@ import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.codec.Sha256;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.row.RowSlice;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /**
  * A manifest's description of one chunk.
@@ -49,6 +52,18 @@ public record ChunkDescriptor(
   /** Returns whether {@code chunk} has the described size and hash. */
   public boolean matchesChunk(byte[] chunk) {
     return chunk.length == compressedBytes && Arrays.equals(sha256, Sha256.computeHash(chunk));
+  }
+
+  /** Visits the rows of {@code chunk}, which must match this descriptor. An index has none. */
+  public void forEachRow(byte[] chunk, Consumer<RowSlice> action) {
+    if (space == Keys.ROW_SPACE) {
+      byte[] buffer = new byte[rawBytes];
+      ChunkCodec.decompressChunk(chunk, buffer, rawBytes);
+      ByteReader reader = new ByteReader(buffer);
+      for (int index = 0; index < entryCount; index++) {
+        action.accept(ChunkCodec.readRow(reader, buffer));
+      }
+    }
   }
 
   @Override

@@ -1,8 +1,8 @@
-package io.revmirror.cli.transfer;
+package io.revmirror.client.internal.history;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.revmirror.cli.command.CommandException;
+import io.revmirror.client.internal.Failures;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
@@ -38,7 +38,10 @@ import org.jspecify.annotations.Nullable;
  * node when that one fails or cannot confirm that it is current. The stream has its own loop, so a
  * consumer that blocks only stops the reading of its socket.
  */
-final class WatchStream implements RpcListener {
+public final class BatchStream implements RpcListener, AutoCloseable {
+  /** The store had no commit after {@code revision} at the local time {@code timeMillis}. */
+  public record Confirmation(long revision, long timeMillis) {}
+
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(3);
   private static final long UNAVAILABLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
   private static final long PROBE_INTERVAL_MILLIS = 250;
@@ -47,20 +50,22 @@ final class WatchStream implements RpcListener {
   private final EventLoop loop;
   private final LongConsumer onStart;
   private final Predicate<ChangeBatch> consumer;
+  private final CompletableFuture<@Nullable Void> completion = new CompletableFuture<>();
   private @Nullable UUID clusterId;
   private long leaderTerm;
   private long lastReplyNanos;
   private volatile long revision;
   private boolean hasStarted;
   private volatile @Nullable Failure streamFailure;
-  private volatile boolean isFinished;
+
+  private volatile Confirmation confirmation = new Confirmation(0, 0);
 
   /**
    * Creates a stream that ends when {@code consumer} returns false.
    *
    * @param afterRevision 0 for the current revision; the first batch may begin before it
    */
-  WatchStream(
+  public BatchStream(
       Environment environment,
       long afterRevision,
       LongConsumer onStart,
@@ -72,12 +77,42 @@ final class WatchStream implements RpcListener {
     this.consumer = consumer;
   }
 
-  /** Blocks until the consumer ends the stream, or no node can continue it without a gap. */
-  void followStream(ClusterSelector selector) throws InterruptedException {
+  /**
+   * Starts the stream. The future completes when the consumer or {@link #close} ends it, and fails
+   * if the consumer throws or no node can continue it without a gap.
+   */
+  public CompletableFuture<@Nullable Void> start(ClusterSelector selector) {
+    Thread.ofPlatform()
+        .daemon()
+        .name("revmirror-stream")
+        .start(
+            () -> {
+              try {
+                followStream(selector);
+              } catch (InterruptedException | RuntimeException | Error e) {
+                completion.completeExceptionally(e);
+              } finally {
+                loop.close();
+              }
+            });
+    return completion;
+  }
+
+  public Confirmation getConfirmation() {
+    return confirmation;
+  }
+
+  /** Ends the stream. The consumer is not running when this returns. */
+  @Override
+  public synchronized void close() {
+    completion.complete(null);
+  }
+
+  private void followStream(ClusterSelector selector) throws InterruptedException {
     selectCluster(selector);
     List<Endpoint> endpoints = new ArrayList<>(selector.endpoints());
     Collections.shuffle(endpoints);
-    while (!isFinished) {
+    while (!completion.isDone()) {
       List<RpcException> errors = new ArrayList<>();
       for (Endpoint endpoint : endpoints) {
         try {
@@ -93,12 +128,18 @@ final class WatchStream implements RpcListener {
   }
 
   @Override
-  public void onPush(RpcConnection connection, Message message) {
-    if (isFinished || !connection.isOpen()) {
+  public synchronized void onPush(RpcConnection connection, Message message) {
+    if (completion.isDone() || !connection.isOpen()) {
       return;
     }
     if (message instanceof BatchFrame(ChangeBatch batch)) {
-      isFinished = !consumer.test(batch);
+      try {
+        if (!consumer.test(batch)) {
+          close();
+        }
+      } catch (RuntimeException | Error e) {
+        completion.completeExceptionally(e);
+      }
       revision = batch.getRevision();
     } else if (message instanceof Failure failure) {
       streamFailure = failure;
@@ -117,7 +158,7 @@ final class WatchStream implements RpcListener {
             .selectCluster(answers)
             .orElseThrow(
                 () ->
-                    new CommandException(
+                    Failures.fromCode(
                         errors.isEmpty() ? ErrorCode.CLUSTER_MISMATCH : ErrorCode.NO_QUORUM,
                         selector.describeAmbiguity(answers)));
     answers.values().forEach(this::raiseLeaderTerm);
@@ -164,7 +205,7 @@ final class WatchStream implements RpcListener {
       requireAtLeast("term", connection.getWelcome().topology().term(), leaderTerm);
       streamFailure = null;
       subscribe(connection);
-      while (!isFinished) {
+      while (!completion.isDone()) {
         Failure failure = streamFailure;
         if (failure != null) {
           throw new RpcException(failure.code(), RpcException.Delivery.ANSWERED, failure.message());
@@ -182,7 +223,7 @@ final class WatchStream implements RpcListener {
     raiseLeaderTerm(connection.getWelcome());
     if (!hasStarted) {
       if (revision > currentRevision) {
-        throw new CommandException(
+        throw Failures.fromCode(
             ErrorCode.FUTURE_REVISION,
             "revision " + revision + " is above the current revision " + currentRevision);
       }
@@ -211,7 +252,7 @@ final class WatchStream implements RpcListener {
 
   private void requireRetryable(List<RpcException> errors) {
     RpcException error =
-        errors.stream().filter(WatchStream::isPermanent).findFirst().orElse(errors.getLast());
+        errors.stream().filter(BatchStream::isPermanent).findFirst().orElse(errors.getLast());
     if (isPermanent(error)
         || 2
                 * errors.stream()
@@ -220,7 +261,7 @@ final class WatchStream implements RpcListener {
             > errors.size()
         || !hasStarted
         || environment.nanoTime() - lastReplyNanos > UNAVAILABLE_TIMEOUT_NANOS) {
-      throw new CommandException(error.getCode(), String.valueOf(error.getMessage()));
+      throw Failures.fromCode(error.getCode(), String.valueOf(error.getMessage()));
     }
   }
 

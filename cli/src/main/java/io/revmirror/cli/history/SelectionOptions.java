@@ -1,0 +1,86 @@
+package io.revmirror.cli.history;
+
+import io.revmirror.client.history.BackupArchive;
+import io.revmirror.client.history.ChangeSelection;
+import io.revmirror.engine.model.Keys;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.OffsetDateTime;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that select changes in a continuous backup. */
+final class SelectionOptions {
+  @Option(
+      names = "--backup",
+      required = true,
+      paramLabel = "DIR",
+      description = "The directory of `backup --continuous`.")
+  Path directory;
+
+  @Option(
+      names = "--from-revision",
+      paramLabel = "REVISION",
+      description = "The first commit to select.")
+  @Nullable Long firstRevision;
+
+  @Option(
+      names = "--to-revision",
+      paramLabel = "REVISION",
+      description = "The last commit to select.")
+  @Nullable Long lastRevision;
+
+  @Option(
+      names = "--from-time",
+      paramLabel = "TIME",
+      description = "Select the commits after this time, such as 2027-01-08T09:30:00Z.")
+  @Nullable OffsetDateTime startTime;
+
+  @Option(
+      names = "--to-time",
+      paramLabel = "TIME",
+      description = "Select the commits up to this time.")
+  @Nullable OffsetDateTime endTime;
+
+  @Option(names = "--prefix", description = "Select only the keys that start with this.")
+  String prefix = "";
+
+  @Option(
+      names = "--identity",
+      paramLabel = "NAME",
+      description = "Select only the commits of this certificate name.")
+  @Nullable String identity;
+
+  @Option(
+      names = "--with-reason",
+      paramLabel = "TEXT",
+      description = "Select only the commits that recorded exactly this reason.")
+  @Nullable String reason;
+
+  boolean hasBothBounds() {
+    return (firstRevision != null || startTime != null)
+        && (lastRevision != null || endTime != null);
+  }
+
+  ChangeSelection createSelection(BackupArchive archive) throws IOException {
+    if ((firstRevision != null && startTime != null) || (lastRevision != null && endTime != null)) {
+      throw new IllegalArgumentException("pass each bound as a revision or as a time, not as both");
+    }
+    ChangeSelection selection =
+        ChangeSelection.ALL
+            .withKeyPrefix(Keys.fromString(prefix))
+            .withIdentity(identity)
+            .withReason(reason);
+    if (firstRevision != null) {
+      selection = selection.withFirstRevision(firstRevision);
+    } else if (startTime != null) {
+      selection = selection.withFirstRevision(archive.findRevisionAt(startTime.toInstant()) + 1);
+    }
+    if (lastRevision != null) {
+      selection = selection.withLastRevision(lastRevision);
+    } else if (endTime != null) {
+      selection = selection.withLastRevision(archive.findRevisionAt(endTime.toInstant()));
+    }
+    return selection;
+  }
+}

@@ -1,0 +1,98 @@
+package io.revmirror.cli.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.revmirror.cli.CommandRun;
+import io.revmirror.client.Row;
+import io.revmirror.client.StoreClient;
+import io.revmirror.client.Table;
+import io.revmirror.client.TransactionOptions;
+import io.revmirror.client.View;
+import io.revmirror.client.history.BackupSchedule;
+import io.revmirror.client.history.ContinuousBackup;
+import io.revmirror.server.embedded.EmbeddedCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A one-node cluster with a running continuous backup. */
+abstract class BackupFixture {
+  static final Table<String> ROWS = Table.ofStrings("");
+  static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  @TempDir Path directory;
+  Path backupDirectory;
+  EmbeddedCluster cluster;
+  StoreClient client;
+  ContinuousBackup backup;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    backupDirectory = directory.resolve("backup");
+    cluster = EmbeddedCluster.start(directory.resolve("cluster"), 1);
+    client = StoreClient.builder().endpoints(cluster.getEndpoints()).connect();
+    startBackup(BackupSchedule.DEFAULT);
+  }
+
+  @AfterEach
+  void stopCluster() {
+    backup.close();
+    client.close();
+    cluster.close();
+    assertThat(backup.getCompletion()).isCompleted();
+  }
+
+  void startBackup(BackupSchedule schedule) throws IOException {
+    backup = ContinuousBackup.start(cluster.getEndpoints(), null, null, backupDirectory, schedule);
+  }
+
+  /** Commits writes of the form {@code key=value}, or {@code key} for a deletion. */
+  long commitWrites(String reason, String... writes) {
+    return client
+        .write(
+            TransactionOptions.DEFAULT.withReason(reason),
+            transaction -> {
+              for (String write : writes) {
+                String[] parts = write.split("=", 2);
+                if (parts.length == 2) {
+                  transaction.put(ROWS, parts[0], parts[1]);
+                } else {
+                  transaction.delete(ROWS, write);
+                }
+              }
+            })
+        .revision();
+  }
+
+  long waitUntilSaved() {
+    long revision = client.readFresh(View::getRevision).value();
+    await()
+        .atMost(TIMEOUT)
+        .pollInterval(Duration.ofMillis(10))
+        .until(() -> backup.getSavedRevision() >= revision);
+    return revision;
+  }
+
+  Map<String, String> readRows() {
+    return client.readFresh(view -> view.find(ROWS.selectAll())).value().stream()
+        .collect(Collectors.toMap(Row::key, Row::value));
+  }
+
+  CommandRun runCommand(String words, Object... arguments) {
+    return CommandRun.startWithJson(cluster.getEndpoints(), words, arguments);
+  }
+
+  CommandRun runOnBackup(String words) {
+    return runCommand(words, "--backup", backupDirectory);
+  }
+
+  static String getErrorCode(CommandRun run) {
+    return run.waitForJson(1).get("error").asText();
+  }
+}

@@ -1,0 +1,119 @@
+package io.revmirror.cli.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.revmirror.client.history.BackupSchedule;
+import io.revmirror.client.history.ContinuousBackup;
+import io.revmirror.client.history.HistoryGap;
+import io.revmirror.server.embedded.EmbeddedCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ContinuousBackupTest extends BackupFixture {
+  @Test
+  void answersHistoryExportAndRestoreWithoutTheCluster() throws IOException {
+    runCommand("index create by_role --prefix=p/ --field=/role").waitForJson(0);
+    long grantRevision =
+        runCommand("put p/1 {\"role\":\"admin\"} --reason=OPS-1")
+            .waitForJson(0)
+            .get("revision")
+            .asLong();
+    String expectedExport = runCommand("export").waitForOutput();
+    waitUntilSaved();
+    runCommand("compact").waitForJson(0);
+    backup.close();
+    commitWrites("", "p/10={}");
+    commitWrites("", "p/1");
+    startBackup(BackupSchedule.DEFAULT);
+    waitUntilSaved();
+    backup.close();
+    cluster.close();
+
+    JsonNode changes = runOnBackup("history p/1").waitForJson(0).get("changes");
+    assertThat(changes)
+        .map(change -> change.<ObjectNode>deepCopy().without("time").toString().replace('"', '\''))
+        .containsExactly(
+            "{'revision':%d,'identity':'loopback','reason':'OPS-1','value':'{\\'role\\':\\'admin\\'}'}"
+                .formatted(grantRevision),
+            "{'revision':%d,'identity':'loopback','reason':null,'value':null}"
+                .formatted(grantRevision + 2));
+    assertThat(
+            runOnBackup("history --identity=loopback")
+                .waitForJson(0)
+                .findValuesAsText("change_count"))
+        .containsExactly("1", "2");
+    assertThat(runOnBackup("export --revision=" + grantRevision).waitForOutput())
+        .isEqualTo(expectedExport);
+    assertThat(runOnBackup("export --time=" + changes.get(0).get("time").asText()).waitForOutput())
+        .isEqualTo(expectedExport);
+    assertThat(getErrorCode(runOnBackup("export --revision=99"))).isEqualTo("FUTURE_REVISION");
+    assertThat(getErrorCode(runOnBackup("export --time=2001-01-01T00:00+02:00")))
+        .isEqualTo("COMPACTED");
+
+    Path restored = directory.resolve("restored");
+    Object[] paths = {
+      backupDirectory,
+      "--data-dir",
+      restored.resolve("node-1/data"),
+      "--marker-dir",
+      restored.resolve("markers")
+    };
+    String restoreWords = "restore --node-id=1 --members=1=127.0.0.1:7400 --revision=";
+    assertThat(getErrorCode(runCommand(restoreWords + 99, paths))).isEqualTo("FUTURE_REVISION");
+    assertThat(restored).doesNotExist();
+    runCommand(restoreWords + grantRevision, paths).waitForJson(0);
+    cluster = EmbeddedCluster.start(restored, 1);
+    assertThat(runCommand("export").waitForOutput()).isEqualTo(expectedExport);
+    assertThat(runCommand("index query by_role admin").waitForJson(0).findValuesAsText("key"))
+        .containsExactly("p/1");
+
+    assertThat(getErrorCode(runCommand("backup", "--continuous", backupDirectory)))
+        .isEqualTo("CLUSTER_MISMATCH");
+    assertThat(
+            getErrorCode(
+                runOnBackup("revert --yes --from-revision=2 --to-revision=" + grantRevision)))
+        .isEqualTo("CLUSTER_MISMATCH");
+    assertThat(getErrorCode(runCommand("backup", "--continuous", directory)))
+        .isEqualTo("PRECONDITION_FAILED");
+    assertThat(runCommand("export").waitForOutput()).isEqualTo(expectedExport);
+  }
+
+  @Test
+  void recordsAGapAndRefusesRequestsThatSpanIt() throws IOException {
+    commitWrites("", "a=2");
+    waitUntilSaved();
+    backup.close();
+    commitWrites("", "a=3");
+    commitWrites("", "a=4");
+    runCommand("compact").waitForJson(0);
+    BackupSchedule schedule = new BackupSchedule(Duration.ofSeconds(1), Duration.ofDays(30));
+    startBackup(schedule);
+    waitUntilSaved();
+    commitWrites("", "a=5");
+    waitUntilSaved();
+
+    assertThat(backup.listGaps()).containsExactly(new HistoryGap(3, 4));
+    for (String words :
+        List.of(
+            "history a", "export --revision=3", "revert --yes --from-revision=4 --to-revision=5")) {
+      assertThat(runOnBackup(words).waitForJson(1).get("message").asText())
+          .contains("gap: it lacks revisions 3 to 4");
+    }
+    assertThat(runOnBackup("history a --to-revision=2").waitForJson(0).findValuesAsText("value"))
+        .containsExactly("2");
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> Files.exists(backupDirectory.resolve("0000000000000000005.snapshot")));
+    runOnBackup("revert --yes --from-revision=5 --to-revision=5").waitForJson(0);
+    assertThat(readRows()).isEqualTo(Map.of("a", "4"));
+    assertThat(ContinuousBackup.readSchedule(backupDirectory)).isEqualTo(schedule);
+  }
+}

@@ -1,0 +1,73 @@
+package io.revmirror.client.history;
+
+import io.revmirror.client.Row;
+import io.revmirror.client.Table;
+import io.revmirror.client.internal.Futures;
+import io.revmirror.engine.Engine;
+import io.revmirror.engine.EngineView;
+import io.revmirror.engine.disk.LocalDisk;
+import io.revmirror.engine.disk.SnapshotFileWriter;
+import io.revmirror.engine.model.KeyRange;
+import java.nio.file.Path;
+import java.util.UUID;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.Consumer;
+
+/** The rows and indexes of one revision of a {@link BackupArchive}. Closing it frees its memory. */
+public final class ArchivedState implements AutoCloseable {
+  private final Engine engine;
+  private final EngineView view;
+  private final UUID clusterId;
+
+  ArchivedState(Engine engine, UUID clusterId) {
+    this.engine = engine;
+    this.view = engine.openView();
+    this.clusterId = clusterId;
+  }
+
+  /** Returns the revision of this state. */
+  public long getRevision() {
+    return view.getRevision();
+  }
+
+  /** Counts the rows whose raw keys start with {@code keyPrefix}. */
+  public long countRows(byte[] keyPrefix) {
+    return view.countRows(KeyRange.ofPrefix(keyPrefix));
+  }
+
+  /** Visits the rows whose raw keys start with {@code keyPrefix}, in key order. */
+  public void forEachRow(byte[] keyPrefix, Consumer<Row<byte[]>> action) {
+    view.scanRows(
+        KeyRange.ofPrefix(keyPrefix),
+        /* reverse= */ false,
+        row -> {
+          action.accept(
+              new Row<>(
+                  Table.RAW,
+                  row.key(),
+                  row.value(),
+                  row.createRevision(),
+                  row.modRevision(),
+                  row.version()));
+          return true;
+        });
+  }
+
+  /** Writes or replaces {@code backupFile} in the format of {@code AdminClient.backup}. */
+  public void saveSnapshot(Path backupFile) {
+    Futures.joinFuture(
+        SnapshotFileWriter.writeView(
+            new LocalDisk(),
+            backupFile,
+            view,
+            clusterId,
+            ForkJoinPool.commonPool(),
+            ForkJoinPool.getCommonPoolParallelism()));
+  }
+
+  @Override
+  public void close() {
+    view.close();
+    engine.close();
+  }
+}

@@ -1,0 +1,107 @@
+package io.revmirror.client.history;
+
+import io.revmirror.client.internal.history.ActivityTable;
+import io.revmirror.client.internal.history.ArchiveReader;
+import io.revmirror.engine.disk.LocalDisk;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.snapshot.ZstdLibrary;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Reads the directory of a {@link ContinuousBackup}, which may be running, without a cluster. An
+ * instance sees the revisions that were saved when it was opened. Thread-safe; methods block.
+ *
+ * <p>They throw a {@code RevmirrorException} with {@code CORRUPT_DATA} for a damaged file, {@code
+ * COMPACTED} for a revision before the backup or in a gap, and {@code FUTURE_REVISION} for one
+ * after it.
+ */
+public final class BackupArchive {
+  private final ArchiveReader reader;
+
+  private BackupArchive(ArchiveReader reader) {
+    this.reader = reader;
+  }
+
+  /** Opens {@code directory}, and checks that no file is missing or truncated. */
+  public static BackupArchive open(Path directory) throws IOException {
+    ZstdLibrary.requireLoaded();
+    return new BackupArchive(ArchiveReader.open(new LocalDisk(), directory));
+  }
+
+  /** Returns the cluster that the backup is of. */
+  public UUID getClusterId() {
+    return reader.catalog().clusterId();
+  }
+
+  /** Returns the revision of the oldest state. The commits start after it. */
+  public long getFirstRevision() {
+    return reader.catalog().getFirstRevision();
+  }
+
+  /** Returns the revision of the newest state. */
+  public long getLastRevision() {
+    return reader.catalog().getLastRevision();
+  }
+
+  /** Returns the ranges of commits that the backup lacks. */
+  public List<HistoryGap> listGaps() {
+    return reader.catalog().listGaps();
+  }
+
+  /** Returns the revision before the first commit whose time is after {@code time}. */
+  public long findRevisionAt(Instant time) throws IOException {
+    return reader.findRevisionAt(time);
+  }
+
+  /** Returns the selected changes of the raw {@code key}, oldest first. */
+  public List<KeyChange> findHistory(byte[] key, ChangeSelection selection) throws IOException {
+    boolean isSelected = Keys.hasPrefix(key, selection.getKeyPrefix());
+    return reader
+        .<List<KeyChange>>scanChanges(
+            selection.withKeyPrefix(key),
+            ArrayList::new,
+            (changes, cursor) -> {
+              if (isSelected && cursor.getKeyLength() == key.length) {
+                changes.add(
+                    new KeyChange(
+                        cursor.getRevision(),
+                        cursor.getOrigin(),
+                        Optional.ofNullable(cursor.copyValue())));
+              }
+            })
+        .stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** Returns who made the selected changes and when, oldest first. */
+  public List<WriterActivity> listWriters(ChangeSelection selection) throws IOException {
+    boolean separatesReasons =
+        selection.getIdentity().isPresent() || selection.getReason().isPresent();
+    AtomicInteger activityCount = new AtomicInteger();
+    ActivityTable total = new ActivityTable(separatesReasons, new AtomicInteger());
+    reader
+        .scanChanges(
+            selection,
+            () -> new ActivityTable(separatesReasons, activityCount),
+            ActivityTable::addChange)
+        .forEach(table -> table.getActivities().forEach(total::addActivity));
+    return total.getActivities();
+  }
+
+  /** Loads the rows and indexes of {@code revision}, into as much memory as a mirror takes. */
+  public ArchivedState loadState(long revision) throws IOException {
+    return new ArchivedState(reader.loadEngine(revision), getClusterId());
+  }
+
+  ArchiveReader getReader() {
+    return reader;
+  }
+}

@@ -1,0 +1,185 @@
+package io.revmirror.client.history;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.revmirror.client.RejectedException;
+import io.revmirror.client.Snapshot;
+import io.revmirror.client.StoreClient;
+import io.revmirror.client.TransactionOptions;
+import io.revmirror.client.View;
+import io.revmirror.client.internal.Failures;
+import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.history.BatchStream;
+import io.revmirror.client.internal.revert.RevertPlan;
+import io.revmirror.client.internal.revert.RevertWriter;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.cluster.ClusterSelector;
+import io.revmirror.protocol.runtime.Environment;
+import io.revmirror.protocol.runtime.SystemEnvironment;
+import io.revmirror.protocol.security.TlsConfig;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Undoes selected changes on a live cluster, as ordinary guarded commits. A row gets back the value
+ * that it had before its last uninterrupted sequence of selected changes. A row with any later
+ * change is skipped, also if that change happens while the revert runs.
+ *
+ * <p>A revert is not atomic. After a failure, prepare and apply the same selection again. It holds
+ * each selected key with two values on the heap. Methods block, and are for one thread at a time.
+ */
+public final class Revert implements AutoCloseable {
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
+
+  private final RevertPlan plan;
+  private final String reasonPrefix;
+  private final ClusterSelector selector;
+  private final Environment environment;
+  private final StoreClient client;
+  private @Nullable BatchStream stream;
+  private CompletableFuture<?> streamEnd = new CompletableFuture<>();
+
+  private Revert(
+      RevertPlan plan,
+      String reasonPrefix,
+      ClusterSelector selector,
+      @Nullable TlsConfig tlsConfig) {
+    this.plan = plan;
+    this.reasonPrefix = reasonPrefix;
+    this.selector = selector;
+    client =
+        StoreClient.builder()
+            .endpoints(selector.endpoints())
+            .expectedClusterId(selector.expectedClusterId())
+            .tls(tlsConfig)
+            .connect();
+    environment = SystemEnvironment.create(tlsConfig);
+  }
+
+  /**
+   * Finds the rows to restore, without writing. It needs read access to all keys of the cluster
+   * that {@code archive} is of.
+   *
+   * @param selection must have a first and a last revision, so that a rerun selects the same
+   *     changes
+   * @param tlsConfig null for nodes on loopback without TLS
+   */
+  public static Revert prepare(
+      BackupArchive archive,
+      ChangeSelection selection,
+      List<Endpoint> endpoints,
+      @Nullable TlsConfig tlsConfig)
+      throws IOException {
+    if (selection.getFirstRevision().isEmpty() || selection.getLastRevision().isEmpty()) {
+      throw new IllegalArgumentException("selection must have a first and a last revision");
+    }
+    String reasonPrefix =
+        "revert of "
+            + selection.getFirstRevision().getAsLong()
+            + "-"
+            + selection.getLastRevision().getAsLong()
+            + ".";
+    Revert revert =
+        new Revert(
+            RevertPlan.readArchive(archive.getReader(), selection, reasonPrefix),
+            reasonPrefix,
+            new ClusterSelector(endpoints, archive.getClusterId()),
+            tlsConfig);
+    try {
+      revert.catchUp();
+      return revert;
+    } catch (RuntimeException e) {
+      revert.close();
+      throw e;
+    }
+  }
+
+  /** Returns what {@link #apply} would do now, provided that the store accepts every value. */
+  public RevertResult preview() {
+    waitUntilCurrent();
+    return plan.createResult(0);
+  }
+
+  /**
+   * Restores the rows. Each commit's reason is {@code revert of FIRST-LAST.} followed by that of
+   * {@code options}.
+   *
+   * @param progressListener receives the number of rows processed so far, on the calling thread. An
+   *     exception from it ends the revert and propagates.
+   */
+  public RevertResult apply(TransactionOptions options, LongConsumer progressListener) {
+    TransactionOptions commitOptions =
+        options.withReason((reasonPrefix + " " + options.getReason()).strip());
+    waitUntilCurrent();
+    long revision =
+        new RevertWriter(client, commitOptions, plan)
+            .writeRows(
+                rowCount -> {
+                  requireOpenStream();
+                  progressListener.accept(rowCount);
+                });
+    return plan.createResult(revision);
+  }
+
+  @Override
+  public void close() {
+    if (stream != null) {
+      stream.close();
+    }
+    client.close();
+    environment.close();
+  }
+
+  /**
+   * Reads the commits after the backup from the cluster, or compares rows if it has dropped them.
+   */
+  private void catchUp() {
+    try {
+      startStream();
+    } catch (RejectedException e) {
+      if (e.getCode() != ErrorCode.COMPACTED) {
+        throw e;
+      }
+      try (Snapshot snapshot = client.pinSnapshot()) {
+        plan.compareRows(snapshot);
+      }
+      startStream();
+    }
+  }
+
+  private void startStream() {
+    CompletableFuture<Long> start = new CompletableFuture<>();
+    stream =
+        new BatchStream(
+            environment,
+            plan.getRevision(),
+            start::complete,
+            batch -> {
+              plan.applyBatch(batch);
+              return true;
+            });
+    streamEnd = stream.start(selector);
+    Futures.joinFuture(CompletableFuture.anyOf(start, streamEnd));
+    waitUntilCurrent();
+  }
+
+  private void waitUntilCurrent() {
+    long revision = client.readFresh(View::getRevision).revision();
+    while (plan.getRevision() < revision) {
+      requireOpenStream();
+      LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+    }
+  }
+
+  private void requireOpenStream() {
+    if (streamEnd.isDone()) {
+      Futures.joinFuture(streamEnd);
+      throw Failures.createClosedFailure();
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package io.revmirror.client.internal.history;
+
+import com.github.luben.zstd.Zstd;
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.codec.MalformedDataException;
+import io.revmirror.engine.disk.Disk;
+import io.revmirror.engine.disk.DiskFile;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+
+/**
+ * The content of a segment file. A checksum covers the rest of its block.
+ *
+ * <pre>
+ * segment = block*
+ * block   = checksum:i32 compressedBytes:i32 rawBytes:i32 zstd(batch:bytes*)
+ * </pre>
+ */
+final class BlockCodec {
+  private static final int HEADER_BYTES = 12;
+  private static final int COMPRESSION_LEVEL = 1;
+
+  private BlockCodec() {}
+
+  static byte[] encodeBlock(ByteWriter batches) {
+    byte[] compressed = Zstd.compress(batches.toByteArray(), COMPRESSION_LEVEL);
+    ByteWriter block = new ByteWriter(HEADER_BYTES + compressed.length).writeInt(0);
+    block.writeInt(compressed.length).writeInt(batches.getSize()).writeRaw(compressed);
+    block.setInt(0, computeChecksum(block.getBuffer(), compressed));
+    return block.toByteArray();
+  }
+
+  static void readBatches(Disk disk, Path directory, Segment segment, Consumer<ChangeBatch> action)
+      throws IOException {
+    if (segment.fileBytes() == 0) {
+      return;
+    }
+    Path path = directory.resolve(segment.getFileName());
+    try (DiskFile file = disk.openForReading(path)) {
+      long revision = segment.baseRevision();
+      BlockReader blocks = new BlockReader(file, segment.fileBytes());
+      while (blocks.offset < segment.fileBytes()) {
+        ByteReader reader = blocks.readBlock();
+        while (reader.hasRemaining()) {
+          ChangeBatch batch = ChangeBatch.decode(reader.readBytes());
+          requireRevision(batch.getBaseRevision(), revision);
+          revision = batch.getRevision();
+          if (revision == segment.lastRevision()
+              && batch.getHistoryHash() != segment.historyHash()) {
+            throw new MalformedDataException("it belongs to another history");
+          }
+          action.accept(batch);
+        }
+      }
+      requireRevision(revision, segment.lastRevision());
+    } catch (MalformedDataException | EOFException e) {
+      throw Catalog.createDamageFailure(path, e.getMessage());
+    }
+  }
+
+  private static void requireRevision(long actual, long expected) {
+    if (actual != expected) {
+      throw new MalformedDataException("found revision " + actual + ", expected " + expected);
+    }
+  }
+
+  private static int computeChecksum(byte[] header, byte[] compressed) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(header, Integer.BYTES, HEADER_BYTES - Integer.BYTES);
+    checksum.update(compressed);
+    return (int) checksum.getValue();
+  }
+
+  private static final class BlockReader {
+    private final DiskFile file;
+    private final long fileBytes;
+    private byte[] buffer = new byte[0];
+    private long offset;
+
+    BlockReader(DiskFile file, long fileBytes) {
+      this.file = file;
+      this.fileBytes = fileBytes;
+    }
+
+    /** The result is valid until the next call. */
+    ByteReader readBlock() throws IOException {
+      byte[] header = file.read(offset, HEADER_BYTES);
+      ByteReader fields = new ByteReader(header);
+      int checksum = fields.readInt();
+      int compressedBytes = fields.readInt();
+      int rawBytes = fields.readInt();
+      if (compressedBytes < 0 || offset + HEADER_BYTES + compressedBytes > fileBytes) {
+        throw new MalformedDataException(
+            "the block at offset " + offset + " has an invalid length");
+      }
+      byte[] compressed = file.read(offset + HEADER_BYTES, compressedBytes);
+      if (checksum != computeChecksum(header, compressed)) {
+        throw new MalformedDataException(
+            "the block at offset " + offset + " does not match its checksum");
+      }
+      offset += HEADER_BYTES + compressedBytes;
+      if (buffer.length < rawBytes) {
+        buffer = new byte[rawBytes];
+      }
+      Zstd.decompressByteArray(buffer, 0, rawBytes, compressed, 0, compressedBytes);
+      return new ByteReader(buffer, 0, rawBytes);
+    }
+  }
+}

@@ -1,0 +1,216 @@
+package io.revmirror.client.internal.revert;
+
+import static java.util.Objects.requireNonNull;
+
+import io.revmirror.client.Row;
+import io.revmirror.client.Table;
+import io.revmirror.client.Transaction;
+import io.revmirror.client.View;
+import io.revmirror.client.history.ChangeSelection;
+import io.revmirror.client.history.RevertResult;
+import io.revmirror.client.history.SkippedRow;
+import io.revmirror.client.internal.history.ArchiveReader;
+import io.revmirror.client.internal.history.ArchiveWriter;
+import io.revmirror.client.internal.history.ChangeFilter;
+import io.revmirror.client.internal.history.SnapshotEntry;
+import io.revmirror.client.internal.transaction.WriteValidation;
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.batch.ChangeCursor;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.row.RowSlice;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The selected keys, kept current first from the backup and then from the cluster's stream.
+ * Thread-safe.
+ *
+ * <p>Safety: a pending row has had no change from its last selected one up to {@code revision}. Its
+ * commit conflicts with any change after {@code revision}. That holds for an absent row too, which
+ * has no mod revision to guard.
+ */
+public final class RevertPlan {
+  private static final int SCAN_PAGE_ROWS = 256;
+
+  private final Map<ByteBuffer, RevertedRow> rowsByKey = new HashMap<>();
+  private final ChangeFilter filter;
+  private final String reasonPrefix;
+  private long revision;
+  private OptionalLong historyHash = OptionalLong.empty();
+
+  private RevertPlan(ChangeSelection selection, String reasonPrefix) {
+    this.filter = new ChangeFilter(selection);
+    this.reasonPrefix = reasonPrefix;
+  }
+
+  /** Reads the backup up to its end, or up to the first gap after the selected revisions. */
+  public static RevertPlan readArchive(
+      ArchiveReader archive, ChangeSelection selection, String reasonPrefix) throws IOException {
+    RevertPlan plan = new RevertPlan(selection, reasonPrefix);
+    archive
+        .<Set<ByteBuffer>>scanChanges(
+            selection, HashSet::new, (keys, cursor) -> keys.add(ByteBuffer.wrap(cursor.copyKey())))
+        .forEach(keys -> keys.forEach(plan::addKey));
+    long baseRevision = selection.getFirstRevision().orElseThrow() - 1;
+    SnapshotEntry snapshot = archive.findSnapshot(baseRevision);
+    archive.forEachRow(snapshot, plan::loadSnapshotRow);
+    long lastRevision =
+        archive.catalog().listGaps().stream()
+            .mapToLong(gap -> gap.firstRevision() - 1)
+            .filter(beforeGap -> beforeGap > baseRevision)
+            .min()
+            .orElse(archive.catalog().getLastRevision());
+    archive.forEachBatch(snapshot.revision(), lastRevision, plan::applyBatch);
+    return plan;
+  }
+
+  public synchronized long getRevision() {
+    return revision;
+  }
+
+  public synchronized void applyBatch(ChangeBatch batch) {
+    if (!batch.hasCommits()) {
+      return;
+    }
+    historyHash.ifPresent(hash -> ArchiveWriter.requireSuccessor(batch, revision, hash));
+    ChangeCursor cursor = batch.openCursor();
+    BooleanSupplier mayBeRevert =
+        () ->
+            cursor.getOrigin().map(origin -> origin.reason().startsWith(reasonPrefix)).orElse(true);
+    Supplier<String> description =
+        () ->
+            "changed at revision "
+                + cursor.getRevision()
+                + cursor.getOrigin().map(origin -> " by " + origin.identity()).orElse("");
+    while (cursor.nextCommit()) {
+      while (cursor.getRevision() > revision && cursor.nextChange()) {
+        RevertedRow row =
+            cursor.isRowChange()
+                ? rowsByKey.get(
+                    ByteBuffer.wrap(
+                        cursor.getBuffer(), cursor.getKeyOffset(), cursor.getKeyLength()))
+                : null;
+        if (row != null && filter.matchesChange(cursor)) {
+          row.applySelectedChange(cursor.getRevision(), cursor.copyValue());
+        } else if (row != null) {
+          row.applyOtherChange(cursor.copyValue(), mayBeRevert, description);
+        }
+      }
+    }
+    revision = batch.getRevision();
+    historyHash = OptionalLong.of(batch.getHistoryHash());
+  }
+
+  /** Moves to the revision of {@code view} by comparing rows, for want of the commits up to it. */
+  public synchronized void compareRows(View view) {
+    List<RevertedRow> rows =
+        rowsByKey.values().stream()
+            .filter(RevertedRow::needsWrite)
+            .sorted(Comparator.comparing(row -> row.key, Keys.ORDER))
+            .toList();
+    NavigableMap<byte[], Row<byte[]>> page = new TreeMap<>(Keys.ORDER);
+    boolean isLastPage = false;
+    for (RevertedRow row : rows) {
+      if (!isLastPage && page.ceilingKey(row.key) == null) {
+        page.clear();
+        view.forEach(
+            Table.RAW.selectPrefix(new byte[0]).atLeast(row.key).limit(SCAN_PAGE_ROWS),
+            stored -> page.put(stored.rawKey(), stored));
+        isLastPage = page.size() < SCAN_PAGE_ROWS;
+      }
+      compareRow(row, page.get(row.key));
+    }
+    revision = view.getRevision();
+    historyHash = OptionalLong.empty();
+  }
+
+  /** Counts the rows that still need a write as reverted. */
+  public synchronized RevertResult createResult(long commitRevision) {
+    List<SkippedRow> skippedRows =
+        rowsByKey.values().stream()
+            .filter(row -> row.state == RevertedRow.State.SKIPPED)
+            .sorted(Comparator.comparing(row -> row.key, Keys.ORDER))
+            .map(row -> requireNonNull(row.skip))
+            .toList();
+    long revertedCount =
+        rowsByKey.values().stream()
+            .filter(row -> row.state == RevertedRow.State.REVERTED || row.needsWrite())
+            .count();
+    return new RevertResult(
+        Math.max(revision, commitRevision),
+        revertedCount,
+        rowsByKey.size() - revertedCount - skippedRows.size(),
+        skippedRows);
+  }
+
+  /** Returns the writes that remain, with the newest change first. */
+  synchronized List<RowRestore> listRestores() {
+    return rowsByKey.values().stream()
+        .filter(RevertedRow::needsWrite)
+        .map(RowRestore::new)
+        .sorted(
+            Comparator.<RowRestore>comparingLong(restore -> -restore.expectedRevision)
+                .thenComparing(restore -> restore.row.key, Keys.ORDER))
+        .toList();
+  }
+
+  /** Adds those of {@code restores} that are still pending, and returns them. */
+  synchronized List<RowRestore> addWrites(Transaction transaction, List<RowRestore> restores) {
+    List<RowRestore> pending =
+        restores.stream()
+            .filter(restore -> restore.row.state == RevertedRow.State.PENDING)
+            .toList();
+    pending.forEach(restore -> restore.addTo(transaction));
+    ((WriteValidation) transaction).validateWrittenKeys(revision);
+    return pending;
+  }
+
+  synchronized void markReverted(List<RowRestore> restores) {
+    restores.forEach(restore -> restore.row.state = RevertedRow.State.REVERTED);
+  }
+
+  synchronized void markRejected(List<RowRestore> restores, String message) {
+    restores.forEach(restore -> restore.row.skipRow(SkippedRow.Cause.REJECTED, message));
+  }
+
+  @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole array.
+  private void addKey(ByteBuffer key) {
+    rowsByKey.computeIfAbsent(key, _ -> new RevertedRow(key.array()));
+  }
+
+  private void loadSnapshotRow(RowSlice stored) {
+    RevertedRow row =
+        rowsByKey.get(ByteBuffer.wrap(stored.buffer(), stored.keyOffset(), stored.keyLength()));
+    if (row != null) {
+      row.currentValue =
+          Arrays.copyOfRange(
+              stored.buffer(), stored.valueOffset(), stored.valueOffset() + stored.valueLength());
+    }
+  }
+
+  private static void compareRow(RevertedRow row, @Nullable Row<byte[]> stored) {
+    if (stored == null && row.currentValue == null) {
+      row.skipRow(
+          SkippedRow.Cause.UNVERIFIABLE,
+          "the history since its deletion at revision " + row.revision + " has a gap");
+    } else if (stored == null) {
+      row.applyOtherChange(null, () -> true, () -> "deleted after revision " + row.revision);
+    } else if (stored.modRevision() != row.revision) {
+      row.applyOtherChange(
+          stored.value(), () -> true, () -> "changed at revision " + stored.modRevision());
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package io.revmirror.client.internal.revert;
+
+import io.revmirror.client.history.SkippedRow;
+import java.util.Arrays;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one selected key. It takes the key's changes in revision order. The value to restore
+ * is the one before the last uninterrupted sequence of selected changes, so no other change is ever
+ * undone. A null value stands for an absent row. Guarded by its {@link RevertPlan}.
+ */
+final class RevertedRow {
+  enum State {
+    NOT_SELECTED_YET,
+    PENDING,
+    UNCHANGED,
+    SKIPPED,
+    REVERTED
+  }
+
+  final byte[] key;
+  State state = State.NOT_SELECTED_YET;
+  byte @Nullable [] targetValue;
+  byte @Nullable [] currentValue;
+
+  /** The revision of the last selected change. */
+  long revision;
+
+  @Nullable SkippedRow skip;
+
+  RevertedRow(byte[] key) {
+    this.key = key;
+  }
+
+  void applySelectedChange(long changeRevision, byte @Nullable [] value) {
+    if (state != State.PENDING) {
+      targetValue = currentValue;
+    }
+    state = State.PENDING;
+    currentValue = value;
+    revision = changeRevision;
+  }
+
+  /** {@code mayBeRevert} is whether a run of the same revert may have made the change. */
+  void applyOtherChange(
+      byte @Nullable [] value, BooleanSupplier mayBeRevert, Supplier<String> description) {
+    if (state == State.PENDING) {
+      if (Arrays.equals(value, targetValue) && mayBeRevert.getAsBoolean()) {
+        state = State.UNCHANGED;
+      } else {
+        skipRow(SkippedRow.Cause.CHANGED, description.get());
+      }
+    }
+    currentValue = value;
+  }
+
+  boolean needsWrite() {
+    return state == State.PENDING && !Arrays.equals(currentValue, targetValue);
+  }
+
+  void skipRow(SkippedRow.Cause cause, String message) {
+    if (state == State.PENDING) {
+      state = State.SKIPPED;
+      skip = new SkippedRow(key, cause, message);
+    }
+  }
+}
