@@ -61,14 +61,14 @@ final class IdPage {
 
   /** Returns a dense page whose entries are uninitialized. */
   static long allocateDensePage(BlockAllocator allocator) {
-    return allocator.allocateBlock(ID_COUNT * Long.BYTES);
+    return allocator.allocateCacheLines(ID_COUNT * Long.BYTES);
   }
 
   static long createPackedCopy(BlockAllocator allocator, long page, int allocatedIdCount) {
     if (allocatedIdCount == 0) {
       return EMPTY;
     }
-    long block = allocator.allocateBlock((GROUP_COUNT + allocatedIdCount) * Long.BYTES);
+    long block = allocator.allocateCacheLines((GROUP_COUNT + allocatedIdCount) * Long.BYTES);
     long entryCount = 0;
     for (int groupIndex = 0; groupIndex < GROUP_COUNT; groupIndex++) {
       long group = entryCount << Integer.SIZE;

@@ -203,11 +203,10 @@ public final class OffHeapEngine implements Engine {
     if (forceReclamation || memory.reclaimer().isStepDue()) {
       long compactionSteps = forceReclamation ? IDLE_COMPACTION_STEPS : countDueCompactionSteps();
       hasWork |= writer.reclaimGarbage(maxBytes);
-      long retiredBytes = memory.reclaimer().computeRetiredBytes();
-      if (retiredBytes <= maxBytes / COMPACTION_RETENTION_DIVISOR) {
+      if (memory.reclaimer().computeRetiredBytes() <= maxBytes / COMPACTION_RETENTION_DIVISOR) {
         hasWork |= compactor.runSteps(compactionSteps);
       }
-      retainedBytes = retiredBytes + memory.history().getTotalBytes();
+      retainedBytes = memory.reclaimer().computeRetiredBytes() + memory.history().getTotalBytes();
     }
     writerView.setState(state);
     memoryUsage = memory.measureUsage(retainedBytes);

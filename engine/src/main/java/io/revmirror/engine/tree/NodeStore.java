@@ -35,7 +35,7 @@ public final class NodeStore {
 
   /** Returns an unpublished leaf of which only the header is initialized. */
   long allocateLeaf(int sizeBytes, int runCount) {
-    long leaf = TreeNode.allocateNode(allocator, sizeBytes);
+    long leaf = allocator.allocateCacheLines(sizeBytes);
     TreeNode.setHeader(leaf, getUnpublishedEpoch(), 0, runCount);
     return leaf;
   }
@@ -53,12 +53,12 @@ public final class NodeStore {
   boolean canResizeInPlace(long node, int sizeBytes) {
     return isUnpublished(node)
         && BlockAllocator.getBlockBytes(node) / NativeMemory.CACHE_LINE_BYTES
-            == TreeNode.countCacheLines(sizeBytes);
+            == BlockAllocator.countCacheLines(sizeBytes);
   }
 
   /** Returns an unpublished node of {@code sizeBytes} that has the first bytes of {@code node}. */
   long copyStart(long node, int copiedBytes, int sizeBytes) {
-    long copy = TreeNode.allocateNode(allocator, sizeBytes);
+    long copy = allocator.allocateCacheLines(sizeBytes);
     NativeMemory.copyBytes(node, copy, copiedBytes);
     TreeNode.setFirstEpoch(copy, getUnpublishedEpoch());
     return copy;
