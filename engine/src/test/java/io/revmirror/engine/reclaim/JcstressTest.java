@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -14,7 +15,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs {@link PinStress} and {@link ReclamationStress} briefly, in one JVM configuration. For all
- * configurations, pass jcstress other options, such as {@code -Djcstress.options="-m quick"}.
+ * configurations, pass for example {@code -Djcstress.options="-c 4 -f 1 -fsm 1 -iters 1 -time 300"
+ * -Djcstress.timeoutMinutes=30}.
  */
 class JcstressTest {
   private static final String QUICK_OPTIONS =
@@ -40,18 +42,22 @@ class JcstressTest {
     command.addAll(List.of(options.split(" ")));
     Path outputFile = directory.resolve("output.txt");
 
-    int exitCode =
+    Process process =
         new ProcessBuilder(command)
             .directory(directory.toFile())
             .redirectErrorStream(true)
             .redirectOutput(outputFile.toFile())
-            .start()
-            .waitFor();
+            .start();
+    if (!process.waitFor(Duration.ofMinutes(Long.getLong("jcstress.timeoutMinutes", 3)))) {
+      List<ProcessHandle> forks = process.descendants().toList();
+      process.destroyForcibly();
+      forks.forEach(ProcessHandle::destroyForcibly);
+    }
 
     String output = Files.readString(outputFile);
     String results = output.substring(Math.max(0, output.indexOf("RUN RESULTS")));
     System.out.println(results);
-    assertThat(exitCode).isZero();
+    assertThat(process.waitFor()).isZero();
     for (Class<?> suite : List.of(PinStress.class, ReclamationStress.class)) {
       for (Class<?> test : suite.getClasses()) {
         assertThat(results).contains("[OK] " + test.getCanonicalName());
