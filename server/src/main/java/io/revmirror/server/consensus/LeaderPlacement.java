@@ -1,5 +1,6 @@
 package io.revmirror.server.consensus;
 
+import io.revmirror.server.placement.SurgeDetector;
 import io.revmirror.protocol.cluster.PeerPing;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.raft.model.Member;
@@ -38,6 +39,7 @@ final class LeaderPlacement {
   private final ReplacementBackoff backoff = new ReplacementBackoff();
   private final ReplacementBackoff moderateBackoff = new ReplacementBackoff();
   private final AdvantageCounter advantages = new AdvantageCounter();
+ private final SurgeDetector surges = new SurgeDetector();
   private long tickCount;
   private long nextAttemptTick;
   private long lastIndex;
@@ -60,7 +62,7 @@ final class LeaderPlacement {
     matrix.setDelays(peerId, ping.delays());
   }
 
-  void tick() {
+  void tick(long revision) {
     if (!raft.getMembership().isUpgraded()) {
       return; // A node of the previous version answers no ping, and would count as slow.
     }
@@ -78,6 +80,10 @@ final class LeaderPlacement {
       PeerPing ping = new PeerPing(delays);
       links.values().forEach(link -> link.sendPing(ping));
     }
+    if (surges.countTick(revision)) {
+ backoff.restartHold();
+ moderateBackoff.restartHold();
+ }
     compareVoters();
   }
 

@@ -121,7 +121,7 @@ final class PeerLinks implements PeerConnection.Listener {
     }
   }
 
-  void tick() {
+  void tick(long revision) {
     links.values().forEach(link -> link.tick(raft.getMembership().isUpgraded()));
     links.values().removeIf(PeerLink::isUnused);
     if (!raft.getMembership().revokedNames().isEmpty()) {
@@ -131,7 +131,7 @@ final class PeerLinks implements PeerConnection.Listener {
           .filter(this::isRevoked)
           .forEach(PeerConnection::close);
     }
-    placement.tick();
+    placement.tick(revision);
     raft.upgradeCluster(this::usesCurrentVersion);
   }
 

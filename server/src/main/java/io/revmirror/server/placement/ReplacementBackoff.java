@@ -57,6 +57,11 @@ public final class ReplacementBackoff {
       shift = Math.min(shift + 1, MAX_SHIFT);
     }
     leaderId = newLeaderId;
+    restartHold();
+  }
+
+  /** Treats the leader as new, because it has yet to run under the current load. */
+  public void restartHold() {
     leaderTicks = 0;
     fastTicks = 0;
   }

@@ -83,7 +83,7 @@ record SlowLeaderTable(int nodeCount, int seedCount, int seconds) {
   }
 
   private Result measureFault(SimulatedFleet fleet, BiConsumer<SimulatedFleet, Machine> fault) {
-    fleet.runInterval(3);
+    fleet.runInterval(4);
     double beforeMillis = fleet.getP99Millis();
     List<Integer> followerIds = fleet.getFollowerIds();
     fault.accept(fleet, fleet.getNodeMachine(SlowLeaderTest.findLeaderId(fleet, nodeCount)));

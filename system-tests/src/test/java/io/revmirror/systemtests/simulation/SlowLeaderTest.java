@@ -24,7 +24,7 @@ class SlowLeaderTest {
 
   SlowLeaderTest() throws IOException {
     fleet = new SimulatedFleet(1, NODE_COUNT, 2, MILLISECONDS.toNanos(2));
-    fleet.runInterval(3);
+    fleet.runInterval(4);
     leaderId = findLeaderId(fleet, NODE_COUNT);
   }
 
