@@ -1,5 +1,6 @@
 package io.revmirror.server.warmup;
 
+import io.revmirror.protocol.commit.RetryTiming;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.KeyRange;
@@ -19,6 +20,7 @@ final class SyntheticRequests {
   private static final int INDEX_ID = 1;
   private static final int ROW_COUNT = 61;
   private static final int OWNER_COUNT = 7;
+ private static final RetryTiming TIMING = new RetryTiming(50, 3000, 4000, true);
 
   private final long sessionId;
   private long sequence;
@@ -29,7 +31,7 @@ final class SyntheticRequests {
 
   CommitRequest createIndexRequest() {
     IndexSpec spec = IndexSpec.of("by_owner", "rows/", IndexField.ofJson("/owner"));
-    return createCommit(0, List.of(), List.of(), List.of(), List.of(new Write.CreateIndex(spec)));
+    return createCommit(0, Conflict.NO_GRANT, List.of(), List.of(), List.of(), List.of(new Write.CreateIndex(spec)));
   }
 
   /** Some transactions read the whole index, and so conflict with concurrent ones. */
@@ -37,10 +39,14 @@ final class SyntheticRequests {
     if (sequence % 9 == 0) {
       return new ResolveRequest(new TransactionId(sessionId, ++sequence));
     }
+    return createTransaction(readRevision, Conflict.NO_GRANT);
+  }
+
+  CommitRequest createTransaction(long readRevision, long grantToken) {
     KeyRange range = sequence % 11 == 0 ? KeyRange.ALL : KeyRange.ofPrefix(createKey(0));
     String value = "{\"year\":2024,\"tags\":[\"a\"],\"owner\":\"o" + sequence % OWNER_COUNT + "\"}";
     return createCommit(
-        readRevision,
+        readRevision, grantToken,
         List.of(createKey(0), createKey(20)),
         List.of(new ReadRange(INDEX_ID, range)),
         sequence % 7 == 0
@@ -58,7 +64,7 @@ final class SyntheticRequests {
   }
 
   private CommitRequest createCommit(
-      long readRevision,
+      long readRevision, long grantToken,
       List<byte[]> readKeys,
       List<ReadRange> readRanges,
       List<Guard> guards,
@@ -73,7 +79,7 @@ final class SyntheticRequests {
         readRanges,
         guards,
         writes,
-        Conflict.NO_GRANT,
-        true);
+        grantToken,
+        true, TIMING);
   }
 }

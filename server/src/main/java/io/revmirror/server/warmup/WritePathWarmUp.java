@@ -1,5 +1,6 @@
 package io.revmirror.server.warmup;
 
+import io.revmirror.protocol.commit.Conflict;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.revmirror.engine.Engine;
@@ -32,8 +33,11 @@ import org.jspecify.annotations.Nullable;
 public final class WritePathWarmUp {
   static final int REQUESTS_PER_ROUND = 4;
 
-  /** Enough for the first compiler. The optimizing one should see the real workload. */
-  private static final int ROUND_COUNT = 500;
+  /** Enough for the first compiler. Later rounds are paced, so that they take little CPU. */
+  private static final int UNPACED_ROUND_COUNT = 500;
+
+  /** Enough for the optimizing compiler. */
+  private static final int ROUND_COUNT = 10_000;
 
   private static final Requester REQUESTER = Requester.of(1, Identity.LOOPBACK);
   private static final CommitConfig CONFIG = CommitConfig.DEFAULT.withConflictWindowBytes(1 << 17);
@@ -45,10 +49,12 @@ public final class WritePathWarmUp {
   private final WritePreparer preparer = new WritePreparer(CONFIG.maxCommitBytes());
   private final CoreLoop loop;
   private final CommitPipeline pipeline;
+  private final int maxRoundCount;
   private int roundCount;
   private int pendingReplyCount;
 
-  private WritePathWarmUp(Environment environment) {
+  private WritePathWarmUp(Environment environment, int maxRoundCount) {
+ this.maxRoundCount = maxRoundCount;
     loop = new CoreLoop(environment.createEventLoop("warm-up"), result::completeExceptionally);
     pipeline =
         new CommitPipeline(
@@ -66,7 +72,11 @@ public final class WritePathWarmUp {
    * the private engine reached.
    */
   public static CompletableFuture<Long> start(Environment environment) {
-    WritePathWarmUp warmUp = new WritePathWarmUp(environment);
+    return start(environment, ROUND_COUNT);
+  }
+
+  static CompletableFuture<Long> start(Environment environment, int maxRoundCount) {
+    WritePathWarmUp warmUp = new WritePathWarmUp(environment, maxRoundCount);
     CompletableFuture<Long> closed = warmUp.result.whenComplete((_, _) -> warmUp.close());
     warmUp.loop.execute(() -> new ElectionWarmUp().runTerms());
     warmUp.loop.execute(() -> warmUp.submitRequest(new OpenSession(), warmUp::createIndex));
@@ -87,7 +97,7 @@ public final class WritePathWarmUp {
   }
 
   private void startRound(SyntheticRequests requests) {
-    if (roundCount++ == ROUND_COUNT) {
+    if (roundCount++ == maxRoundCount) {
       loop.execute(() -> result.complete(engine.getRevision()));
       return;
     }
@@ -95,13 +105,18 @@ public final class WritePathWarmUp {
     for (int count = 0; count < REQUESTS_PER_ROUND; count++) {
       submitRequest(
           requests.createNextRequest(engine.getRevision()),
-          _ -> {
-            if (--pendingReplyCount == 0) {
-              startRound(requests);
-            }
-          });
+reply -> onRoundReply(requests, reply));
     }
     pipeline.tick();
+  }
+
+  private void onRoundReply(SyntheticRequests requests, Message reply) {
+    if (reply instanceof Conflict conflict) {
+      submitRequest(requests.createTransaction(engine.getRevision(), conflict.grantToken()), retryReply -> onRoundReply(requests, retryReply));
+    } else if (--pendingReplyCount == 0) {
+      long delayNanos = roundCount < UNPACED_ROUND_COUNT ? 0 : MILLISECONDS.toNanos(1);
+      loop.schedule(delayNanos, () -> startRound(requests));
+    }
   }
 
   private void submitRequest(Message request, Consumer<Message> onReply) {

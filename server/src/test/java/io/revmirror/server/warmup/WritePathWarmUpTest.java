@@ -11,7 +11,7 @@ class WritePathWarmUpTest {
   @Test
   void commitsMostRequestsAndFailsNone() throws Exception {
     try (Environment environment = SystemEnvironment.create(null)) {
-      assertThat(WritePathWarmUp.start(environment).get(1, TimeUnit.MINUTES))
+      assertThat(WritePathWarmUp.start(environment, 500).get(1, TimeUnit.MINUTES))
           .isBetween(1000L, 2000L);
     }
   }
