@@ -40,3 +40,25 @@ little. The loss is the first execution of the commit pipeline: class loading, l
 
 Another program disturbed the first pair of kills. A new leader still loads about 45 classes, of Raft's leader role and of the
 reply path; the election took 116 ms in the last run. Warming those up would need a second cluster inside the process.
+
+## The remaining cold code
+
+In the [simulation](slow-leader.md), the slowest transaction takes 31 ms after a kill and 431 ms after a pause, so no tick or redial
+adds much. A log of class loading showed what does. Two changes were not timed by themselves:
+
+- Clients confirmed a new term by opening a view on every node, which loaded about 15 classes there. They now use the delay probe.
+- `ElectionWarmUp` runs the candidate and leader roles in memory.
+
+The third extends the write path's warm-up from 2,000 to 40,000 requests, paced and with lease retries.
+`bench failover --rate 25000 --mirrors 8 --records 300000 --read-rate 1000 --warm-up-seconds 20 --seconds 9` ran alternately on 32 cores.
+The first of three pairs is omitted: its host was short of CPU, one run timed out, and the other was overloaded before the fault.
+
+| | 2,000 requests | 40,000 requests |
+|---|---|---|
+| Killed: resumption, ms | 185, 184 | 209, 155 |
+| Killed: refused as overloaded | 30,598, 35,714 | 0, 17,799 |
+| Paused: resumption, ms | 529, 497 | 522, 495 |
+| Paused: refused as overloaded | 28,186, 16,937 | 25,530, 14,397 |
+
+So the backlog at this rate still causes 2 to 3 s of refusals, as does `--burst` at 6,000 a second (22,115). Which limit refuses
+them has not been traced. The client loops and the reply path are still cold.

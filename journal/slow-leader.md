@@ -36,6 +36,8 @@ the second term began 8 and 9 ms after the first.
 
 Load can make any leader slow, and before the first move that looks like a narrow link. So one move is accepted, and
 `ReplacementBackoff` spaces the next ones: under constant overload they come after 80 s and a further 640 s.
+On virtual machines at 25,000 a second, that one move cost 26,000 refusals, because the successor was still compiling.
+`SurgeDetector` therefore holds a leader whose commit rate has just doubled. A stall of a third of a second at a steady rate still moves it.
 
 ## Simulated results
 
@@ -44,20 +46,32 @@ Load can make any leader slow, and before the first move that looks like a narro
 
 | Fault | Runs with a change | Change, ms | Slowest transaction, ms | p99 before | p99 from 2 s |
 |---|---|---|---|---|---|
-| Leader killed | 20 | 20.0 / 80.0 | 31.5 / 94.2 | 7.9 / 8.4 | 7.9 / 8.3 |
-| Leader paused | 20 | 410.0 / 415.0 | 430.5 / 446.6 | 7.9 / 8.4 | 7.8 / 8.4 |
-| Leader: OUTPUT_DELAY | 20 | 410.0 / 415.0 | 194.6 / 396.6 | 7.9 / 8.4 | 8.0 / 8.2 |
-| Leader: INPUT_DELAY | 20 | 410.0 / 425.0 | 217.2 / 418.7 | 7.9 / 8.4 | 8.0 / 8.3 |
-| Leader: PACKET_LOSS | 20 | 1005.0 / 2980.0 | 21.6 / 60.7 | 7.9 / 8.4 | 8.6 / 9.9 |
-| Leader: NARROW_LINK | 20 | 420.0 / 430.0 | 375.3 / 421.4 | 7.9 / 8.4 | 8.0 / 8.3 |
-| Leader: SUSPENSION | 20 | 600.0 / 605.0 | 58.6 / 136.3 | 7.9 / 8.4 | 8.0 / 8.3 |
-| Leader: STALLS | 20 | 410.0 / 415.0 | 427.5 / 441.1 | 7.9 / 8.4 | 7.9 / 8.3 |
-| Leader: SLOW_DISK | 0 |  | 10.8 / 17.4 | 7.9 / 8.4 | 8.1 / 8.4 |
-| All nodes: 20 ms each way for 1.5 s | 0 |  | 180.3 / 371.5 | 7.9 / 8.4 | 7.9 / 8.2 |
-| All nodes: 200 ms each way for 1.5 s | 0 |  | 1421.3 / 1544.7 | 7.9 / 8.4 | 7.8 / 8.1 |
-| All nodes: 0.1% loss | 0 |  | 10.7 / 17.4 | 7.9 / 8.4 | 7.8 / 8.1 |
-| All nodes: 0.5% loss | 0 |  | 11.0 / 17.4 | 7.9 / 8.4 | 7.9 / 8.4 |
-| All nodes: 3.0% loss | 0 |  | 11.1 / 17.4 | 7.9 / 8.4 | 8.4 / 8.6 |
+| Leader killed | 20 | 20.0 / 75.0 | 31.1 / 76.2 | 7.9 / 8.3 | 7.9 / 8.2 |
+| Leader paused | 20 | 410.0 / 415.0 | 430.6 / 437.9 | 7.9 / 8.3 | 7.9 / 8.2 |
+| Leader: OUTPUT_DELAY | 20 | 410.0 / 425.0 | 278.6 / 401.3 | 7.9 / 8.3 | 8.1 / 8.4 |
+| Leader: INPUT_DELAY | 20 | 405.0 / 420.0 | 275.9 / 415.0 | 7.9 / 8.3 | 8.1 / 8.3 |
+| Leader: PACKET_LOSS | 20 | 1105.0 / 2965.0 | 22.0 / 41.1 | 7.9 / 8.3 | 8.5 / 9.3 |
+| Leader: NARROW_LINK | 20 | 415.0 / 430.0 | 380.1 / 411.1 | 7.9 / 8.3 | 8.0 / 8.2 |
+| Leader: SUSPENSION | 20 | 600.0 / 605.0 | 58.7 / 93.8 | 7.9 / 8.3 | 7.9 / 8.2 |
+| Leader: STALLS | 20 | 410.0 / 430.0 | 424.6 / 445.3 | 7.9 / 8.3 | 7.8 / 8.1 |
+| Leader: SLOW_DISK | 0 |  | 11.0 / 17.4 | 7.9 / 8.3 | 8.2 / 8.5 |
+| All nodes: 20 ms each way for 1.5 s | 0 |  | 142.9 / 245.4 | 7.9 / 8.3 | 7.8 / 8.1 |
+| All nodes: 200 ms each way for 1.5 s | 0 |  | 1437.5 / 1499.0 | 7.9 / 8.3 | 7.8 / 8.2 |
+| All nodes: 0.1% loss | 0 |  | 11.1 / 17.4 | 7.9 / 8.3 | 7.8 / 8.4 |
+| All nodes: 0.5% loss | 3 | 1080.0 / 1160.0 | 10.8 / 17.4 | 7.9 / 8.3 | 7.9 / 8.5 |
+| All nodes: 3.0% loss | 1 | 695.0 / 695.0 | 11.1 / 23.1 | 7.9 / 8.3 | 8.3 / 8.5 |
 
-With three nodes, loss took 1,230 / 3,965 ms to detect, and 0.5% loss on all links moved the leader in one of 20 runs.
-Loss is found by chance, so it can take longer than 2 s.
+Loss is found by chance, so it can take longer than 2 s. Loss that begins on all links can still cause a needless move in its
+first second, before every link's peak has risen.
+
+## Real processes
+
+`bench degraded --on leader --rate 6000 --mirrors 8 --records 300000 --read-rate 1000 --seconds 9`, once, on 32 cores.
+No transaction failed. The host was short of CPU in the first row, whose baseline is therefore useless.
+
+| p99, ms | Before | First 2 s | Afterward |
+|---|---|---|---|
+| Delay of 40 ms | 2,231 | 997 | 12.1 |
+| Loss | 6.7 | 85 | 7.8 |
+| Suspension | 6.0 | 283 | 8.4 |
+| Stalls | 5.1 | 497 | 6.0 |

@@ -1,6 +1,5 @@
 package io.revmirror.server.consensus;
 
-import io.revmirror.server.placement.SurgeDetector;
 import io.revmirror.protocol.cluster.PeerPing;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.raft.model.Member;
@@ -8,6 +7,7 @@ import io.revmirror.server.placement.AdvantageCounter;
 import io.revmirror.server.placement.DelayMatrix;
 import io.revmirror.server.placement.DelayWindow;
 import io.revmirror.server.placement.ReplacementBackoff;
+import io.revmirror.server.placement.SurgeDetector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +39,7 @@ final class LeaderPlacement {
   private final ReplacementBackoff backoff = new ReplacementBackoff();
   private final ReplacementBackoff moderateBackoff = new ReplacementBackoff();
   private final AdvantageCounter advantages = new AdvantageCounter();
- private final SurgeDetector surges = new SurgeDetector();
+  private final SurgeDetector surges = new SurgeDetector();
   private long tickCount;
   private long nextAttemptTick;
   private long lastIndex;
@@ -81,9 +81,9 @@ final class LeaderPlacement {
       links.values().forEach(link -> link.sendPing(ping));
     }
     if (surges.countTick(revision)) {
- backoff.restartHold();
- moderateBackoff.restartHold();
- }
+      backoff.restartHold();
+      moderateBackoff.restartHold();
+    }
     compareVoters();
   }
 

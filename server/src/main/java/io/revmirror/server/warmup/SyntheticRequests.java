@@ -1,6 +1,5 @@
 package io.revmirror.server.warmup;
 
-import io.revmirror.protocol.commit.RetryTiming;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.KeyRange;
@@ -12,6 +11,7 @@ import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.protocol.commit.ResolveRequest;
+import io.revmirror.protocol.commit.RetryTiming;
 import io.revmirror.protocol.commit.Write;
 import java.util.List;
 
@@ -20,7 +20,7 @@ final class SyntheticRequests {
   private static final int INDEX_ID = 1;
   private static final int ROW_COUNT = 61;
   private static final int OWNER_COUNT = 7;
- private static final RetryTiming TIMING = new RetryTiming(50, 3000, 4000, true);
+  private static final RetryTiming TIMING = new RetryTiming(50, 3000, 4000, true);
 
   private final long sessionId;
   private long sequence;
@@ -31,7 +31,13 @@ final class SyntheticRequests {
 
   CommitRequest createIndexRequest() {
     IndexSpec spec = IndexSpec.of("by_owner", "rows/", IndexField.ofJson("/owner"));
-    return createCommit(0, Conflict.NO_GRANT, List.of(), List.of(), List.of(), List.of(new Write.CreateIndex(spec)));
+    return createCommit(
+        0,
+        Conflict.NO_GRANT,
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(new Write.CreateIndex(spec)));
   }
 
   /** Some transactions read the whole index, and so conflict with concurrent ones. */
@@ -46,7 +52,8 @@ final class SyntheticRequests {
     KeyRange range = sequence % 11 == 0 ? KeyRange.ALL : KeyRange.ofPrefix(createKey(0));
     String value = "{\"year\":2024,\"tags\":[\"a\"],\"owner\":\"o" + sequence % OWNER_COUNT + "\"}";
     return createCommit(
-        readRevision, grantToken,
+        readRevision,
+        grantToken,
         List.of(createKey(0), createKey(20)),
         List.of(new ReadRange(INDEX_ID, range)),
         sequence % 7 == 0
@@ -64,7 +71,8 @@ final class SyntheticRequests {
   }
 
   private CommitRequest createCommit(
-      long readRevision, long grantToken,
+      long readRevision,
+      long grantToken,
       List<byte[]> readKeys,
       List<ReadRange> readRanges,
       List<Guard> guards,
@@ -80,6 +88,8 @@ final class SyntheticRequests {
         guards,
         writes,
         grantToken,
-        true, TIMING);
+        true,
+        TIMING,
+        "");
   }
 }

@@ -1,6 +1,5 @@
 package io.revmirror.server.warmup;
 
-import io.revmirror.protocol.commit.Conflict;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.revmirror.engine.Engine;
@@ -10,6 +9,7 @@ import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.OpenSession;
 import io.revmirror.protocol.commit.SessionOpened;
 import io.revmirror.protocol.runtime.Environment;
@@ -54,7 +54,7 @@ public final class WritePathWarmUp {
   private int pendingReplyCount;
 
   private WritePathWarmUp(Environment environment, int maxRoundCount) {
- this.maxRoundCount = maxRoundCount;
+    this.maxRoundCount = maxRoundCount;
     loop = new CoreLoop(environment.createEventLoop("warm-up"), result::completeExceptionally);
     pipeline =
         new CommitPipeline(
@@ -104,15 +104,16 @@ public final class WritePathWarmUp {
     pendingReplyCount = REQUESTS_PER_ROUND;
     for (int count = 0; count < REQUESTS_PER_ROUND; count++) {
       submitRequest(
-          requests.createNextRequest(engine.getRevision()),
-reply -> onRoundReply(requests, reply));
+          requests.createNextRequest(engine.getRevision()), reply -> onRoundReply(requests, reply));
     }
     pipeline.tick();
   }
 
   private void onRoundReply(SyntheticRequests requests, Message reply) {
     if (reply instanceof Conflict conflict) {
-      submitRequest(requests.createTransaction(engine.getRevision(), conflict.grantToken()), retryReply -> onRoundReply(requests, retryReply));
+      submitRequest(
+          requests.createTransaction(engine.getRevision(), conflict.grantToken()),
+          retryReply -> onRoundReply(requests, retryReply));
     } else if (--pendingReplyCount == 0) {
       long delayNanos = roundCount < UNPACED_ROUND_COUNT ? 0 : MILLISECONDS.toNanos(1);
       loop.schedule(delayNanos, () -> startRound(requests));

@@ -21,7 +21,8 @@ class SurgeDetectorTest {
   void backlogAfterAStallIsNoSurge() {
     countSurgeTicks(400, 60);
 
-    assertThat(countSurgeTicks(40, 0) + countSurgeTicks(10, 300) + countSurgeTicks(400, 60)).isZero();
+    assertThat(countSurgeTicks(40, 0) + countSurgeTicks(10, 300) + countSurgeTicks(400, 60))
+        .isZero();
   }
 
   private int countSurgeTicks(int tickCount, int commitsPerTick) {
