@@ -2,37 +2,32 @@ package io.revmirror.client;
 
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Futures;
-import io.revmirror.client.internal.cluster.ClusterConnections;
-import io.revmirror.client.internal.commit.CommitSender;
-import io.revmirror.client.internal.commit.StreamedOutcomes;
 import io.revmirror.client.internal.read.ReadBackend;
 import io.revmirror.client.internal.read.SourceView;
 import io.revmirror.client.internal.read.StalenessBound;
-import io.revmirror.client.internal.transaction.TransactionRunner;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.security.CertificateStatus;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The operations of {@link Client}, written once over a {@link ReadBackend}. */
 abstract class AbstractClient implements Client {
-  private final ClientContext context;
-  private final ReadBackend backend;
-  private final TransactionRunner transactions;
+  private final ClientSupervisor supervisor;
 
-  AbstractClient(
-      ClientContext context,
-      ClusterConnections cluster,
-      ReadBackend backend,
-      StreamedOutcomes streamedOutcomes) {
-    this.context = context;
-    this.backend = backend;
-    this.transactions =
-        new TransactionRunner(
-            context, backend, new CommitSender(context, cluster, streamedOutcomes));
+  AbstractClient(ClientSupervisor supervisor) {
+    this.supervisor = supervisor;
+  }
+
+  final ClientComponents getComponents() {
+    return supervisor.getComponents();
+  }
+
+  final ClientContext getContext() {
+    return getComponents().context();
   }
 
   @Override
@@ -43,7 +38,7 @@ abstract class AbstractClient implements Client {
   @Override
   public final <T extends @Nullable Object> ReadResult<T> readFresh(Function<View, T> reader) {
     TransactionScope.requireOutsideBody();
-    Futures.joinFuture(backend.waitUntilFresh());
+    Futures.joinFuture(getBackend().waitUntilFresh());
     return read(reader);
   }
 
@@ -57,22 +52,29 @@ abstract class AbstractClient implements Client {
   public final <T extends @Nullable Object> CompletableFuture<ReadResult<T>> readFreshAsync(
       Function<View, T> reader) {
     TransactionScope.requireOutsideBody();
-    long floor = backend.getRevisionFloor();
-    return context.continueOnExecutor(backend.waitUntilFresh(), _ -> runReader(floor, reader));
+    long floor = getBackend().getRevisionFloor();
+    return getContext()
+        .continueOnExecutor(
+            getBackend().waitUntilFresh(),
+            getContext().getConfig().readTimeoutNanos(),
+            _ -> runReader(floor, reader));
   }
 
   @Override
   public final <T extends @Nullable Object> CompletableFuture<ReadResult<T>> readAtLeastAsync(
       long minRevision, Function<View, T> reader) {
     TransactionScope.requireOutsideBody();
-    long revision = Math.max(minRevision, backend.getRevisionFloor());
-    return context.continueOnExecutor(
-        backend.waitForRevision(revision), _ -> runReader(revision, reader));
+    long revision = Math.max(minRevision, getBackend().getRevisionFloor());
+    return getContext()
+        .continueOnExecutor(
+            getBackend().waitForRevision(revision),
+            getContext().getConfig().readTimeoutNanos(),
+            _ -> runReader(revision, reader));
   }
 
   @Override
   public final Snapshot pinSnapshot() {
-    SourceView view = backend.openView(waitForRevisionFloor(0));
+    SourceView view = getBackend().openView(waitForRevisionFloor(0));
     try {
       // A store client's view has no revision until it is first used.
       long _ = view.getRevision();
@@ -87,59 +89,85 @@ abstract class AbstractClient implements Client {
   public final <T extends @Nullable Object> CommitResult<T> transact(
       TransactionOptions options, Function<Transaction, T> body) {
     TransactionScope.requireOutsideBody();
-    return transactions.runBlocking(options, buffer -> TransactionScope.runBody(body, buffer));
+    return getComponents()
+        .transactions()
+        .runBlocking(options, buffer -> TransactionScope.runBody(body, buffer));
   }
 
   @Override
   public final <T extends @Nullable Object> CompletableFuture<CommitResult<T>> transactAsync(
       TransactionOptions options, Function<Transaction, T> body) {
     TransactionScope.requireOutsideBody();
-    return transactions.runAsync(options, buffer -> TransactionScope.runBody(body, buffer));
+    return getComponents()
+        .transactions()
+        .runAsync(options, buffer -> TransactionScope.runBody(body, buffer));
   }
 
   @Override
   public final CommitOutcome resolveCommit(TransactionId transactionId) {
-    return Futures.joinFuture(transactions.resolveCommit(transactionId));
+    return Futures.joinFuture(getComponents().transactions().resolveCommit(transactionId));
   }
 
   @Override
   public final CompletableFuture<CommitOutcome> resolveCommitAsync(TransactionId transactionId) {
-    return context.continueOnExecutor(
-        transactions.resolveCommit(transactionId), outcome -> outcome);
+    return getContext()
+        .continueOnExecutor(
+            getComponents().transactions().resolveCommit(transactionId),
+            getContext().getConfig().commitTimeoutNanos(),
+            outcome -> outcome);
+  }
+
+  @Override
+  public final DeletionResult deletePrefix(
+      TransactionOptions options, byte[] prefix, Consumer<DeletionResult> progressListener) {
+    return new PrefixDeletion(this, createBackoff(), options, prefix).deleteRows(progressListener);
+  }
+
+  @Override
+  public final BulkWriter openBulkWriter(TransactionOptions options) {
+    return new BulkWriter(this, createBackoff(), options);
   }
 
   @Override
   public final CommitStatistics getCommitStatistics() {
-    return transactions.getStatistics();
+    return getComponents().transactions().getStatistics();
   }
 
   @Override
   public final Optional<Instant> getCertificateExpiry() {
-    return context.getEnvironment().getCertificateStatus().map(CertificateStatus::expiry);
+    return getContext().getEnvironment().getCertificateStatus().map(CertificateStatus::expiry);
   }
 
   @Override
   public final CompletableFuture<@Nullable Void> closeAsync() {
-    return context.closeAsync();
+    return supervisor.closeAsync();
   }
 
   @Override
   public final void close() {
-    context.close();
+    supervisor.close();
+  }
+
+  private ReadBackend getBackend() {
+    return getComponents().backend();
+  }
+
+  private OverloadBackoff createBackoff() {
+    return new OverloadBackoff(delayNanos -> getContext().startDelay(delayNanos));
   }
 
   private long waitForRevisionFloor(long minRevision) {
     TransactionScope.requireOutsideBody();
-    long revision = Math.max(minRevision, backend.getRevisionFloor());
-    if (backend.isBehind(revision)) {
-      Futures.joinFuture(backend.waitForRevision(revision));
+    long revision = Math.max(minRevision, getBackend().getRevisionFloor());
+    if (getBackend().isBehind(revision)) {
+      Futures.joinFuture(getBackend().waitForRevision(revision));
     }
     return revision;
   }
 
   private <T extends @Nullable Object> ReadResult<T> runReader(
       long minRevision, Function<View, T> reader) {
-    try (SourceView view = backend.openView(minRevision)) {
+    try (SourceView view = getBackend().openView(minRevision)) {
       T value;
       try {
         value = reader.apply(new DefaultView(view));

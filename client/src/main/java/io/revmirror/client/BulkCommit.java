@@ -30,6 +30,7 @@ final class BulkCommit {
   private record RowWrite(byte[] key, byte @Nullable [] value) {}
 
   private final Client client;
+  private final OverloadBackoff backoff;
   private final TransactionOptions options;
   private final AtomicLong jobRevision;
   private final List<RowWrite> writes = new ArrayList<>();
@@ -40,8 +41,10 @@ final class BulkCommit {
   private int savedCount;
 
   /** {@code jobRevision} is the highest revision at which a commit of the job was saved, or 0. */
-  BulkCommit(Client client, TransactionOptions options, AtomicLong jobRevision) {
+  BulkCommit(
+      Client client, OverloadBackoff backoff, TransactionOptions options, AtomicLong jobRevision) {
     this.client = client;
+    this.backoff = backoff;
     this.options = options;
     this.jobRevision = jobRevision;
   }
@@ -91,7 +94,8 @@ final class BulkCommit {
   }
 
   private CompletableFuture<@Nullable Void> commitWrites(List<RowWrite> part) {
-    return OverloadBackoff.runOperation(() -> startTransaction(part))
+    return backoff
+        .runOperation(() -> startTransaction(part))
         .thenAccept(
             result -> {
               savedCount += result.value();

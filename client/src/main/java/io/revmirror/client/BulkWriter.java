@@ -32,6 +32,7 @@ public final class BulkWriter implements AutoCloseable {
   private static final int MAX_BYTES_IN_FLIGHT = 6 << 20;
 
   private final Client client;
+  private final OverloadBackoff backoff;
   private final TransactionOptions options;
   private final Deque<BulkCommit> commitsInFlight = new ArrayDeque<>();
   private final Set<ByteBuffer> keysInFlight = new HashSet<>();
@@ -42,10 +43,11 @@ public final class BulkWriter implements AutoCloseable {
   private @Nullable RuntimeException failure;
   private boolean isClosed;
 
-  BulkWriter(Client client, TransactionOptions options) {
+  BulkWriter(Client client, OverloadBackoff backoff, TransactionOptions options) {
     this.client = client;
+    this.backoff = backoff;
     this.options = options;
-    this.openCommit = new BulkCommit(client, options, revision);
+    this.openCommit = new BulkCommit(client, backoff, options, revision);
   }
 
   /** Writes {@code value} at a raw key. */
@@ -130,7 +132,7 @@ public final class BulkWriter implements AutoCloseable {
     openCommit.start();
     openCommit.forEachKey(keysInFlight::add);
     commitsInFlight.add(openCommit);
-    openCommit = new BulkCommit(client, options, revision);
+    openCommit = new BulkCommit(client, backoff, options, revision);
   }
 
   private void waitForOldestCommit() {

@@ -190,10 +190,8 @@ public interface Client extends AutoCloseable {
   }
 
   /** Like {@link #deletePrefix(byte[], Consumer)}, with {@code options} for each commit. */
-  default DeletionResult deletePrefix(
-      TransactionOptions options, byte[] prefix, Consumer<DeletionResult> progressListener) {
-    return new PrefixDeletion(this, options, prefix).deleteRows(progressListener);
-  }
+  DeletionResult deletePrefix(
+      TransactionOptions options, byte[] prefix, Consumer<DeletionResult> progressListener);
 
   /** Returns a writer for jobs that are too large for one commit. */
   default BulkWriter openBulkWriter() {
@@ -201,9 +199,7 @@ public interface Client extends AutoCloseable {
   }
 
   /** Like {@link #openBulkWriter()}, with {@code options} for each commit. */
-  default BulkWriter openBulkWriter(TransactionOptions options) {
-    return new BulkWriter(this, options);
-  }
+  BulkWriter openBulkWriter(TransactionOptions options);
 
   /** Returns the counters of this client's transactions. */
   CommitStatistics getCommitStatistics();

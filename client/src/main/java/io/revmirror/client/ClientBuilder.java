@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The settings that {@link MirrorBuilder} and {@link StoreClientBuilder} share. */
@@ -82,8 +83,9 @@ public abstract sealed class ClientBuilder<B extends ClientBuilder<B>>
   }
 
   /**
-   * Sets where listeners, asynchronous callbacks and future completions run. It must accept every
-   * task and must not run it on the calling thread. Default: a virtual thread for each task.
+   * Sets where listeners, asynchronous callbacks and future completions run. If it rejects a task
+   * or does not start it by the timeout of its call, the future completes on a thread of the
+   * client. Default: a virtual thread for each task.
    */
   public B executor(Executor executor) {
     this.executor = requireNonNull(executor, "executor");
@@ -107,7 +109,7 @@ public abstract sealed class ClientBuilder<B extends ClientBuilder<B>>
 
   abstract B getThis();
 
-  ClientContext createContext() {
+  Supplier<ClientContext> createContextFactory() {
     if (endpoints.isEmpty()) {
       throw new IllegalStateException("endpoints must be set, such as \"store1:7400,store2:7400\"");
     }
@@ -119,9 +121,12 @@ public abstract sealed class ClientBuilder<B extends ClientBuilder<B>>
             readTimeoutNanos,
             executor,
             revisionFloor::getClusterFloor);
-    return environment == null
-        ? new ClientContext(config, SystemEnvironment.create(tlsConfig), true)
-        : new ClientContext(config, environment, false);
+    TlsConfig files = tlsConfig;
+    Environment supplied = environment;
+    return () ->
+        supplied == null
+            ? new ClientContext(config, SystemEnvironment.create(files), true)
+            : new ClientContext(config, supplied, false);
   }
 
   static long toTimeoutNanos(String parameterName, Duration timeout) {

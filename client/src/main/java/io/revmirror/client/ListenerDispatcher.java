@@ -15,10 +15,12 @@ import org.slf4j.LoggerFactory;
  * Delivers batches to one {@link ChangeListener} on an executor, in order. The applier only appends
  * to a bounded queue; at the bound, the queue collapses into one reload notification. So it does
  * when the listener fails to process a commit. A reload notification that fails is repeated after a
- * delay.
+ * delay, and so is a task that the executor has rejected, dropped or not finished.
  */
 final class ListenerDispatcher implements BatchSubscriber {
   static final long MAX_QUEUED_BYTES = 32L << 20;
+
+  static final int RETRY_DELAY_TICKS = 20;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ListenerDispatcher.class);
 
@@ -31,17 +33,19 @@ final class ListenerDispatcher implements BatchSubscriber {
 
   private final ChangeListener listener;
   private final Executor executor;
-  private final Executor retryExecutor;
+
   private final Queue<Delivery> deliveries = new ArrayDeque<>();
   private long queuedBytes;
   private long lastRevision;
-  private boolean isDraining;
+  private boolean isDrainRequested;
+  private boolean hasLostDelivery;
+  private int idleTicks;
+  private @Nullable Thread drainingThread;
   private volatile boolean isClosed;
 
-  ListenerDispatcher(ChangeListener listener, Executor executor, Executor retryExecutor) {
+  ListenerDispatcher(ChangeListener listener, Executor executor) {
     this.listener = listener;
     this.executor = executor;
-    this.retryExecutor = retryExecutor;
   }
 
   @Override
@@ -63,6 +67,13 @@ final class ListenerDispatcher implements BatchSubscriber {
     addDelivery(new Delivery(() -> deliverReload(revision), 0));
   }
 
+  @Override
+  public synchronized void onTick() {
+    if (isDrainRequested && drainingThread == null && ++idleTicks >= RETRY_DELAY_TICKS) {
+      requestDrain();
+    }
+  }
+
   void close() {
     isClosed = true;
   }
@@ -70,21 +81,51 @@ final class ListenerDispatcher implements BatchSubscriber {
   private void addDelivery(Delivery delivery) {
     deliveries.add(delivery);
     queuedBytes += delivery.byteCount();
-    if (!isDraining) {
-      isDraining = true;
-      executor.execute(this::drainDeliveries);
+    if (!isDrainRequested) {
+      requestDrain();
     }
   }
 
+  private void requestDrain() {
+    isDrainRequested = true;
+    idleTicks = 0;
+    executor.execute(this::drainDeliveries);
+  }
+
   private void drainDeliveries() {
-    for (Delivery delivery = pollDelivery(); delivery != null; delivery = pollDelivery()) {
-      if (!tryDeliver(delivery)) {
-        replaceQueueByReload();
-        if (delivery.isReload()) {
-          retryExecutor.execute(this::drainDeliveries);
-          return;
+    try {
+      if (tryBeginDrain()) {
+        for (Delivery delivery = pollDelivery(); delivery != null; delivery = pollDelivery()) {
+          if (!tryDeliver(delivery)) {
+            replaceQueueByReload();
+            if (delivery.isReload()) {
+              endDrain(false);
+              return;
+            }
+          }
         }
       }
+    } finally {
+      endDrain(true);
+    }
+  }
+
+  private synchronized boolean tryBeginDrain() {
+    if (drainingThread != null) {
+      return false;
+    }
+    drainingThread = Thread.currentThread();
+    if (hasLostDelivery) {
+      replaceQueueByReload();
+    }
+    return true;
+  }
+
+  /** Does nothing if the drain of this thread has already ended. */
+  private synchronized void endDrain(boolean isAbrupt) {
+    if (Thread.currentThread().equals(drainingThread)) {
+      drainingThread = null;
+      hasLostDelivery = isAbrupt;
     }
   }
 
@@ -95,7 +136,8 @@ final class ListenerDispatcher implements BatchSubscriber {
   private synchronized @Nullable Delivery pollDelivery() {
     Delivery delivery = deliveries.poll();
     if (delivery == null) {
-      isDraining = false;
+      isDrainRequested = false;
+      endDrain(false);
     } else {
       queuedBytes -= delivery.byteCount();
     }

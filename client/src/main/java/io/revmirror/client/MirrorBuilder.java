@@ -3,6 +3,7 @@ package io.revmirror.client;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.internal.sync.LoadOptions;
+import io.revmirror.client.internal.sync.RetainedState;
 import io.revmirror.engine.snapshot.ZstdLibrary;
 import io.revmirror.protocol.Endpoint;
 import java.nio.file.Path;
@@ -69,7 +70,8 @@ public final class MirrorBuilder extends ClientBuilder<MirrorBuilder> {
 
   private DefaultMirror startMirror() {
     ZstdLibrary.requireLoaded();
-    return DefaultMirror.start(createContext(), new LoadOptions(cacheDirectory, peerEndpoint));
+    return new DefaultMirror(
+        createContextFactory(), new RetainedState(new LoadOptions(cacheDirectory, peerEndpoint)));
   }
 
   @Override

@@ -3,8 +3,8 @@ package io.revmirror.client;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.protocol.ErrorCode;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /** Repeats an operation with exponential back-off while it is refused as {@code OVERLOADED}. */
@@ -13,13 +13,20 @@ final class OverloadBackoff {
   private static final long MAX_DELAY_MILLIS = 1000;
   private static final long MAX_TOTAL_DELAY_MILLIS = 60_000;
 
-  private OverloadBackoff() {}
+  private final LongFunction<CompletableFuture<?>> timer;
 
-  static <T> CompletableFuture<T> runOperation(Supplier<CompletableFuture<T>> operation) {
+  /**
+   * {@code timer} returns a future that completes off the event loop after the given nanoseconds.
+   */
+  OverloadBackoff(LongFunction<CompletableFuture<?>> timer) {
+    this.timer = timer;
+  }
+
+  <T> CompletableFuture<T> runOperation(Supplier<CompletableFuture<T>> operation) {
     return runAttempt(operation, 0);
   }
 
-  private static <T> CompletableFuture<T> runAttempt(
+  private <T> CompletableFuture<T> runAttempt(
       Supplier<CompletableFuture<T>> operation, long totalDelayMillis) {
     return operation
         .get()
@@ -29,11 +36,9 @@ final class OverloadBackoff {
                 return CompletableFuture.failedFuture(failure);
               }
               long delayMillis = Math.clamp(totalDelayMillis, MIN_DELAY_MILLIS, MAX_DELAY_MILLIS);
-              Executor delayed =
-                  CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS);
-              return CompletableFuture.allOf()
-                  .thenComposeAsync(
-                      _ -> runAttempt(operation, totalDelayMillis + delayMillis), delayed);
+              return timer
+                  .apply(TimeUnit.MILLISECONDS.toNanos(delayMillis))
+                  .thenCompose(_ -> runAttempt(operation, totalDelayMillis + delayMillis));
             });
   }
 

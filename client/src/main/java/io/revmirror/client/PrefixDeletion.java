@@ -20,16 +20,19 @@ final class PrefixDeletion {
   private static final int MAX_PAGE_ROWS = 64;
 
   private final Client client;
+  private final OverloadBackoff backoff;
   private final TransactionOptions options;
   private Query<byte[]> remainingRows;
   private int rowLimit = MAX_PAGE_ROWS;
   private boolean isRerun;
 
-  PrefixDeletion(Client client, TransactionOptions options, byte[] prefix) {
+  PrefixDeletion(
+      Client client, OverloadBackoff backoff, TransactionOptions options, byte[] prefix) {
     if (prefix.length == 0) {
       throw new IllegalArgumentException("prefix must not be empty");
     }
     this.client = client;
+    this.backoff = backoff;
     this.options = options;
     remainingRows = Table.RAW.selectPrefix(prefix);
   }
@@ -57,8 +60,7 @@ final class PrefixDeletion {
     while (true) {
       try {
         return Futures.joinFuture(
-            OverloadBackoff.runOperation(
-                () -> client.transactAsync(options, this::deleteNextRows)));
+            backoff.runOperation(() -> client.transactAsync(options, this::deleteNextRows)));
       } catch (RejectedException e) {
         if (e.getCode() != ErrorCode.COMMIT_TOO_LARGE || rowLimit == 1) {
           throw e;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.revmirror.protocol.ErrorCode;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,13 +24,17 @@ class BulkBackoffTest {
                 (_, _, _) ->
                     CompletableFuture.failedFuture(
                         new UnavailableException(refusals.next(), "refused")));
-    try (BulkWriter writer = new BulkWriter(client, TransactionOptions.DEFAULT)) {
+    List<Long> delaysNanos = new ArrayList<>();
+    OverloadBackoff backoff =
+        new OverloadBackoff(nanos -> CompletableFuture.completedFuture(delaysNanos.add(nanos)));
+    try (BulkWriter writer = new BulkWriter(client, backoff, TransactionOptions.DEFAULT)) {
       writer.put(new byte[] {1}, new byte[] {2});
       assertThatThrownBy(writer::flush)
           .isInstanceOfSatisfying(
               UnavailableException.class,
               refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.NO_QUORUM));
       assertThat(writer.getSavedCount()).isZero();
+      assertThat(delaysNanos).containsExactly(10_000_000L, 10_000_000L);
     }
   }
 }

@@ -15,9 +15,8 @@ import org.junit.jupiter.api.Test;
 class ListenerDispatcherTest implements ChangeListener {
   private final List<String> events = new ArrayList<>();
   private final Queue<Runnable> tasks = new ArrayDeque<>();
-  private final Queue<Runnable> retries = new ArrayDeque<>();
-  private final ListenerDispatcher dispatcher =
-      new ListenerDispatcher(this, tasks::add, retries::add);
+
+  private final ListenerDispatcher dispatcher = new ListenerDispatcher(this, tasks::add);
   private Consumer<CommitEvent> commitAction = _ -> {};
   private int failingReloadCount;
   private long lastRevision;
@@ -52,7 +51,7 @@ class ListenerDispatcherTest implements ChangeListener {
     tasks.remove().run();
     addCommits(1, new byte[1]);
     assertThat(tasks).isEmpty();
-    retries.remove().run();
+    runRetry();
     assertThat(events).containsExactly("commit 1", "commit 2", "reload 3", "reload 3", "commit 4");
   }
 
@@ -65,6 +64,21 @@ class ListenerDispatcherTest implements ChangeListener {
     tasks.remove().run();
     assertThat(failures).singleElement().isInstanceOf(RejectedException.class);
     assertThat(events).containsExactly("commit 1", "reload 1");
+  }
+
+  @Test
+  void droppedTaskIsSubmittedAgain() {
+    addCommits(2, new byte[1]);
+    tasks.clear();
+    runRetry();
+    assertThat(events).containsExactly("commit 1", "commit 2");
+  }
+
+  private void runRetry() {
+    for (int tick = 0; tick < ListenerDispatcher.RETRY_DELAY_TICKS; tick++) {
+      dispatcher.onTick();
+    }
+    tasks.remove().run();
   }
 
   private void addCommits(int commitCount, byte[] value) {

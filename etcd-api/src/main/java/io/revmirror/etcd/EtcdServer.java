@@ -130,5 +130,8 @@ public final class EtcdServer implements AutoCloseable {
     readers.close();
     watchLoops.forEach(EventLoop::close);
     transport.close();
+    if (tlsPoller != null) {
+      tlsPoller.close();
+    }
   }
 }

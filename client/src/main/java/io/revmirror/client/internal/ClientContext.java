@@ -1,12 +1,19 @@
 package io.revmirror.client.internal;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.revmirror.client.RevmirrorException;
+import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.runtime.WorkerPool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -17,26 +24,45 @@ import org.jspecify.annotations.Nullable;
  * <p>Connections, commits and the replica belong to the loop. Application threads enter it through
  * {@link #callOnLoop}, which shares a lock with closing: an accepted task runs before the close
  * handlers, and those complete every pending future, so no caller waits on a stopped loop.
+ *
+ * <p>The application's executor may reject, drop or delay tasks. Callbacks then do not run, but
+ * futures still complete, on threads of this client.
  */
 public final class ClientContext {
   /** The period of the tick that drives reconnection, probes and deadlines. */
   public static final long TICK_NANOS = MILLISECONDS.toNanos(50);
 
+  private static final long NO_TIMEOUT_NANOS = Long.MAX_VALUE / 2;
+  private static final long CLEANUP_TIMEOUT_SECONDS = 1;
+
+  /** Dependent stages of the application run on these threads, and may block. */
+  private static final int COMPLETION_THREAD_COUNT = 32;
+
   private final ClientConfig config;
   private final Environment environment;
   private final boolean ownsEnvironment;
   private final EventLoop loop;
+  private final WorkerPool completionPool;
+  private final LoopStarvation starvation;
+  private final PendingCalls pendingCalls = new PendingCalls();
   private final List<Runnable> tickHandlers = new ArrayList<>();
   private final List<Runnable> closeHandlers = new ArrayList<>();
   private final CompletableFuture<@Nullable Void> closeFuture = new CompletableFuture<>();
   private CompletableFuture<?> cleanupFuture = CompletableFuture.allOf();
   private volatile boolean isClosed;
+  private volatile boolean hasLostCall;
+  private volatile boolean isRestarting;
 
   public ClientContext(ClientConfig config, Environment environment, boolean ownsEnvironment) {
     this.config = config;
     this.environment = environment;
     this.ownsEnvironment = ownsEnvironment;
+    this.starvation = new LoopStarvation(environment.nanoTime());
     this.loop = environment.createEventLoop("revmirror-client");
+    this.completionPool =
+        environment.createWorkerPool("revmirror-completion", COMPLETION_THREAD_COUNT);
+    // A class whose initializer runs out of memory stays unusable, so these are initialized now.
+    var _ = Failures.createClosedFailure();
   }
 
   /** Registers the handlers of one component, before {@link #start}. */
@@ -55,6 +81,10 @@ public final class ClientContext {
 
   public Environment getEnvironment() {
     return environment;
+  }
+
+  public boolean ownsEnvironment() {
+    return ownsEnvironment;
   }
 
   public EventLoop getLoop() {
@@ -76,8 +106,70 @@ public final class ClientContext {
     return getNanoTime() - deadlineNanos >= 0;
   }
 
+  /** See {@link LoopStarvation}. Thread-safe. */
+  public boolean isLoopStarved() {
+    return starvation.isStarved(getNanoTime());
+  }
+
   public boolean isClosed() {
     return isClosed;
+  }
+
+  /** Returns whether an {@link OutOfMemoryError} may have left the loop's state inconsistent. */
+  public boolean hasFailed() {
+    return ownsEnvironment && (hasLostCall || environment.hasRunOutOfMemory());
+  }
+
+  /** Returns whether this context closes in order to be replaced. */
+  public boolean isRestarting() {
+    return isRestarting;
+  }
+
+  public RevmirrorException createClosedFailure() {
+    return isRestarting
+        ? Failures.fromCode(
+            ErrorCode.UNAVAILABLE, "the client is restarting after an OutOfMemoryError")
+        : Failures.createClosedFailure();
+  }
+
+  /** Calls {@code abort} if {@code future} outlasts {@code deadlineNanos} or this context. */
+  public void enforceDeadline(
+      CompletableFuture<?> future, long deadlineNanos, Consumer<RevmirrorException> abort) {
+    if (!isClosed) {
+      pendingCalls.addCall(future, deadlineNanos, abort);
+    }
+    if (isClosed && !future.isDone()) {
+      abort.accept(createClosedFailure());
+    }
+  }
+
+  /** Runs application code on its executor, but never on the loop. */
+  public void dispatchTask(Runnable task, Consumer<RevmirrorException> onRejected) {
+    try {
+      config
+          .executor()
+          .execute(
+              () -> {
+                if (loop.isInEventLoop()) {
+                  completionPool.execute(task);
+                } else {
+                  task.run();
+                }
+              });
+    } catch (RuntimeException e) {
+      completionPool.execute(
+          () ->
+              onRejected.accept(
+                  Failures.fromCode(ErrorCode.UNAVAILABLE, "the executor rejected a task: " + e)));
+    }
+  }
+
+  /** Returns a future that completes on the executor after {@code delayNanos}. */
+  public CompletableFuture<?> startDelay(long delayNanos) {
+    return continueOnExecutor(
+        this.<Boolean>callOnLoop(timer -> loop.schedule(delayNanos, () -> timer.complete(true))),
+        delayNanos + config.commitTimeoutNanos(),
+        Function.identity());
   }
 
   /**
@@ -88,27 +180,54 @@ public final class ClientContext {
   public synchronized <T extends @Nullable Object> CompletableFuture<T> callOnLoop(
       Consumer<CompletableFuture<T>> operation) {
     if (isClosed) {
-      return CompletableFuture.failedFuture(Failures.createClosedFailure());
+      return CompletableFuture.failedFuture(createClosedFailure());
     }
     CompletableFuture<T> result = new CompletableFuture<>();
-    loop.execute(
-        () -> {
-          CompletableFuture<T> confined = new CompletableFuture<>();
-          Futures.forwardOutcome(confined, result);
-          operation.accept(confined);
-        });
+    try {
+      pendingCalls.addCall(result, getNanoTime() + NO_TIMEOUT_NANOS, result::completeExceptionally);
+      loop.execute(
+          () -> {
+            CompletableFuture<T> confined = new CompletableFuture<>();
+            Futures.forwardOutcome(confined, result);
+            operation.accept(confined);
+          });
+    } catch (OutOfMemoryError e) {
+      hasLostCall = true;
+      throw e;
+    }
     return result;
   }
 
-  /** Like {@code thenApplyAsync}, except that a failure also leaves the event loop. */
+  /**
+   * Like {@code thenApplyAsync}, except that a failure also leaves the event loop, and that the
+   * result fails unless {@code continuation} starts within {@code timeoutNanos}.
+   */
   public <T extends @Nullable Object, R extends @Nullable Object>
       CompletableFuture<R> continueOnExecutor(
-          CompletableFuture<T> future, Function<T, R> continuation) {
-    return future.handleAsync((_, _) -> continuation.apply(future.join()), config.executor());
-  }
-
-  public CompletableFuture<@Nullable Void> closeAsync() {
-    return beginClose().thenRunAsync(this::closeEnvironment, config.executor());
+          CompletableFuture<T> future, long timeoutNanos, Function<T, R> continuation) {
+    CompletableFuture<R> result = new CompletableFuture<>();
+    CompletableFuture<Boolean> claim = new CompletableFuture<>();
+    Consumer<RevmirrorException> abort =
+        cause -> {
+          if (claim.complete(true)) {
+            result.completeExceptionally(
+                new CompletionException(
+                    future.isCompletedExceptionally() ? future.exceptionNow() : cause));
+          }
+        };
+    Runnable step =
+        () -> {
+          if (claim.complete(true) && !result.isDone()) {
+            try {
+              result.complete(continuation.apply(future.join()));
+            } catch (Throwable e) {
+              result.completeExceptionally(new CompletionException(Futures.unwrapFailure(e)));
+            }
+          }
+        };
+    enforceDeadline(claim, getNanoTime() + timeoutNanos, abort);
+    Futures.addCallback(future, (_, _) -> dispatchTask(step, abort));
+    return result;
   }
 
   public void close() {
@@ -116,12 +235,28 @@ public final class ClientContext {
     closeEnvironment();
   }
 
+  /** Stops a context that {@linkplain #hasFailed has failed}. Repeat the call if it throws. */
+  public void closeAfterFailure() {
+    synchronized (this) {
+      isRestarting = isRestarting || !isClosed;
+    }
+    try {
+      beginClose().get(CLEANUP_TIMEOUT_SECONDS, SECONDS);
+    } catch (InterruptedException | ExecutionException | TimeoutException e) {
+      // The cleanup may wait for a lost task. What it would free is left to the garbage collector.
+    }
+    closeEnvironment();
+    pendingCalls.abortAllCalls(this::createClosedFailure, Runnable::run);
+    closeFuture.complete(null);
+  }
+
   /** Keeps the loop running until {@code cleanup} has ended. Called by a close handler. */
   public void deferCloseUntil(CompletableFuture<?> cleanup) {
     cleanupFuture = CompletableFuture.allOf(cleanupFuture, cleanup);
   }
 
-  private synchronized CompletableFuture<@Nullable Void> beginClose() {
+  /** Closes the components. The future completes on the loop, before the threads have ended. */
+  public synchronized CompletableFuture<@Nullable Void> beginClose() {
     if (!isClosed) {
       isClosed = true;
       loop.execute(this::closeComponents);
@@ -133,10 +268,12 @@ public final class ClientContext {
     try {
       closeHandlers.forEach(Runnable::run);
     } finally {
+      pendingCalls.abortAllCalls(this::createClosedFailure, completionPool);
       Futures.addCallback(
           cleanupFuture,
           (_, _) -> {
             loop.close();
+            completionPool.close();
             closeFuture.complete(null);
           });
     }
@@ -151,6 +288,8 @@ public final class ClientContext {
   private void runTick() {
     if (!isClosed) {
       loop.schedule(TICK_NANOS, this::runTick);
+      starvation.recordTick(getNanoTime());
+      pendingCalls.abortOverdueCalls(getNanoTime(), completionPool);
       tickHandlers.forEach(Runnable::run);
     }
   }

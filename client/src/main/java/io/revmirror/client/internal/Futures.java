@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.protocol.rpc.RpcException;
+import io.revmirror.protocol.runtime.RuntimeThreadGroup;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
@@ -25,9 +26,11 @@ public final class Futures {
     // whenComplete would wrap each failure in a new exception, with a stack trace.
     future.handle(
         (result, failure) -> {
+          RuntimeThreadGroup.recordFailure(failure);
           try {
             callback.accept(result, failure == null ? null : unwrapFailure(failure));
           } catch (RuntimeException | Error e) {
+            RuntimeThreadGroup.recordFailure(e);
             LOGGER.error("A client callback failed", e);
           }
           return null;

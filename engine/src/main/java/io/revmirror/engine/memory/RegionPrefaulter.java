@@ -18,7 +18,9 @@ import java.util.concurrent.ThreadPoolExecutor;
  */
 final class RegionPrefaulter {
   private static final int MAX_QUEUED_REQUESTS = 16;
-  private static final long IDLE_TIMEOUT_SECONDS = 60;
+
+  /** Short, because a live thread retains the class loader of a closed library. */
+  private static final long IDLE_TIMEOUT_SECONDS = 1;
 
   private static final Executor EXECUTOR =
       new ThreadPoolExecutor(

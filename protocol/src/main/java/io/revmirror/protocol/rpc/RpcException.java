@@ -1,6 +1,7 @@
 package io.revmirror.protocol.rpc;
 
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.runtime.RuntimeThreadGroup;
 import java.util.concurrent.CompletionException;
 
 /** The failure of a call: either a {@code Failure} reply, or a local error with no reply. */
@@ -28,6 +29,7 @@ public final class RpcException extends RuntimeException {
 
   /** Unwraps the error of a dependent future. Any other error becomes {@code INTERNAL}. */
   public static RpcException from(Throwable error) {
+    RuntimeThreadGroup.recordFailure(error);
     if (error instanceof CompletionException && error.getCause() != null) {
       return from(error.getCause());
     }

@@ -27,6 +27,14 @@ public interface Environment extends AutoCloseable {
     return Optional.empty();
   }
 
+  /** Returns whether a thread has run out of memory, so that tasks and timers may be lost. */
+  default boolean hasRunOutOfMemory() {
+    return false;
+  }
+
+  /** Leaves the caller's processor to other threads for up to {@code nanos}. Only a hint. */
+  default void yieldProcessor(long nanos) {}
+
   /** Returns a thread-safe generator that is strong enough for ids and nonces. */
   RandomGenerator getRandom();
 

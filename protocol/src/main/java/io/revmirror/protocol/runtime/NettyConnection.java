@@ -255,6 +255,7 @@ final class NettyConnection implements Connection {
   }
 
   void closeWithCause(Throwable cause) {
+    RuntimeThreadGroup.recordFailure(cause);
     if (!closing && closeCause.compareAndSet(null, cause)) {
       logFailure(cause);
     }

@@ -34,7 +34,7 @@ final class NettyEventLoop implements EventLoop {
   @Override
   public void execute(Runnable task) {
     try {
-      executor.execute(task);
+      executor.execute(() -> runTask(task));
     } catch (RejectedExecutionException e) {
       // The loop has stopped, and the contract is to discard the task.
     }
@@ -43,7 +43,7 @@ final class NettyEventLoop implements EventLoop {
   @Override
   public Cancellable schedule(long delayNanos, Runnable task) {
     try {
-      Future<?> timer = executor.schedule(() -> runTimerTask(task), delayNanos, NANOSECONDS);
+      Future<?> timer = executor.schedule(() -> runTask(task), delayNanos, NANOSECONDS);
       return () -> timer.cancel(false);
     } catch (RejectedExecutionException e) {
       return () -> {};
@@ -66,12 +66,13 @@ final class NettyEventLoop implements EventLoop {
     return executor;
   }
 
-  /** Netty would store the exception in the future of the timer, which nothing reads. */
-  private static void runTimerTask(Runnable task) {
+  /** Netty would hide the exception of a timer in its future, and only log that of a task. */
+  private static void runTask(Runnable task) {
     try {
       task.run();
     } catch (RuntimeException | Error e) {
-      LoggerFactory.getLogger(NettyEventLoop.class).error("a scheduled task failed", e);
+      RuntimeThreadGroup.recordFailure(e);
+      LoggerFactory.getLogger(NettyEventLoop.class).error("a task failed", e);
     }
   }
 
@@ -88,6 +89,19 @@ final class NettyEventLoop implements EventLoop {
           Integer.MAX_VALUE,
           RejectedExecutionHandlers.reject(),
           TASK_QUANTUM_MILLIS);
+    }
+
+    /** Netty would end the thread, and with it every socket. */
+    @Override
+    protected void run() {
+      while (true) {
+        try {
+          super.run();
+          return;
+        } catch (OutOfMemoryError e) {
+          RuntimeThreadGroup.recordFailure(e);
+        }
+      }
     }
 
     boolean hasDueTasks() {

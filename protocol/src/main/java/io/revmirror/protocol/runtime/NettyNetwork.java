@@ -68,6 +68,13 @@ final class NettyNetwork implements Network {
       Endpoint endpoint,
       List<EventLoop> loops,
       Function<Connection, ConnectionHandler> handlerFactory) {
+    return CallerThreadLocals.callWithCleanup(() -> openListener(endpoint, loops, handlerFactory));
+  }
+
+  private Listener openListener(
+      Endpoint endpoint,
+      List<EventLoop> loops,
+      Function<Connection, ConnectionHandler> handlerFactory) {
     FrameBudget budget = new FrameBudget(LISTENER_BUDGET_BYTES);
     BacklogLimiter backlogs = new BacklogLimiter(MAX_TOTAL_BACKLOG_BYTES);
     try {

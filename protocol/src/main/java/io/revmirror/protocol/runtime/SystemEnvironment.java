@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -25,9 +26,15 @@ public final class SystemEnvironment implements Environment {
   private static final long RESOLVER_CLOSE_TIMEOUT_SECONDS = 1;
   private static final int MIN_POLLING_PROCESSOR_COUNT = 8;
 
+  static {
+    // For its allocator events, Netty registers a JFR listener that retains the class loader
+    // forever.
+    System.getProperties().putIfAbsent("io.netty.jfr.enabled", "false");
+  }
+
   private final RandomGenerator random = new SecureRandom();
   private final Disk disk = new LocalDisk();
-  private final ThreadGroup threadGroup = new ThreadGroup("revmirror");
+  private final RuntimeThreadGroup threadGroup = new RuntimeThreadGroup();
   private final List<NettyEventLoop> loops = new CopyOnWriteArrayList<>();
   private final List<ThreadWorkerPool> pools = new CopyOnWriteArrayList<>();
   private final Network network;
@@ -64,7 +71,7 @@ public final class SystemEnvironment implements Environment {
    * @throws IllegalArgumentException if a file of {@code tls} is missing or invalid
    */
   public static SystemEnvironment create(@Nullable TlsConfig tls) {
-    return new SystemEnvironment(tls);
+    return CallerThreadLocals.callWithCleanup(() -> new SystemEnvironment(tls));
   }
 
   @Override
@@ -85,6 +92,16 @@ public final class SystemEnvironment implements Environment {
   @Override
   public Optional<CertificateStatus> getCertificateStatus() {
     return Optional.ofNullable(tlsReloader).map(TlsReloader::getStatus);
+  }
+
+  @Override
+  public boolean hasRunOutOfMemory() {
+    return threadGroup.hasRunOutOfMemory();
+  }
+
+  @Override
+  public void yieldProcessor(long nanos) {
+    LockSupport.parkNanos(nanos);
   }
 
   @Override

@@ -89,6 +89,22 @@ public final class ClusterConnections {
     context.addComponent(this::onTick, this::onClose);
   }
 
+  /**
+   * Binds this instance to the history that {@code previous} has seen. Neither loop may be running.
+   */
+  public void inheritState(ClusterConnections previous) {
+    clusterId = previous.clusterId;
+    revisionFloor = previous.revisionFloor;
+    inheritedFloor = previous.inheritedFloor;
+    revokedNames = previous.revokedNames;
+    fence.inheritState(previous.fence);
+    discoveryDeadlineNanos = context.getNanoTime() + DISCOVERY_TIMEOUT_NANOS;
+    previous
+        .discoveredLinks
+        .keySet()
+        .forEach(endpoint -> discoveredLinks.put(endpoint, createLink(endpoint)));
+  }
+
   /** Calls {@code handler} after any change of connections, leader or cluster id. */
   public void addChangeHandler(Runnable handler) {
     changeHandlers.add(handler);
@@ -185,7 +201,11 @@ public final class ClusterConnections {
         streamDialFailures().filter(failure -> Failures.isAccessDenied(failure.getCode())).toList();
     return connectedLinks.isEmpty() && 2 * denials.size() > configuredLinks.size()
         ? Failures.fromCode(
-            denials.getFirst().getCode(), denials.getFirst().getMessage() + describeCertificate())
+            denials.getFirst().getCode(),
+            denials.getFirst().getMessage()
+                + (denials.getFirst().getCode() == ErrorCode.UNSUPPORTED_VERSION
+                    ? "; upgrade the nodes before the applications"
+                    : describeCertificate()))
         : null;
   }
 

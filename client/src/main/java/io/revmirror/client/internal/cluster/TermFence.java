@@ -39,6 +39,12 @@ final class TermFence {
         : topology.term() == acceptedTerm && topology.leaderId() == acceptedLeaderId;
   }
 
+  void inheritState(TermFence previous) {
+    acceptedTerm = previous.acceptedTerm;
+    acceptedLeaderId = previous.acceptedLeaderId;
+    probedRevision = previous.probedRevision;
+  }
+
   void recordProbe(long revision) {
     probedRevision = Math.max(probedRevision, revision);
   }

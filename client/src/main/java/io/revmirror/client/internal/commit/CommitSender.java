@@ -190,8 +190,6 @@ public final class CommitSender {
 
   /** Newest first, or each abort would start a call that waits for its window. */
   private void abortCalls() {
-    List.copyOf(pendingCalls)
-        .reversed()
-        .forEach(call -> call.abort(Failures.createClosedFailure()));
+    List.copyOf(pendingCalls).reversed().forEach(call -> call.abort(context.createClosedFailure()));
   }
 }

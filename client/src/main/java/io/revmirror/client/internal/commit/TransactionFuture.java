@@ -46,6 +46,20 @@ public final class TransactionFuture<T> extends CompletableFuture<T> {
     return super.completeExceptionally(failure);
   }
 
+  /** Fails the transaction, with an unknown outcome if an attempt may commit. */
+  public void abortWith(Throwable cause) {
+    TransactionId pendingId;
+    synchronized (lock) {
+      isAbandoned = true;
+      pendingId = sentId;
+    }
+    super.completeExceptionally(
+        pendingId == null || cause instanceof OutcomeUnknownException
+            ? cause
+            : new OutcomeUnknownException(
+                ErrorCode.OUTCOME_UNKNOWN, pendingId, String.valueOf(cause.getLocalizedMessage())));
+  }
+
   /** Returns false if the transaction is abandoned, so that the attempt must not be sent. */
   boolean tryMarkSent(TransactionId transactionId) {
     synchronized (lock) {

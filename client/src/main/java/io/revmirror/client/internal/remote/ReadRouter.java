@@ -91,7 +91,7 @@ final class ReadRouter {
 
   private void failPendingReplies() {
     List.copyOf(pendingReplies)
-        .forEach(future -> future.completeExceptionally(Failures.createClosedFailure()));
+        .forEach(future -> future.completeExceptionally(context.createClosedFailure()));
   }
 
   private static boolean isNodeFailure(RpcException failure) {

@@ -1,6 +1,7 @@
 package io.revmirror.client.internal.replica;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.internal.ClientContext;
@@ -17,6 +18,7 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.stream.StreamDemand;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The read path of a mirror. It takes no lock, and writes shared memory only when it is the first
@@ -26,6 +28,10 @@ import java.util.concurrent.CompletableFuture;
  * callback (P8): a flag set by another thread would be wrong right after a pause.
  */
 public final class ReplicaBackend implements ReadBackend {
+  private static final long BACKPRESSURE_AGE_NANOS = MILLISECONDS.toNanos(800);
+  private static final long YIELD_NANOS = MILLISECONDS.toNanos(20);
+  private static final int MAX_YIELD_COUNT = 50;
+
   private final ClientContext context;
   private final ClusterConnections cluster;
   private final Replica replica;
@@ -94,7 +100,13 @@ public final class ReplicaBackend implements ReadBackend {
   public SourceView openView(long minRevision) {
     // The confirmation is loaded before the view is opened, so the view includes its revision.
     Confirmation confirmation = replica.getConfirmation();
-    if (confirmation == null || !confirmation.isFreshAt(context.getNanoTime())) {
+    long nowNanos = context.getNanoTime();
+    for (int count = 0; count < MAX_YIELD_COUNT && shouldYield(confirmation, nowNanos); count++) {
+      context.getEnvironment().yieldProcessor(YIELD_NANOS);
+      confirmation = replica.getConfirmation();
+      nowNanos = context.getNanoTime();
+    }
+    if (confirmation == null || !confirmation.isFreshAt(nowNanos)) {
       throw waiters.createRefusal();
     }
     EngineView view;
@@ -121,6 +133,17 @@ public final class ReplicaBackend implements ReadBackend {
     if (!captured.isFreshAt(nowNanos)) {
       checkNewerConfirmation(captured, viewRevision, nowNanos);
     }
+  }
+
+  /**
+   * The loop gets the same share of the processors as each application thread. If that is too
+   * little to keep the copy current, readers must give up theirs. See journal/client-hosts.md.
+   */
+  private boolean shouldYield(@Nullable Confirmation confirmation, long nowNanos) {
+    return confirmation != null
+        && nowNanos - confirmation.probeSentNanos() > BACKPRESSURE_AGE_NANOS
+        && context.isLoopStarved()
+        && cluster.getProblem().isEmpty();
   }
 
   /** A later probe vouches for a view only if the view includes the revision of that probe. */

@@ -64,6 +64,8 @@ public final class ReplicaWaiters {
     this.waitObserver = waitObserver;
     context.addComponent(this::expireWaiters, this::expireWaiters);
     cluster.addChangeHandler(this::onClusterChanged);
+    // The first refusal may otherwise initialize classes while the heap is exhausted.
+    var _ = createRefusal();
   }
 
   /** Completes once a probe sent after this call is satisfied and is not yet stale (P7). */
@@ -128,7 +130,7 @@ public final class ReplicaWaiters {
   /** Returns why the mirror serves no read now. */
   RevmirrorException createRefusal() {
     if (context.isClosed()) {
-      return Failures.createClosedFailure();
+      return context.createClosedFailure();
     }
     long nowNanos = context.getNanoTime();
     MirrorState state = replica.getState(nowNanos);

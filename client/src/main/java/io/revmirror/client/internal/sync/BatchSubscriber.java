@@ -8,4 +8,7 @@ public interface BatchSubscriber {
 
   /** The mirror serves {@code revision}, and the batches that led to it were not passed on. */
   void onReload(long revision);
+
+  /** Called at each tick of the loop. */
+  void onTick();
 }

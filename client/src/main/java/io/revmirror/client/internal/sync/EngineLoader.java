@@ -38,11 +38,13 @@ final class EngineLoader {
   private final @Nullable SnapshotCache cache;
   private final @Nullable CacheWriter cacheWriter;
   private final @Nullable PeerServer peers;
-  private final AtomicLong finishedDownloadBytes = new AtomicLong();
+  private final AtomicLong finishedDownloadBytes;
   private volatile @Nullable SnapshotDownload<Engine> download;
   private @Nullable CompletableFuture<Engine> initialLoad;
 
-  EngineLoader(ClientContext context, ClusterConnections cluster, LoadOptions options) {
+  EngineLoader(ClientContext context, ClusterConnections cluster, RetainedState state) {
+    LoadOptions options = state.options;
+    finishedDownloadBytes = state.finishedDownloadBytes;
     this.context = context;
     this.cluster = cluster;
     Environment environment = context.getEnvironment();

@@ -20,15 +20,13 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.read.ProbeReply;
 import io.revmirror.protocol.rpc.RpcException;
+import io.revmirror.protocol.runtime.RuntimeThreadGroup;
 import io.revmirror.protocol.stream.StreamDemand;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,24 +56,18 @@ public final class MirrorSync
   private final EngineLoader loader;
   private final TransactionTracer tracer;
   private final StreamedOutcomes streamedOutcomes = new StreamedOutcomes(this);
-  private final List<BatchSubscriber> subscribers = new CopyOnWriteArrayList<>();
-  private final AtomicLong reloadCount = new AtomicLong();
-  private final AtomicLong digestMismatchCount = new AtomicLong();
-
-  private @Nullable UUID loadedClusterId;
-
-  /** The last revision of a replaced cluster, below which its successor is not served (P5). */
-  private long minServedRevision;
+  private final RetainedState state;
 
   private CompletableFuture<?> previousStep = CompletableFuture.allOf();
   private long nextLoadNanos;
 
-  public MirrorSync(ClientContext context, ClusterConnections cluster, LoadOptions options) {
+  public MirrorSync(ClientContext context, ClusterConnections cluster, RetainedState state) {
+    this.state = state;
     this.context = context;
     this.cluster = cluster;
     nextLoadNanos = context.getNanoTime();
     replica = new Replica(context, this);
-    loader = new EngineLoader(context, cluster, options);
+    loader = new EngineLoader(context, cluster, state);
     follower = new StreamFollower(context, cluster, replica, this);
     hedger = new StreamHedger(context.getLoop(), context::getNanoTime, follower::fetchBatches);
     prober = new Prober(context, cluster, follower, this::createProbe, this::onProbeAnswered);
@@ -83,7 +75,9 @@ public final class MirrorSync
     waiters =
         new ReplicaWaiters(
             context, cluster, replica, prober::requestProbe, this::onRevisionAwaited);
-    tracer = new TransactionTracer(context, cluster::getLeader, follower::getConnection);
+    tracer =
+        new TransactionTracer(
+            context, state.traceListeners, cluster::getLeader, follower::getConnection);
     context.addComponent(this::onTick, this::onClose);
     cluster.addChangeHandler(this::reconcileCopy);
     cluster.setDemandHandler(streamedOutcomes::addDemand);
@@ -97,23 +91,9 @@ public final class MirrorSync
     return new ReplicaBackend(context, cluster, replica, waiters, tracer);
   }
 
-  public TransactionTracer getTracer() {
-    return tracer;
-  }
-
   /** Thread-safe. */
   public CompletableFuture<?> waitUntilFresh(long timeoutNanos) {
     return waiters.waitUntilFresh(timeoutNanos);
-  }
-
-  /** Thread-safe. */
-  public void addSubscriber(BatchSubscriber subscriber) {
-    subscribers.add(subscriber);
-  }
-
-  /** Thread-safe. */
-  public void removeSubscriber(BatchSubscriber subscriber) {
-    subscribers.remove(subscriber);
   }
 
   /** Thread-safe. */
@@ -126,8 +106,8 @@ public final class MirrorSync
         replica.getRevision(),
         Duration.ofNanos(nowNanos - confirmedNanos),
         follower.getSourceNodeId(),
-        reloadCount.get(),
-        digestMismatchCount.get(),
+        state.reloadCount.get(),
+        state.digestMismatchCount.get(),
         loader.getReceivedBytes(),
         engine == null ? 0 : engine.getMemoryUsage().reservedBytes());
   }
@@ -168,16 +148,24 @@ public final class MirrorSync
 
   @Override
   public void onBatches(List<ChangeBatch> batches) {
+    if (!canModifyEngine()) {
+      return;
+    }
     try {
       long startNanos = context.getNanoTime();
       tracer.beginApply(startNanos);
+      state.intactEngine = null;
       replica.applyBatches(batches);
+      state.intactEngine = replica.getEngine();
       loader.cacheBatches(batches);
       batches.forEach(streamedOutcomes::onBatchApplied);
       progressReporter.onBatchesApplied(batches, startNanos);
-    } catch (RuntimeException | OutOfMemoryError e) {
-      LOGGER.error("Reloading the mirror: cannot apply {}", batches, e);
-      discardCopy();
+    } catch (RuntimeException | Error e) {
+      RuntimeThreadGroup.recordFailure(e);
+      if (state.intactEngine == null) {
+        discardCopy();
+      }
+      LOGGER.error("Cannot apply {}", batches, e);
     } finally {
       tracer.endApply();
     }
@@ -201,7 +189,7 @@ public final class MirrorSync
   @Override
   public void onPublished(ChangeBatch batch) {
     waiters.releaseRevisionWaiters();
-    for (BatchSubscriber subscriber : subscribers) {
+    for (BatchSubscriber subscriber : state.subscribers) {
       cluster.raiseRevisionFloor(batch.getRevision());
       subscriber.onBatch(batch);
     }
@@ -210,7 +198,7 @@ public final class MirrorSync
   @Override
   public void onConfirmed(boolean isFirst) {
     if (isFirst) {
-      subscribers.forEach(subscriber -> subscriber.onReload(replica.getRevision()));
+      state.subscribers.forEach(subscriber -> subscriber.onReload(replica.getRevision()));
     }
     waiters.setSyncProblem("");
     waiters.releaseFreshnessWaiters();
@@ -218,8 +206,10 @@ public final class MirrorSync
 
   @Override
   public void onDiverged(ProbeReply expected, ProbeReply actual) {
+    state.intactEngine = null;
+    replica.stopServing();
     LOGGER.error("Reloading the mirror: the store has {}, but the mirror has {}", expected, actual);
-    digestMismatchCount.incrementAndGet();
+    state.digestMismatchCount.incrementAndGet();
     replica.closeEngine();
     discardCopy();
   }
@@ -239,32 +229,52 @@ public final class MirrorSync
   }
 
   private void onProbeAnswered(AnsweredProbe probe) {
-    if (probe.reply().revision() < minServedRevision) {
+    if (probe.reply().revision() < state.minServedRevision) {
       waiters.setSyncProblem(
           "the store was replaced by cluster %s, which is at revision %d, but this process has seen revision %d; restore a backup or restart the process"
-              .formatted(loadedClusterId, probe.reply().revision(), minServedRevision));
+              .formatted(state.loadedClusterId, probe.reply().revision(), state.minServedRevision));
     } else if (!context.isClosed()) {
       replica.addProbe(probe);
     }
   }
 
+  /** A context that is about to restart stops writing, so that its copy stays intact. */
+  private boolean canModifyEngine() {
+    return state.intactEngine != null && !context.hasFailed();
+  }
+
   private void onTick() {
     Engine engine = replica.getEngine();
-    if (engine != null) {
+    if (engine != null && state.intactEngine == null) {
+      discardCopy();
+    } else if (engine != null && canModifyEngine()) {
+      state.intactEngine = null;
       engine.reclaimMemory();
-      if (loadedClusterId != null && isServing()) {
-        loader.updateCache(engine, loadedClusterId);
+      state.intactEngine = engine;
+      if (state.loadedClusterId != null && isServing()) {
+        loader.updateCache(engine, state.loadedClusterId);
       }
     }
+    state.subscribers.forEach(BatchSubscriber::onTick);
     reconcileCopy();
   }
 
   private void onClose() {
-    Engine engine = replica.getRevision() > Engine.INITIAL_REVISION ? replica.getEngine() : null;
     replica.stopServing();
+    Engine intact = state.intactEngine;
+    if (intact == null && replica.getEngine() != null) {
+      discardCopy();
+      replica.closeEngine();
+    }
+    if (context.isRestarting()) {
+      context.deferCloseUntil(loader.close(null, null));
+      return;
+    }
+    Engine cached =
+        intact != null && intact.getRevision() > Engine.INITIAL_REVISION ? intact : null;
     context.deferCloseUntil(
         loader
-            .close(engine, loadedClusterId)
+            .close(cached, state.loadedClusterId)
             .whenCompleteAsync((_, _) -> replica.closeEngine(), context.getLoop()));
   }
 
@@ -272,12 +282,15 @@ public final class MirrorSync
   private void reconcileCopy() {
     context.checkLoopThread();
     UUID clusterId = cluster.getClusterId();
-    if (clusterId == null || context.isClosed()) {
+    if (clusterId == null || context.isClosed() || context.hasFailed()) {
       return;
     }
+    if (replica.getEngine() == null && state.intactEngine != null) {
+      replica.installEngine(state.intactEngine);
+    }
     if (replica.getEngine() != null) {
-      if (!clusterId.equals(loadedClusterId)) {
-        minServedRevision = Math.max(minServedRevision, replica.getRevision());
+      if (!clusterId.equals(state.loadedClusterId)) {
+        state.minServedRevision = Math.max(state.minServedRevision, replica.getRevision());
         discardCopy();
       } else if (cluster.hasLostCommits()
           && replica.getState(context.getNanoTime()) == MirrorState.STALE) {
@@ -299,7 +312,8 @@ public final class MirrorSync
       engine.close();
       return;
     }
-    loadedClusterId = clusterId;
+    state.loadedClusterId = clusterId;
+    state.intactEngine = engine;
     replica.installEngine(engine);
     follower.connectIfNeeded();
   }
@@ -317,8 +331,9 @@ public final class MirrorSync
 
   /** The next load starts only when the memory of this copy is free. */
   private void discardCopy() {
+    state.intactEngine = null;
     if (replica.hasServed()) {
-      reloadCount.incrementAndGet();
+      state.reloadCount.incrementAndGet();
     }
     follower.disconnect();
     streamedOutcomes.clearDemandedRevision();

@@ -38,6 +38,11 @@ final class SourceMonitor {
     isProbeOverdue = !isFromSource;
   }
 
+  /** Discounts the lag so far, which this process has caused. Silence still counts. */
+  void resetLag() {
+    lagTicks = 0;
+  }
+
   /** Counts one tick, and returns whether the source has failed. */
   boolean countTick(boolean isServing) {
     if (streamedRevision >= targetRevision) {

@@ -234,6 +234,9 @@ final class StreamFollower implements RpcListener {
       if (isServing && context.hasPassed(lastDialNanos + SUBSCRIBE_TIMEOUT_NANOS)) {
         resetTriedNodes();
       }
+      if (context.isLoopStarved()) {
+        source.monitor().resetLag();
+      }
       if (source.monitor().countTick(isServing)) {
         abandonSource(source, "it is silent or lagging");
       } else if (isServing && successor == null && dialedLinks.isEmpty()) {

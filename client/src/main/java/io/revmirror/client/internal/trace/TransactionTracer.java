@@ -19,7 +19,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -37,30 +36,22 @@ public final class TransactionTracer {
   private final ClientContext context;
   private final Supplier<@Nullable RpcConnection> leaderSupplier;
   private final Supplier<@Nullable RpcConnection> sourceSupplier;
-  private final List<Consumer<TransactionTrace>> listeners = new CopyOnWriteArrayList<>();
+  private final List<Consumer<TransactionTrace>> listeners;
   private final AtomicLong nextSampleNanos;
   private boolean isApplying;
   private long applyStartNanos;
 
-  /** The suppliers are called on the event loop. */
+  /** The suppliers are called on the event loop. {@code listeners} is thread-safe. */
   public TransactionTracer(
       ClientContext context,
+      List<Consumer<TransactionTrace>> listeners,
       Supplier<@Nullable RpcConnection> leaderSupplier,
       Supplier<@Nullable RpcConnection> sourceSupplier) {
     this.context = context;
+    this.listeners = listeners;
     this.leaderSupplier = leaderSupplier;
     this.sourceSupplier = sourceSupplier;
     nextSampleNanos = new AtomicLong(context.getNanoTime());
-  }
-
-  /** Thread-safe. */
-  public void addListener(Consumer<TransactionTrace> listener) {
-    listeners.add(listener);
-  }
-
-  /** Thread-safe. */
-  public void removeListener(Consumer<TransactionTrace> listener) {
-    listeners.remove(listener);
   }
 
   /** Returns the recorder of a transaction that began at {@code startNanos}. Thread-safe. */
@@ -178,8 +169,7 @@ public final class TransactionTracer {
               leader.activity(),
               source.activity(),
               leader.isWritingCheckpoint() || source.isWritingCheckpoint());
-      listeners.forEach(
-          listener -> context.getConfig().executor().execute(() -> listener.accept(trace)));
+      listeners.forEach(listener -> context.dispatchTask(() -> listener.accept(trace), _ -> {}));
     }
   }
 }

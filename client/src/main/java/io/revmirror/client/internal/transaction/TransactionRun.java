@@ -8,6 +8,7 @@ import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.UnavailableException;
 import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.commit.AttemptResult;
 import io.revmirror.client.internal.commit.CommitSubmission;
@@ -23,6 +24,7 @@ import io.revmirror.protocol.trace.TraceStage;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -41,26 +43,34 @@ final class TransactionRun<T extends @Nullable Object> {
   private final TransactionRunner runner;
   private final Function<TransactionBuffer, T> body;
   private final Executor executor;
+  private final boolean isBlocking;
   private final long startNanos;
   private final long deadlineNanos;
   private final long minRevision;
   private final String reason;
   private final TraceRecorder trace;
   private final TransactionFuture<CommitResult<T>> result = new TransactionFuture<>();
+  private final AtomicBoolean isCounted = new AtomicBoolean();
+
+  /** Completes the result, once the outcome is known. */
+  private volatile @Nullable Runnable finalStep;
+
   private int attemptCount;
   private int expiredViewCount;
   private long bodyNanos;
   private long submissionNanos;
   private long grantToken = Conflict.NO_GRANT;
 
+  /** {@code caller} is null for an asynchronous call. */
   TransactionRun(
       TransactionRunner runner,
       TransactionOptions options,
       Function<TransactionBuffer, T> body,
-      Executor executor) {
+      @Nullable CallerExecutor caller) {
     this.runner = runner;
     this.body = body;
-    this.executor = executor;
+    isBlocking = caller != null;
+    executor = caller != null ? caller : step -> runner.context.dispatchTask(step, this::abortRun);
     startNanos = runner.context.getNanoTime();
     trace = runner.backend.beginTrace(startNanos);
     deadlineNanos =
@@ -79,6 +89,12 @@ final class TransactionRun<T extends @Nullable Object> {
       runAttempt(floor);
     } else {
       scheduleAttempt();
+    }
+    if (!result.isDone()) {
+      runner.context.enforceDeadline(
+          result,
+          deadlineNanos,
+          isBlocking ? cause -> executor.execute(() -> abortRun(cause)) : this::abortRun);
     }
     return result;
   }
@@ -102,6 +118,10 @@ final class TransactionRun<T extends @Nullable Object> {
   }
 
   private void runAttempt(long minViewRevision) {
+    if (result.isDone()) {
+      failTransaction(Failures.fromCode(ErrorCode.CLOSED, "the transaction was abandoned"));
+      return;
+    }
     attemptCount++;
     trace.endStage(TraceStage.CALLER_WAKE_UP);
     Runnable nextStep;
@@ -168,13 +188,23 @@ final class TransactionRun<T extends @Nullable Object> {
   private void onAttemptEnded(
       T value, @Nullable AttemptResult outcome, @Nullable Throwable failure) {
     switch (outcome) {
-      case null -> executor.execute(() -> failTransaction(requireNonNull(failure)));
-      case AttemptResult.Saved saved ->
-          runAfter(
-              runner
-                  .makeVisible(saved.revision(), saved.transactionId().sessionId())
-                  .thenRun(() -> trace.endAttempt(saved.transactionId())),
-              () -> completeTransaction(value, saved));
+      case null -> scheduleFailure(requireNonNull(failure));
+      case AttemptResult.Saved saved -> {
+        finalStep =
+            () -> {
+              runner.backend.raiseRevisionFloor(saved.revision());
+              completeTransaction(value, saved);
+            };
+
+        runAfter(
+            runner
+                .makeVisible(saved.revision(), saved.transactionId().sessionId())
+                .thenRun(() -> trace.endAttempt(saved.transactionId())),
+            () -> {
+              trace.endTransaction(saved.revision());
+              completeTransaction(value, saved);
+            });
+      }
       case AttemptResult.Aborted aborted -> rerunUnlessExpired(aborted::cause);
       case AttemptResult.Conflicted(TransactionId transactionId, Conflict conflict) -> {
         trace.endAttempt(transactionId);
@@ -199,7 +229,7 @@ final class TransactionRun<T extends @Nullable Object> {
 
   private void rerunUnlessExpired(Supplier<RevmirrorException> failure) {
     if (runner.context.hasPassed(getRetryDeadlineNanos())) {
-      executor.execute(() -> failTransaction(failure.get()));
+      scheduleFailure(failure.get());
     } else {
       scheduleAttempt();
     }
@@ -210,20 +240,37 @@ final class TransactionRun<T extends @Nullable Object> {
   }
 
   private void completeTransaction(T value, AttemptResult.Saved saved) {
-    trace.endTransaction(saved.revision());
-    runner.commitCount.increment();
-    long nowNanos = runner.context.getNanoTime();
-    runner.totalCommitNanos.add(nowNanos - startNanos);
-    runner.recordLatency(nowNanos - submissionNanos);
+    if (!isCounted.getAndSet(true)) {
+      runner.commitCount.increment();
+      long nowNanos = runner.context.getNanoTime();
+      runner.totalCommitNanos.add(nowNanos - startNanos);
+      runner.recordLatency(nowNanos - submissionNanos);
+    }
     result.complete(
         new CommitResult<>(value, saved.revision(), saved.transactionId(), attemptCount));
   }
 
+  private void scheduleFailure(Throwable failure) {
+    Runnable step = () -> failTransaction(failure);
+    finalStep = step;
+    executor.execute(step);
+  }
+
+  /** Ends the call without waiting for its next step, which may run concurrently. */
+  private void abortRun(RevmirrorException cause) {
+    Runnable step = finalStep;
+    if (step == null) {
+      failTransaction(cause);
+    } else {
+      step.run();
+    }
+  }
+
   private void failTransaction(Throwable failure) {
-    if (failure instanceof RevmirrorException) {
+    if (failure instanceof RevmirrorException && !isCounted.getAndSet(true)) {
       runner.failureCount.increment();
     }
-    result.completeExceptionally(failure);
+    result.abortWith(failure);
   }
 
   private ConflictException createConflictFailure(Conflict conflict) {

@@ -55,7 +55,7 @@ public final class TransactionRunner {
 
   public <T extends @Nullable Object> CompletableFuture<CommitResult<T>> runAsync(
       TransactionOptions options, Function<TransactionBuffer, T> body) {
-    return new TransactionRun<>(this, options, body, context.getConfig().executor())
+    return new TransactionRun<>(this, options, body, /* caller= */ null)
         .start(!backend.hasBlockingViews());
   }
 
@@ -64,6 +64,14 @@ public final class TransactionRunner {
     return sender
         .resolveCommit(requireNonNull(transactionId, "transactionId"))
         .thenCompose(outcome -> makeVisible(outcome.revision(), 0).thenApply(_ -> outcome));
+  }
+
+  /** Continues the counters of the runner that this one replaces. */
+  public void inheritCounters(TransactionRunner previous) {
+    commitCount.add(previous.commitCount.sum());
+    totalCommitNanos.add(previous.totalCommitNanos.sum());
+    conflictCount.add(previous.conflictCount.sum());
+    failureCount.add(previous.failureCount.sum());
   }
 
   public CommitStatistics getStatistics() {

@@ -1,0 +1,43 @@
+package io.revmirror.client.internal.sync;
+
+import io.revmirror.client.TransactionTrace;
+import io.revmirror.engine.Engine;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a mirror that outlives a restart of its event loop. */
+public final class RetainedState {
+  final LoadOptions options;
+  final List<BatchSubscriber> subscribers = new CopyOnWriteArrayList<>();
+  final List<Consumer<TransactionTrace>> traceListeners = new CopyOnWriteArrayList<>();
+  final AtomicLong reloadCount = new AtomicLong();
+  final AtomicLong digestMismatchCount = new AtomicLong();
+  final AtomicLong finishedDownloadBytes = new AtomicLong();
+
+  // The rest belongs to the current loop.
+  @Nullable UUID loadedClusterId;
+
+  /** The last revision of a replaced cluster, below which its successor is not served (P5). */
+  long minServedRevision;
+
+  /** Null while the engine is modified, and therefore after a modification has thrown. */
+  @Nullable Engine intactEngine;
+
+  public RetainedState(LoadOptions options) {
+    this.options = options;
+  }
+
+  /** Returns a thread-safe, modifiable list. */
+  public List<BatchSubscriber> getSubscribers() {
+    return subscribers;
+  }
+
+  /** Returns a thread-safe, modifiable list. */
+  public List<Consumer<TransactionTrace>> getTraceListeners() {
+    return traceListeners;
+  }
+}
