@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.codec;
 
+import io.revmirror.client.internal.codec.decoder.MapperInspector;
 import java.io.IOException;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,8 @@ public interface JsonBinding<T> {
    * @throws IllegalArgumentException if {@code type} has conflicting accessors
    */
   ClassDescription describeClass(Class<?> type);
+
+  MapperInspector createInspector();
 
   JacksonVersion getVersion();
 }

@@ -1,6 +1,8 @@
 package io.revmirror.client.internal.codec;
 
 import io.revmirror.client.ValueCodec;
+import io.revmirror.client.internal.codec.decoder.RecordDecoder;
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -14,6 +16,7 @@ public final class JsonCodec<T> implements ValueCodec<T> {
   private final JsonBinding<T> binding;
   private final ClassCatalog catalog;
   private final QueryValues queryValues;
+  private final @Nullable RecordDecoder<T> recordDecoder;
 
   /**
    * Creates the codec of {@code type}.
@@ -25,6 +28,7 @@ public final class JsonCodec<T> implements ValueCodec<T> {
     this.catalog = new ClassCatalog(binding);
     this.queryValues = new QueryValues(type, binding, catalog);
     new AnnotationCheck(binding.getVersion(), catalog).checkClass(type);
+    this.recordDecoder = RecordDecoder.tryCreate(type, binding.createInspector());
   }
 
   public QueryValues getQueryValues() {
@@ -33,7 +37,8 @@ public final class JsonCodec<T> implements ValueCodec<T> {
 
   @Override
   public T decode(byte[] bytes) throws IOException {
-    T value = binding.readValue(bytes);
+    T decoded = recordDecoder == null ? null : recordDecoder.tryDecode(bytes);
+    T value = decoded != null ? decoded : binding.readValue(bytes);
     if (value == null) {
       throw new IOException("the value is JSON null");
     }

@@ -22,6 +22,7 @@ import io.revmirror.client.internal.codec.ClassDescription;
 import io.revmirror.client.internal.codec.ClassDescription.Property;
 import io.revmirror.client.internal.codec.JacksonVersion;
 import io.revmirror.client.internal.codec.JsonBinding;
+import io.revmirror.client.internal.codec.decoder.MapperInspector;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -51,6 +52,11 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
             .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
     writer = mapper.writer();
+  }
+
+  @Override
+  public MapperInspector createInspector() {
+    return new Jackson2Inspector(mapper, reader.getConfig());
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.revmirror.client.internal.codec.ClassDescription;
 import io.revmirror.client.internal.codec.ClassDescription.Property;
 import io.revmirror.client.internal.codec.JacksonVersion;
 import io.revmirror.client.internal.codec.JsonBinding;
+import io.revmirror.client.internal.codec.decoder.MapperInspector;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -40,18 +41,24 @@ import tools.jackson.databind.type.ResolvedRecursiveType;
 
 /** The adapter for a Jackson 3 mapper. */
 public final class Jackson3Binding<T> implements JsonBinding<T> {
+  private final ObjectMapper mapper;
   private final ObjectReader reader;
   private final ObjectWriter writer;
 
   /** Takes {@code objectMapper} as an {@code Object}, so that callers link without Jackson 3. */
   public Jackson3Binding(Class<T> type, Object objectMapper) {
-    ObjectMapper mapper = (ObjectMapper) objectMapper;
+    mapper = (ObjectMapper) objectMapper;
     reader =
         mapper
             .readerFor(type)
             .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
     writer = mapper.writer();
+  }
+
+  @Override
+  public MapperInspector createInspector() {
+    return new Jackson3Inspector(mapper, reader.getConfig());
   }
 
   @Override

@@ -1,0 +1,88 @@
+package io.revmirror.client.internal.codec.decoder;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Visits the members of one JSON object in the order of a record's components.
+ *
+ * <p>In compact JSON of that order, each step is one comparison with a constant. At the first
+ * difference the cursor validates the rest of the object and records the position of each value.
+ */
+final class MemberCursor {
+  /** No member's value begins at the first byte of a document. */
+  private static final int ABSENT = 0;
+
+  /**
+   * A component of a record.
+   *
+   * @param prefix the compact JSON between the previous value and this one
+   * @param names the member names of all components
+   */
+  record Component(int index, JsonInput.Literal prefix, byte[][] names, boolean isRequired) {}
+
+  private final JsonInput input;
+
+  /** The position of each remaining component's value, followed by the end of the object. */
+  private int @Nullable [] positions;
+
+  MemberCursor(JsonInput input) {
+    this.input = input;
+  }
+
+  JsonInput getInput() {
+    return input;
+  }
+
+  /** Moves to the value of the next component, or returns false if the object has none. */
+  boolean seekComponent(Component component) {
+    if (positions == null && input.trySkipLiteral(component.prefix)) {
+      input.skipWhitespace();
+      return true;
+    }
+    return seekByPosition(component);
+  }
+
+  /** Moves past the object, and returns whether the values that were read are valid. */
+  boolean finishObject(byte[][] names) {
+    if (positions == null && input.seekNextItem('}')) {
+      positions = findPositions(names, names.length, true);
+    }
+    if (positions != null) {
+      input.setPosition(positions[names.length]);
+    }
+    return !input.isDeclined();
+  }
+
+  private boolean seekByPosition(Component component) {
+    if (positions == null) {
+      boolean hasMember =
+          component.index == 0 ? input.seekFirstItem('{', '}') : input.seekNextItem('}');
+      positions = findPositions(component.names, component.index, hasMember);
+    }
+    int position = positions[component.index];
+    if (position == ABSENT) {
+      input.declineUnless(!component.isRequired);
+      return false;
+    }
+    input.setPosition(position);
+    return true;
+  }
+
+  /** Declines a member that occurs twice, or is one of the first {@code readCount} components. */
+  private int[] findPositions(byte[][] names, int readCount, boolean isAtMember) {
+    int[] found = new int[names.length + 1];
+    int expectedIndex = readCount;
+    for (boolean hasMember = isAtMember; hasMember; hasMember = input.seekNextItem('}')) {
+      int index = input.readName(names, expectedIndex);
+      input.skipColon();
+      if (index >= 0) {
+        input.declineUnless(index >= readCount && found[index] == ABSENT);
+        found[index] = input.getPosition();
+        expectedIndex = index + 1;
+      }
+      input.skipValue(JsonInput.MAX_SKIPPED_DEPTH);
+    }
+    found[names.length] = input.getPosition();
+    return found;
+  }
+}

@@ -1,0 +1,109 @@
+package io.revmirror.client.internal.codec.decoder;
+
+import java.lang.invoke.MethodHandle;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the values that are neither records nor JSON's own scalars. */
+final class ValueReaders {
+  // In a pattern, 0 stands for a decimal digit and x for a hexadecimal digit.
+  private static final String UUID_PATTERN = "xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx";
+  private static final String INSTANT_PATTERN = "0000-00-00T00:00:00.000000000";
+  private static final int DECIMAL_POINT_INDEX = INSTANT_PATTERN.indexOf('.');
+
+  private ValueReaders() {}
+
+  static Collection<@Nullable Object> readCollection(
+      Supplier<Collection<@Nullable Object>> factory, MethodHandle elementReader, JsonInput input)
+      throws Throwable {
+    Collection<@Nullable Object> elements = factory.get();
+    for (boolean hasItem = input.seekFirstItem('[', ']');
+        hasItem;
+        hasItem = input.seekNextItem(']')) {
+      elements.add((Object) elementReader.invokeExact(input));
+    }
+    return elements;
+  }
+
+  static Map<String, @Nullable Object> readMap(MethodHandle valueReader, JsonInput input)
+      throws Throwable {
+    Map<String, @Nullable Object> entries = new LinkedHashMap<>();
+    int memberCount = 0;
+    for (boolean hasItem = input.seekFirstItem('{', '}');
+        hasItem;
+        hasItem = input.seekNextItem('}')) {
+      entries.put(input.readKey(), (Object) valueReader.invokeExact(input));
+      input.declineUnless(entries.size() == ++memberCount);
+    }
+    return entries;
+  }
+
+  static @Nullable Object readEnum(byte[][] names, Object[] constants, JsonInput input) {
+    int index = input.readName(names, 0);
+    input.declineUnless(index >= 0);
+    return index < 0 ? null : constants[index];
+  }
+
+  static @Nullable UUID readUuid(JsonInput input) {
+    String text = input.readString();
+    input.declineUnless(
+        text.length() == UUID_PATTERN.length() && matchesPrefix(text, text.length(), UUID_PATTERN));
+    return input.isDeclined() ? null : UUID.fromString(text);
+  }
+
+  /** Reads ISO 8601 in UTC. Throws for a leap second, hour 24 or a date that does not exist. */
+  static @Nullable Instant readInstant(JsonInput input) {
+    String text = input.readString();
+    int zoneIndex = text.length() - 1;
+    input.declineUnless(
+        (zoneIndex == DECIMAL_POINT_INDEX || zoneIndex > DECIMAL_POINT_INDEX + 1)
+            && zoneIndex <= INSTANT_PATTERN.length()
+            && text.charAt(zoneIndex) == 'Z'
+            && matchesPrefix(text, zoneIndex, INSTANT_PATTERN));
+    if (input.isDeclined()) {
+      return null;
+    }
+    return LocalDateTime.of(
+            parseField(text, 0, 4),
+            parseField(text, 5, 7),
+            parseField(text, 8, 10),
+            parseField(text, 11, 13),
+            parseField(text, 14, 16),
+            parseField(text, 17, 19),
+            parseField(text, 20, 29))
+        .toInstant(ZoneOffset.UTC);
+  }
+
+  /** Digits from the zone designator on count as zeros. */
+  private static int parseField(String instant, int start, int end) {
+    int value = 0;
+    for (int index = start; index < end; index++) {
+      value = value * 10 + (index < instant.length() - 1 ? instant.charAt(index) - '0' : 0);
+    }
+    return value;
+  }
+
+  private static boolean matchesPrefix(String text, int length, String pattern) {
+    for (int index = 0; index < length; index++) {
+      char actual = text.charAt(index);
+      boolean isMatch =
+          switch (pattern.charAt(index)) {
+            case '0' -> actual >= '0' && actual <= '9';
+            case 'x' -> HexFormat.isHexDigit(actual);
+            default -> actual == pattern.charAt(index);
+          };
+      if (!isMatch) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

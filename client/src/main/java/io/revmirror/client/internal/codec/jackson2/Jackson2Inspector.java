@@ -1,0 +1,127 @@
+package io.revmirror.client.internal.codec.jackson2;
+
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.databind.DeserializationConfig;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.deser.BeanDeserializer;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerFactory;
+import com.fasterxml.jackson.databind.deser.DefaultDeserializationContext;
+import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
+import com.fasterxml.jackson.databind.deser.ValueInstantiator;
+import com.fasterxml.jackson.databind.deser.std.StdValueInstantiator;
+import io.revmirror.client.internal.codec.decoder.MapperInspector;
+import java.io.IOException;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Type;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Reads the configuration of a Jackson 2 mapper. */
+record Jackson2Inspector(ObjectMapper mapper, DeserializationConfig config)
+    implements MapperInspector {
+  @Override
+  public Stream<Object> streamComponents() {
+    BeanDeserializerFactory factory = (BeanDeserializerFactory) createContext().getFactory();
+    Stream.Builder<Object> components = Stream.builder();
+    components.add(mapper).add(mapper.getFactory()).add(factory).add(config.getClassIntrospector());
+    config.getAnnotationIntrospector().allIntrospectors().forEach(components);
+    factory.getFactoryConfig().deserializerModifiers().forEach(components);
+    return components.build();
+  }
+
+  @Override
+  public Stream<Enum<?>> streamChangedFeatures() {
+    return Stream.<Stream<? extends Enum<?>>>of(
+            Stream.of(MapperFeature.values())
+                .filter(feature -> config.isEnabled(feature) != feature.enabledByDefault()),
+            Stream.of(DeserializationFeature.values())
+                .filter(feature -> config.isEnabled(feature) != feature.enabledByDefault()),
+            Stream.of(JsonParser.Feature.values())
+                .filter(feature -> mapper.isEnabled(feature) != feature.enabledByDefault()))
+        .flatMap(features -> features);
+  }
+
+  @Override
+  public boolean hasGlobalOverride() {
+    return config.useRootWrapping()
+        || !JsonSetter.Value.empty().equals(config.getDefaultSetterInfo())
+        || Stream.of(
+                mapper.getFactory().getInputDecorator(),
+                config.getProblemHandlers(),
+                config.getActiveView(),
+                config.getDefaultTyper(null),
+                config.getDefaultMergeable())
+            .anyMatch(Objects::nonNull);
+  }
+
+  @Override
+  public ParserLimits getParserLimits() {
+    StreamReadConstraints limits = mapper.getFactory().streamReadConstraints();
+    return new ParserLimits(
+        limits.getMaxNestingDepth(),
+        limits.getMaxStringLength(),
+        limits.getMaxNameLength(),
+        limits.getMaxNumberLength(),
+        limits.getMaxDocumentLength(),
+        limits.getMaxTokenCount());
+  }
+
+  @Override
+  public boolean allowsAbsentPrimitives() {
+    return !config.isEnabled(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES);
+  }
+
+  @Override
+  public boolean hasOverride(Class<?> type) {
+    return config.findMixInClassFor(type) != null || config.findConfigOverride(type) != null;
+  }
+
+  @Override
+  public Object findDeserializer(Type type) throws IOException {
+    return createContext().findRootValueDeserializer(mapper.constructType(type));
+  }
+
+  @Override
+  public Object findStringKeyDeserializer() throws IOException {
+    return createContext().findKeyDeserializer(mapper.constructType(String.class), null);
+  }
+
+  @Override
+  public List<String> findMemberNames(Constructor<?> constructor) throws IOException {
+    BeanDeserializer bean = (BeanDeserializer) findDeserializer(constructor.getDeclaringClass());
+    ValueInstantiator creator = bean.getValueInstantiator();
+    if (creator.getClass() != StdValueInstantiator.class
+        || creator.canCreateUsingDelegate()
+        || creator.canCreateUsingArrayDelegate()
+        || !creator.canCreateFromObjectWith()
+        || !constructor.equals(creator.getWithArgsCreator().getAnnotated())
+        || bean.getPropertyCount() != constructor.getParameterCount()) {
+      return List.of();
+    }
+    List<SettableBeanProperty> properties = List.of(creator.getFromObjectArguments(config));
+    return properties.stream().anyMatch(property -> property.isRequired() || property.isIgnorable())
+        ? List.of()
+        : properties.stream().map(SettableBeanProperty::getName).toList();
+  }
+
+  @Override
+  public Object readValue(Type type, String json) throws IOException {
+    return mapper.readValue(json, mapper.constructType(type));
+  }
+
+  @Override
+  public String writeValue(Object value) throws IOException {
+    return mapper.writeValueAsString(value);
+  }
+
+  private DeserializationContext createContext() {
+    return ((DefaultDeserializationContext.Impl) mapper.getDeserializationContext())
+        .createDummyInstance(config);
+  }
+}

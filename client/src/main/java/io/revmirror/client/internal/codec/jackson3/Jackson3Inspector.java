@@ -1,0 +1,126 @@
+package io.revmirror.client.internal.codec.jackson3;
+
+import com.fasterxml.jackson.annotation.JsonSetter;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.databind.DeserializationConfig;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.ObjectMapper;
+import tools.jackson.databind.deser.bean.BeanDeserializer;
+import tools.jackson.databind.deser.BeanDeserializerFactory;
+import tools.jackson.databind.cfg.MapperBuilder;
+import tools.jackson.databind.deser.SettableBeanProperty;
+import tools.jackson.databind.deser.ValueInstantiator;
+import tools.jackson.databind.deser.std.StdValueInstantiator;
+import io.revmirror.client.internal.codec.decoder.MapperInspector;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Type;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Reads the configuration of a Jackson 3 mapper. */
+record Jackson3Inspector(ObjectMapper mapper, DeserializationConfig config)
+    implements MapperInspector {
+  @Override
+  public Stream<Object> streamComponents() {
+    // A mapper does not expose its factory, and a builder's lacks the modules until this call.
+    MapperBuilder<?, ?> builder = mapper.rebuild();
+    builder.saveStateApplyModules();
+    BeanDeserializerFactory factory = (BeanDeserializerFactory) builder.deserializerFactory();
+    Stream.Builder<Object> components = Stream.builder();
+    components.add(mapper).add(mapper.tokenStreamFactory()).add(factory);
+    components.add(builder.classIntrospector()).add(builder.deserializationContexts());
+    components.add(builder.typeResolverProvider());
+    config.getAnnotationIntrospector().allIntrospectors().forEach(components);
+    factory.getFactoryConfig().deserializerModifiers().forEach(components);
+    return components.build();
+  }
+
+  @Override
+  public Stream<Enum<?>> streamChangedFeatures() {
+    return Stream.<Stream<? extends Enum<?>>>of(
+            Stream.of(MapperFeature.values())
+                .filter(feature -> config.isEnabled(feature) != feature.enabledByDefault()),
+            Stream.of(DeserializationFeature.values())
+                .filter(feature -> config.isEnabled(feature) != feature.enabledByDefault()),
+            Stream.of(StreamReadFeature.values())
+                .filter(feature -> mapper.isEnabled(feature) != feature.enabledByDefault()))
+        .flatMap(features -> features);
+  }
+
+  @Override
+  public boolean hasGlobalOverride() {
+    return config.useRootWrapping()
+        || !JsonSetter.Value.empty().equals(config.getDefaultNullHandling())
+        || Stream.of(
+                ((JsonFactory) mapper.tokenStreamFactory()).getInputDecorator(),
+                config.getProblemHandlers(),
+                config.getActiveView(),
+                config.getDefaultTyper(null),
+                config.getDefaultMergeable())
+            .anyMatch(Objects::nonNull);
+  }
+
+  @Override
+  public ParserLimits getParserLimits() {
+    StreamReadConstraints limits = mapper.tokenStreamFactory().streamReadConstraints();
+    return new ParserLimits(
+        limits.getMaxNestingDepth(),
+        limits.getMaxStringLength(),
+        limits.getMaxNameLength(),
+        limits.getMaxNumberLength(),
+        limits.getMaxDocumentLength(),
+        limits.getMaxTokenCount());
+  }
+
+  @Override
+  public boolean allowsAbsentPrimitives() {
+    return !config.isEnabled(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES);
+  }
+
+  @Override
+  public boolean hasOverride(Class<?> type) {
+    return config.findMixInClassFor(type) != null || config.findConfigOverride(type) != null;
+  }
+
+  @Override
+  public Object findDeserializer(Type type) {
+    return mapper._deserializationContext().findRootValueDeserializer(mapper.constructType(type));
+  }
+
+  @Override
+  public Object findStringKeyDeserializer() {
+    return mapper._deserializationContext().findKeyDeserializer(mapper.constructType(String.class), null);
+  }
+
+  @Override
+  public List<String> findMemberNames(Constructor<?> constructor) {
+    BeanDeserializer bean = (BeanDeserializer) findDeserializer(constructor.getDeclaringClass());
+    ValueInstantiator creator = bean.getValueInstantiator();
+    if (creator.getClass() != StdValueInstantiator.class
+        || creator.canCreateUsingDelegate()
+        || creator.canCreateUsingArrayDelegate()
+        || !creator.canCreateFromObjectWith()
+        || !constructor.equals(creator.getWithArgsCreator().getAnnotated())
+        || bean.getPropertyCount() != constructor.getParameterCount()) {
+      return List.of();
+    }
+    List<SettableBeanProperty> properties = List.of(creator.getFromObjectArguments(config));
+    return properties.stream().anyMatch(property -> property.isRequired() || property.isIgnorable())
+        ? List.of()
+        : properties.stream().map(SettableBeanProperty::getName).toList();
+  }
+
+  @Override
+  public Object readValue(Type type, String json) {
+    return mapper.readValue(json, mapper.constructType(type));
+  }
+
+  @Override
+  public String writeValue(Object value) {
+    return mapper.writeValueAsString(value);
+  }
+}
