@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Default reads through the public API of a mirror, each in its own view. */
 record MirrorTarget(Mirror mirror) implements ReadTarget {
   private static final int SCAN_LIMIT = 100;
+  private static final int LARGE_LOOKUP_LIMIT = 10_000;
   private static final Table<byte[]> RAW_TABLE = Table.ofBytes(TYPE.getKeyPrefix());
   private static final Table<Device> TYPED_TABLE = Table.ofJson(TYPE.getKeyPrefix(), Device.class);
   private static final Index<byte[]> RAW_INDEX = RAW_TABLE.getIndex(TYPE.getIndexName());
@@ -41,6 +42,8 @@ record MirrorTarget(Mirror mirror) implements ReadTarget {
         (keys, owner) -> mirror.read(view -> checkPermission(view, keys, owner)).value());
     operations.addOwnerOperation("count", this::checkCount);
     operations.addKeyOperation("scan_100", this::checkScan);
+    operations.addOwnerOperation(
+        "transaction_find_10000", query -> mirror.transact(txn -> checkLargeLookup(txn, query)).value());
   }
 
   @Override
@@ -84,6 +87,13 @@ record MirrorTarget(Mirror mirror) implements ReadTarget {
       }
     }
     return rows.size() == Math.min(LOOKUP_LIMIT, query.memberCount());
+  }
+
+  private static boolean checkLargeLookup(View view, OwnerQuery owner) {
+    Query<byte[]> query = RAW_INDEX.select().atLeast(owner.ownerName()).limit(LARGE_LOOKUP_LIMIT);
+    List<Row<byte[]>> rows = view.find(query);
+    return rows.size() == view.count(query)
+        && Operations.checkLookup(owner, rows.stream().limit(owner.memberCount()).iterator(), Row::value);
   }
 
   private boolean checkCount(OwnerQuery query) {

@@ -110,7 +110,7 @@ public final class ReadsCommand implements Callable<Integer> {
     return results;
   }
 
-  private static void loadStore(String endpoint, DeviceRows rows) {
+  static void loadStore(String endpoint, DeviceRows rows) {
     Progress.printLine("loading " + rows.getRowCount() + " rows");
     try (StoreClient store = StoreClient.builder().endpoints(endpoint).connect();
         BulkWriter writer = store.openBulkWriter()) {
