@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
  */
 public final class PairedReads {
   private static final int WARM_UP_SLICE_COUNT = 150;
-  private static final int SLICE_COUNT = 101;
+  private static final int SLICE_COUNT = Integer.getInteger("slices", 101);
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   private record Sample(double nanos, double bytes) {}
