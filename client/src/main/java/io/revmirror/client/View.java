@@ -27,6 +27,25 @@ public interface View {
   /** Returns the value and revisions at {@code key}. */
   <T> Optional<Row<T>> getRow(Table<T> table, String key);
 
+  /**
+   * Returns the value at each of {@code keys}, in their order. This is faster than separate gets: a
+   * mirror overlaps their cache misses, and a store client needs one round trip for 128 keys.
+   */
+  <T> List<Optional<T>> getAll(Table<T> table, List<String> keys);
+
+  /** Like {@link #getAll(Table, List)}, for raw keys. */
+  List<Optional<byte[]>> getAll(List<byte[]> keys);
+
+  /**
+   * Gives the next gets of the first 128 raw {@code keys}, which may belong to different tables, the
+   * speed of {@link #getAll(List)}. A transaction does not depend on a key that it only prefetches.
+   *
+   * <pre>{@code
+   * view.prefetch(users.toRawKey(userId), devices.toRawKey(deviceId));
+   * }</pre>
+   */
+  void prefetch(byte[]... keys);
+
   /** Returns the rows whose leading index fields equal {@code values}, in index order. */
   default <T> List<Row<T>> find(Index<T> index, Object... values) {
     return find(index.select(values));

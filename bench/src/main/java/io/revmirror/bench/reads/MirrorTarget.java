@@ -1,5 +1,6 @@
 package io.revmirror.bench.reads;
 
+import java.util.stream.Stream;
 import static io.revmirror.bench.reads.DeviceRows.TYPE;
 import static io.revmirror.bench.reads.Operations.LOOKUP_LIMIT;
 
@@ -25,6 +26,10 @@ record MirrorTarget(Mirror mirror) implements ReadTarget {
   private static final Index<byte[]> RAW_INDEX = RAW_TABLE.getIndex(TYPE.getIndexName());
   private static final Index<Device> TYPED_INDEX = TYPED_TABLE.getIndex(TYPE.getIndexName());
 
+  /** False with the client library of 0.2.0, which {@code --installation} may select. */
+  private static final boolean HAS_PREFETCH =
+      Stream.of(View.class.getMethods()).anyMatch(method -> method.getName().equals("prefetch"));
+
   record Device(
       String owner, String serial, String model, String state, int odometer, long updated) {}
 
@@ -38,8 +43,12 @@ record MirrorTarget(Mirror mirror) implements ReadTarget {
         "get_typed", query -> mirror.read(view -> checkTypedRead(view, query)).value());
     operations.addOwnerOperation(
         "find_10_typed", query -> mirror.read(view -> checkTypedLookup(view, query)).value());
-    operations.addPermissionCheck(
+    operations.addPermissionCheck("permission_check",
         (keys, owner) -> mirror.read(view -> checkPermission(view, keys, owner)).value());
+    if (HAS_PREFETCH) {
+      operations.addPermissionCheck("permission_check_prefetched",
+          (keys, owner) -> mirror.read(view -> checkPrefetchedPermission(view, keys, owner)).value());
+    }
     operations.addOwnerOperation("count", this::checkCount);
     operations.addKeyOperation("scan_100", this::checkScan);
     operations.addOwnerOperation(
@@ -62,6 +71,15 @@ record MirrorTarget(Mirror mirror) implements ReadTarget {
 
   private <T> List<Row<T>> findRows(Query<T> query) {
     return mirror.read(view -> view.find(query)).value();
+  }
+
+  private static boolean checkPrefetchedPermission(View view, List<Queries.TypedQuery> keys, OwnerQuery owner) {
+    byte[][] rawKeys = new byte[keys.size()][];
+    for (int index = 0; index < rawKeys.length; index++) {
+      rawKeys[index] = TYPED_TABLE.toRawKey(keys.get(index).key());
+    }
+    view.prefetch(rawKeys);
+    return checkPermission(view, keys, owner);
   }
 
   private static boolean checkPermission(

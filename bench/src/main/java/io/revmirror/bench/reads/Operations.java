@@ -72,11 +72,11 @@ final class Operations {
   }
 
   /** Adds an operation on three unrelated rows and one owner. */
-  void addPermissionCheck(BiPredicate<List<Queries.TypedQuery>, OwnerQuery> action) {
+  void addPermissionCheck(String name, BiPredicate<List<Queries.TypedQuery>, OwnerQuery> action) {
     List<Queries.TypedQuery> keys = Arrays.asList(queries.typedKeys());
     operations.add(
         new Operation(
-            "permission_check",
+            name,
             true,
             index -> {
               int firstIndex = index * GETS_PER_CHECK % (Queries.QUERY_COUNT - GETS_PER_CHECK);

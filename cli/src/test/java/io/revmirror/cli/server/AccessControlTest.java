@@ -1,5 +1,6 @@
 package io.revmirror.cli.server;
 
+import io.revmirror.protocol.read.MultiGetRequest;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -255,6 +256,7 @@ class AccessControlTest {
             new StatusRequest(),
             new ScanRequest(1, secretIndexId, KeyRange.ALL, false, 1),
             new CountRequest(1, secretIndexId, KeyRange.ALL),
+            new MultiGetRequest(1, List.of(INVOICES.toRawKey("1"), Keys.fromString("secrets/1"))),
             new CommitRequest(
                 id,
                 0,

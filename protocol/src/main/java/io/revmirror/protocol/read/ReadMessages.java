@@ -18,6 +18,8 @@ public final class ReadMessages {
           new MessageType<>(58, CatalogRequest.class, CatalogRequest::readFrom),
           new MessageType<>(59, CatalogReply.class, CatalogReply::readFrom),
           new MessageType<>(60, CloseView.class, CloseView::readFrom),
+          new MessageType<>(66, MultiGetRequest.class, MultiGetRequest::readFrom),
+          new MessageType<>(67, MultiGetReply.class, MultiGetReply::readFrom),
           new MessageType<>(70, DelayProbe.class, DelayProbe::readFrom));
 
   private ReadMessages() {}

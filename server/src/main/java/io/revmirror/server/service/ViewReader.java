@@ -1,5 +1,7 @@
 package io.revmirror.server.service;
 
+import io.revmirror.protocol.read.MultiGetRequest;
+import io.revmirror.protocol.read.MultiGetReply;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
@@ -40,6 +42,7 @@ final class ViewReader {
   static long estimateBytes(ViewRequest request) {
     return switch (request) {
       case GetRequest get -> get.key().length;
+      case MultiGetRequest get -> get.keys().stream().mapToLong(key -> key.length).sum();
       case ScanRequest scan -> getRangeBytes(scan.range());
       case CountRequest count -> getRangeBytes(count.range());
       case CatalogRequest _ -> 0;
@@ -57,6 +60,10 @@ final class ViewReader {
           identity.canReadKey(get.key())
               ? new GetReply(view.getRevision(), view.getRow(get.key()))
               : AccessPolicy.createPrefixDenial(identity);
+      case MultiGetRequest get ->
+          get.keys().stream().allMatch(identity::canReadKey)
+              ? readRows(view, get.keys())
+              : AccessPolicy.createPrefixDenial(identity);
       case ScanRequest scan ->
           readRange(view, scan.space(), scan.range(), () -> scanPage(view, scan));
       case CountRequest count ->
@@ -70,6 +77,21 @@ final class ViewReader {
       case CatalogRequest _ ->
           new CatalogReply(view.getRevision(), getReadableCatalog(view.getCatalog()));
     };
+  }
+
+  private static MultiGetReply readRows(EngineView view, List<byte[]> keys) {
+    view.prefetchRows(keys);
+    List<StoredRow> rows = new ArrayList<>();
+    int keyCount = 0;
+    int sizeBytes = 0;
+    while (keyCount < keys.size() && sizeBytes < MAX_PAGE_BYTES) {
+      StoredRow row = view.getRow(keys.get(keyCount++));
+      if (row != null) {
+        rows.add(row);
+        sizeBytes += row.key().length + row.value().length;
+      }
+    }
+    return new MultiGetReply(view.getRevision(), keyCount, rows);
   }
 
   private Message readRange(EngineView view, int space, KeyRange range, Supplier<Message> read) {

@@ -1,5 +1,8 @@
 package io.revmirror.client.internal.remote;
 
+import io.revmirror.protocol.read.MultiGetRequest;
+import io.revmirror.protocol.read.MultiGetReply;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.client.internal.Failures;
@@ -49,6 +52,9 @@ final class RemoteView implements SourceView {
   /** The first rows read. A read-modify-write needs them again, to keep unknown JSON members. */
   private final Map<ByteBuffer, StoredRow> cachedRows = new HashMap<>();
 
+  /** The result of the last prefetch, with null for an absent row. */
+  private final Map<ByteBuffer, @Nullable StoredRow> prefetchedRows = new HashMap<>();
+
   private long cachedBytes;
   private @Nullable RpcConnection connection;
   private @Nullable IndexCatalog catalog;
@@ -90,19 +96,40 @@ final class RemoteView implements SourceView {
   @Override
   public @Nullable StoredRow getRow(byte[] key) {
     requireOpen();
-    StoredRow cached = cachedRows.get(ByteBuffer.wrap(key));
+    ByteBuffer wrappedKey = ByteBuffer.wrap(key);
+    StoredRow cached = cachedRows.get(wrappedKey);
     if (cached != null) {
       return RowSource.copyRow(cached);
     }
-    if (key.length == 0 || key.length > Limits.MAX_KEY_BYTES) {
+    if (!isValidKey(key)) {
       return null;
     }
     StoredRow row =
-        sendRequest(new GetRequest(viewId, key), GetReply.class, GetReply::revision).row();
+        prefetchedRows.containsKey(wrappedKey) ? takePrefetchedRow(wrappedKey) : sendRequest(new GetRequest(viewId, key), GetReply.class, GetReply::revision).row();
     if (row != null) {
       cacheRow(row);
     }
     return row;
+  }
+
+  @Override
+  public void prefetchRows(List<byte[]> keys) {
+    requireOpen();
+    List<byte[]> requestedKeys =
+        keys.stream()
+            .filter(key -> isValidKey(key) && !cachedRows.containsKey(ByteBuffer.wrap(key)))
+            .map(byte[]::clone)
+            .toList();
+    if (requestedKeys.stream().map(ByteBuffer::wrap).allMatch(prefetchedRows::containsKey)) {
+      return;
+    }
+    MultiGetReply reply =
+        sendRequest(new MultiGetRequest(viewId, requestedKeys), MultiGetReply.class, MultiGetReply::revision);
+    prefetchedRows.clear();
+    for (byte[] key : requestedKeys.subList(0, reply.keyCount())) {
+      prefetchedRows.put(ByteBuffer.wrap(key), null);
+    }
+    reply.rows().forEach(row -> prefetchedRows.replace(ByteBuffer.wrap(row.key()), row));
   }
 
   @Override
@@ -201,6 +228,15 @@ final class RemoteView implements SourceView {
       }
     }
     return true;
+  }
+
+  /** Removes a present row, because the application may modify its arrays. */
+  private @Nullable StoredRow takePrefetchedRow(ByteBuffer key) {
+    return prefetchedRows.get(key) == null ? null : prefetchedRows.remove(key);
+  }
+
+  private static boolean isValidKey(byte[] key) {
+    return key.length > 0 && key.length <= Limits.MAX_KEY_BYTES;
   }
 
   private void cacheRow(StoredRow row) {

@@ -84,6 +84,11 @@ public final class TransactionBuffer implements SourceView {
   }
 
   @Override
+  public void prefetchRows(List<byte[]> keys) {
+    getBase().prefetchRows(keys);
+  }
+
+  @Override
   public void scanMembers(
       int space,
       KeyRange range,

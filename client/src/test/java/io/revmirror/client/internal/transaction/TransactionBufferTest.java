@@ -1,5 +1,7 @@
 package io.revmirror.client.internal.transaction;
 
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.client.internal.read.SourceView;
@@ -73,6 +75,26 @@ class TransactionBufferTest {
 
     @Override
     public void close() {}
+  }
+
+  @Test
+  void scanIsRecordedIfItsVisitorThrows() {
+    CountingView view = new CountingView();
+    view.keys.addAll(List.of(Keys.fromString("a"), Keys.fromString("b")));
+    IndexMemberVisitor visitor =
+        (_, _) -> {
+          throw new ArithmeticException();
+        };
+    try (TransactionBuffer buffer = new TransactionBuffer(() -> view)) {
+      assertThatThrownBy(() -> buffer.scanMembers(Keys.ROW_SPACE, KeyRange.ALL, false, 2, false, visitor))
+          .isInstanceOf(ArithmeticException.class);
+
+      assertThat(buffer.buildPayload(RetryTiming.UNKNOWN, "").readRanges())
+          .map(read -> read.range())
+          .containsExactly(KeyRange.ALL);
+      assertThat(buffer.getObservedValue(Keys.fromString("a"))).isEqualTo(Keys.fromString("a"));
+      assertThat(buffer.getObservedValue(Keys.fromString("b"))).isNull();
+    }
   }
 
   @ParameterizedTest
