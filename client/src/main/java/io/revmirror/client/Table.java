@@ -1,5 +1,6 @@
 package io.revmirror.client;
 
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -99,7 +100,15 @@ public final class Table<T> {
 
   /** Returns the key as the store holds it: the prefix of this table, then {@code key}. */
   public byte[] toRawKey(String key) {
-    return toRawKey(Utf8Codec.encodeText(key));
+    byte[] rawKey = Arrays.copyOf(prefix, prefix.length + key.length());
+    for (int index = 0; index < key.length(); index++) {
+      char character = key.charAt(index);
+      if (character > Byte.MAX_VALUE) {
+        return toRawKey(Utf8Codec.encodeText(key));
+      }
+      rawKey[prefix.length + index] = (byte) character;
+    }
+    return rawKey;
   }
 
   byte[] toRawKey(byte[] key) {
@@ -120,10 +129,14 @@ public final class Table<T> {
   }
 
   T decodeValue(StoredRow row) {
+    return decodeValue(row.key(), row.value());
+  }
+
+  T decodeValue(byte[] rawKey, byte[] bytes) {
     try {
-      return codec.decode(row.value());
+      return codec.decode(bytes);
     } catch (IOException e) {
-      throw createCodecException("decode", row.key(), e);
+      throw createCodecException("decode", rawKey, e);
     }
   }
 

@@ -38,6 +38,9 @@ public interface EngineView extends RowReader, AutoCloseable {
   /** Loads the rows of up to about 100 keys into the processor's cache, overlapping the misses. */
   void prefetchRows(List<byte[]> keys);
 
+  /** Like {@link #scanRows}, with each row as a member whose index key is empty. */
+  void scanRowMembers(KeyRange range, boolean reverse, long limit, IndexMemberVisitor visitor);
+
   /** Visits at most {@code limit} members in order of position (index key, then row key). */
   void scanIndex(
       int indexId, KeyRange positionRange, boolean reverse, long limit, IndexMemberVisitor visitor);

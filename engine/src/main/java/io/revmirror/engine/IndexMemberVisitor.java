@@ -11,4 +11,18 @@ public interface IndexMemberVisitor {
    * @param indexKey may be shared by consecutive members, so it must not be modified
    */
   boolean visitMember(byte[] indexKey, StoredRow row);
+
+  /** What a scan calls. A visitor that builds its own objects overrides it to save the row's. */
+  default boolean visitFields(
+      byte[] indexKey, byte[] key, byte[] value, long createRevision, long modRevision, long version) {
+    return visitMember(indexKey, new StoredRow(key, value, createRevision, modRevision, version));
+  }
+
+  /** Precedes the members of a scan that knows their number. */
+  default void expectMembers(int memberCount) {}
+
+  /** Returns false if a scan may pass empty values. */
+  default boolean readsValues() {
+    return true;
+  }
 }

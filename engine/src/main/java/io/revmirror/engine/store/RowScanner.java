@@ -1,5 +1,6 @@
 package io.revmirror.engine.store;
 
+import io.revmirror.engine.IndexMemberVisitor;
 import static io.revmirror.engine.memory.NativeMemory.NULL;
 
 import io.revmirror.engine.model.StoredRow;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowScanner {
   private static final int MAX_BATCH_SIZE = 32;
+  private static final byte[] EMPTY_VALUE = {};
 
   private final AbstractView view;
   private final EngineState state;
@@ -50,6 +52,39 @@ final class RowScanner {
     } finally {
       view.endAccess();
     }
+  }
+
+  /** Visits the remaining rows, each outside an access, until {@code visitor} returns false. */
+  void visitMembers(IndexMemberVisitor visitor) {
+    visitor.expectMembers(unfetchedCount);
+    boolean readsValues = visitor.readsValues();
+    boolean isContinuing = true;
+    while (isContinuing && hasMembers()) {
+      isContinuing = visitNextMember(visitor, readsValues);
+    }
+  }
+
+  private boolean visitNextMember(IndexMemberVisitor visitor, boolean readsValues) {
+    long createRevision;
+    long modRevision;
+    long writeCount;
+    byte[] key;
+    byte[] value;
+    view.beginAccess(state);
+    try {
+      long version = nextVersion();
+      if (version == NULL) {
+        return false;
+      }
+      createRevision = RowVersion.getCreateRevision(version);
+      modRevision = RowVersion.getModRevision(version);
+      writeCount = RowVersion.getWriteCount(version);
+      key = RowVersion.copyKey(version);
+      value = readsValues ? RowVersion.copyValue(version) : EMPTY_VALUE;
+    } finally {
+      view.endAccess();
+    }
+    return visitor.visitFields(getIndexKey(), key, value, createRevision, modRevision, writeCount);
   }
 
   /** Moves past the next row without copying it, and returns false at the end. */
