@@ -30,7 +30,12 @@ final class RowCollector<T> implements IndexMemberVisitor {
 
   @Override
   public boolean visitFields(
-      byte[] indexKey, byte[] key, byte[] value, long createRevision, long modRevision, long version) {
+      byte[] indexKey,
+      byte[] key,
+      byte[] value,
+      long createRevision,
+      long modRevision,
+      long version) {
     return rows.add(
         new Row<>(table, key, table.decodeValue(key, value), createRevision, modRevision, version));
   }

@@ -37,8 +37,9 @@ public interface View {
   List<Optional<byte[]>> getAll(List<byte[]> keys);
 
   /**
-   * Gives the next gets of the first 128 raw {@code keys}, which may belong to different tables, the
-   * speed of {@link #getAll(List)}. A transaction does not depend on a key that it only prefetches.
+   * Gives the next gets of the first 128 raw {@code keys}, which may belong to different tables,
+   * the speed of {@link #getAll(List)}. A transaction does not depend on a key that it only
+   * prefetches.
    *
    * <pre>{@code
    * view.prefetch(users.toRawKey(userId), devices.toRawKey(deviceId));

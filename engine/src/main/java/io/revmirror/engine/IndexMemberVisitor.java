@@ -14,7 +14,12 @@ public interface IndexMemberVisitor {
 
   /** What a scan calls. A visitor that builds its own objects overrides it to save the row's. */
   default boolean visitFields(
-      byte[] indexKey, byte[] key, byte[] value, long createRevision, long modRevision, long version) {
+      byte[] indexKey,
+      byte[] key,
+      byte[] value,
+      long createRevision,
+      long modRevision,
+      long version) {
     return visitMember(indexKey, new StoredRow(key, value, createRevision, modRevision, version));
   }
 

@@ -1,6 +1,5 @@
 package io.revmirror.bench.reads;
 
-import java.util.stream.Stream;
 import static io.revmirror.bench.reads.DeviceRows.TYPE;
 import static io.revmirror.bench.reads.Operations.LOOKUP_LIMIT;
 
@@ -15,6 +14,7 @@ import io.revmirror.client.View;
 import io.revmirror.engine.model.Keys;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Default reads through the public API of a mirror, each in its own view. */
@@ -43,16 +43,20 @@ record MirrorTarget(Mirror mirror) implements ReadTarget {
         "get_typed", query -> mirror.read(view -> checkTypedRead(view, query)).value());
     operations.addOwnerOperation(
         "find_10_typed", query -> mirror.read(view -> checkTypedLookup(view, query)).value());
-    operations.addPermissionCheck("permission_check",
+    operations.addPermissionCheck(
+        "permission_check",
         (keys, owner) -> mirror.read(view -> checkPermission(view, keys, owner)).value());
     if (HAS_PREFETCH) {
-      operations.addPermissionCheck("permission_check_prefetched",
-          (keys, owner) -> mirror.read(view -> checkPrefetchedPermission(view, keys, owner)).value());
+      operations.addPermissionCheck(
+          "permission_check_prefetched",
+          (keys, owner) ->
+              mirror.read(view -> checkPrefetchedPermission(view, keys, owner)).value());
     }
     operations.addOwnerOperation("count", this::checkCount);
     operations.addKeyOperation("scan_100", this::checkScan);
     operations.addOwnerOperation(
-        "transaction_find_10000", query -> mirror.transact(txn -> checkLargeLookup(txn, query)).value());
+        "transaction_find_10000",
+        query -> mirror.transact(txn -> checkLargeLookup(txn, query)).value());
   }
 
   @Override
@@ -73,7 +77,8 @@ record MirrorTarget(Mirror mirror) implements ReadTarget {
     return mirror.read(view -> view.find(query)).value();
   }
 
-  private static boolean checkPrefetchedPermission(View view, List<Queries.TypedQuery> keys, OwnerQuery owner) {
+  private static boolean checkPrefetchedPermission(
+      View view, List<Queries.TypedQuery> keys, OwnerQuery owner) {
     byte[][] rawKeys = new byte[keys.size()][];
     for (int index = 0; index < rawKeys.length; index++) {
       rawKeys[index] = TYPED_TABLE.toRawKey(keys.get(index).key());
@@ -111,7 +116,8 @@ record MirrorTarget(Mirror mirror) implements ReadTarget {
     Query<byte[]> query = RAW_INDEX.select().atLeast(owner.ownerName()).limit(LARGE_LOOKUP_LIMIT);
     List<Row<byte[]>> rows = view.find(query);
     return rows.size() == view.count(query)
-        && Operations.checkLookup(owner, rows.stream().limit(owner.memberCount()).iterator(), Row::value);
+        && Operations.checkLookup(
+            owner, rows.stream().limit(owner.memberCount()).iterator(), Row::value);
   }
 
   private boolean checkCount(OwnerQuery query) {

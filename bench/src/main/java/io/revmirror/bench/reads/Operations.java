@@ -94,8 +94,7 @@ final class Operations {
     operations.add(new Operation(name, isMultiThreaded, index -> action.test(inputs[index])));
   }
 
-  static <T> boolean checkLookup(
-      OwnerQuery query, Iterator<T> rows, Function<T, byte[]> getValue) {
+  static <T> boolean checkLookup(OwnerQuery query, Iterator<T> rows, Function<T, byte[]> getValue) {
     byte[] owner = Keys.fromString(query.ownerName());
     int rowCount = 0;
     for (; rowCount < LOOKUP_LIMIT && rows.hasNext(); rowCount++) {

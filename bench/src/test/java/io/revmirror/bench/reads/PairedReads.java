@@ -126,6 +126,9 @@ public final class PairedReads {
   }
 
   private static double computeMedian(IntToDoubleFunction sliceValue) {
-    return IntStream.range(0, SLICE_COUNT).mapToDouble(sliceValue).sorted().toArray()[SLICE_COUNT / 2];
+    return IntStream.range(0, SLICE_COUNT)
+        .mapToDouble(sliceValue)
+        .sorted()
+        .toArray()[SLICE_COUNT / 2];
   }
 }

@@ -1,6 +1,5 @@
 package io.revmirror.cli.server;
 
-import io.revmirror.protocol.read.MultiGetRequest;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -62,6 +61,7 @@ import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.protocol.commit.Write;
 import io.revmirror.protocol.read.CountRequest;
+import io.revmirror.protocol.read.MultiGetRequest;
 import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.read.ScanRequest;
 import io.revmirror.protocol.rpc.RpcConnection;

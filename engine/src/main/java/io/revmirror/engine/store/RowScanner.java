@@ -1,8 +1,8 @@
 package io.revmirror.engine.store;
 
-import io.revmirror.engine.IndexMemberVisitor;
 import static io.revmirror.engine.memory.NativeMemory.NULL;
 
+import io.revmirror.engine.IndexMemberVisitor;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.engine.row.RowVersion;
 import io.revmirror.engine.tree.TreeCursor;

@@ -1,7 +1,5 @@
 package io.revmirror.server.service;
 
-import io.revmirror.protocol.read.MultiGetRequest;
-import io.revmirror.protocol.read.MultiGetReply;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
@@ -17,6 +15,8 @@ import io.revmirror.protocol.read.CountReply;
 import io.revmirror.protocol.read.CountRequest;
 import io.revmirror.protocol.read.GetReply;
 import io.revmirror.protocol.read.GetRequest;
+import io.revmirror.protocol.read.MultiGetReply;
+import io.revmirror.protocol.read.MultiGetRequest;
 import io.revmirror.protocol.read.ScanReply;
 import io.revmirror.protocol.read.ScanRequest;
 import io.revmirror.protocol.read.ScannedRow;

@@ -63,7 +63,10 @@ class MultiGetTest {
   void returnsOneValueForEachKeyAtOneRevision() {
     List<String> keys = IntStream.range(0, 400).mapToObj(index -> "k" + index * 7 % 300).toList();
     client.write(
-        txn -> keys.stream().filter(key -> !key.endsWith("0")).forEach(key -> txn.put(TEXT, key, key)));
+        txn ->
+            keys.stream()
+                .filter(key -> !key.endsWith("0"))
+                .forEach(key -> txn.put(TEXT, key, key)));
 
     try (var snapshot = client.pinSnapshot()) {
       writer.write(txn -> keys.forEach(key -> txn.delete(TEXT, key)));
@@ -83,7 +86,8 @@ class MultiGetTest {
 
     List<Optional<String>> values = client.read(view -> view.getAll(TEXT, keys)).value();
 
-    assertThat(values).isEqualTo(keys.stream().map(key -> Optional.of(key.repeat(600_000))).toList());
+    assertThat(values)
+        .isEqualTo(keys.stream().map(key -> Optional.of(key.repeat(600_000))).toList());
   }
 
   @Test

@@ -2,11 +2,11 @@ package io.revmirror.client.internal.codec;
 
 import io.revmirror.client.ValueCodec;
 import io.revmirror.client.internal.codec.decoder.RecordDecoder;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** JSON values bound to a class. An update stores only what the application changed. */
 public final class JsonCodec<T> implements ValueCodec<T> {

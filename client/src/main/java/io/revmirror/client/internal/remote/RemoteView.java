@@ -1,8 +1,5 @@
 package io.revmirror.client.internal.remote;
 
-import io.revmirror.protocol.read.MultiGetRequest;
-import io.revmirror.protocol.read.MultiGetReply;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.client.internal.Failures;
@@ -24,12 +21,15 @@ import io.revmirror.protocol.read.CountReply;
 import io.revmirror.protocol.read.CountRequest;
 import io.revmirror.protocol.read.GetReply;
 import io.revmirror.protocol.read.GetRequest;
+import io.revmirror.protocol.read.MultiGetReply;
+import io.revmirror.protocol.read.MultiGetRequest;
 import io.revmirror.protocol.read.ScanReply;
 import io.revmirror.protocol.read.ScanRequest;
 import io.revmirror.protocol.read.ScannedRow;
 import io.revmirror.protocol.rpc.RpcConnection;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -105,7 +105,9 @@ final class RemoteView implements SourceView {
       return null;
     }
     StoredRow row =
-        prefetchedRows.containsKey(wrappedKey) ? takePrefetchedRow(wrappedKey) : sendRequest(new GetRequest(viewId, key), GetReply.class, GetReply::revision).row();
+        prefetchedRows.containsKey(wrappedKey)
+            ? takePrefetchedRow(wrappedKey)
+            : sendRequest(new GetRequest(viewId, key), GetReply.class, GetReply::revision).row();
     if (row != null) {
       cacheRow(row);
     }
@@ -124,7 +126,10 @@ final class RemoteView implements SourceView {
       return;
     }
     MultiGetReply reply =
-        sendRequest(new MultiGetRequest(viewId, requestedKeys), MultiGetReply.class, MultiGetReply::revision);
+        sendRequest(
+            new MultiGetRequest(viewId, requestedKeys),
+            MultiGetReply.class,
+            MultiGetReply::revision);
     prefetchedRows.clear();
     for (byte[] key : requestedKeys.subList(0, reply.keyCount())) {
       prefetchedRows.put(ByteBuffer.wrap(key), null);

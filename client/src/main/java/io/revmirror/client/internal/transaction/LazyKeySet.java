@@ -4,13 +4,16 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 
 /** A set that hashes its keys only when a lookup needs them, which most large reads never do. */
 final class LazyKeySet {
   private final Set<ByteBuffer> hashedKeys = new HashSet<>();
-  private final List<byte[]> unhashedKeys = new ArrayList<>();
+  private final ArrayList<byte[]> unhashedKeys = new ArrayList<>();
+
+  void reserveKeys(int additionalKeyCount) {
+    unhashedKeys.ensureCapacity(unhashedKeys.size() + additionalKeyCount);
+  }
 
   void addKey(byte[] key) {
     unhashedKeys.add(key);

@@ -16,11 +16,11 @@ final class ReadSet {
    * Up to this many rows from indexes are listed by key. A new leader validates keys at once,
    * whereas it must scan an update space, and a retry locks less.
    */
-  private static final int MAX_LISTED_ROW_COUNT = 32;
+  static final int MAX_LISTED_ROW_COUNT = 32;
 
   private final NavigableSet<byte[]> keys = new TreeSet<>(Keys.ORDER);
   private final Map<Integer, RangeUnion> rangesBySpace = new TreeMap<>();
-  private int listedRowCount;
+  private long listedRowCount;
 
   void addKey(byte[] key) {
     keys.add(key.clone());
@@ -30,18 +30,14 @@ final class ReadSet {
     rangesBySpace.computeIfAbsent(space, _ -> new RangeUnion()).addRange(range);
   }
 
-  /** Adds the unwritten rows of {@code members}, which are all stored rows at {@code positions}. */
-  void addIndexedRows(int indexId, List<SpaceOverlay.Member> members, List<KeyRange> positions) {
-    if (listedRowCount + members.size() > MAX_LISTED_ROW_COUNT) {
+  /** Adds the unwritten rows of {@code scan}, which are all stored rows at {@code positions}. */
+  void addIndexedRows(int indexId, ScanSummary scan, List<KeyRange> positions) {
+    if (listedRowCount + scan.getMemberCount() > MAX_LISTED_ROW_COUNT) {
       positions.forEach(range -> addRange(ReadRange.getUpdateSpace(indexId), range));
       return;
     }
-    listedRowCount += members.size();
-    for (SpaceOverlay.Member member : members) {
-      if (member.row().modRevision() != 0) {
-        addKey(member.row().key());
-      }
-    }
+    listedRowCount += scan.getMemberCount();
+    keys.addAll(scan.getFirstStoredKeys());
   }
 
   List<byte[]> getKeys() {

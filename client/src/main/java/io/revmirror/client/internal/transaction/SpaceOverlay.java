@@ -13,6 +13,8 @@ import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -102,13 +104,21 @@ final class SpaceOverlay {
 
   /** Merges the members of unwritten rows in {@code base} with those of written rows. */
   List<Member> findMembers(KeyRange range, boolean reverse, long limit, boolean keysOnly) {
-    NavigableMap<byte[], Member> members =
-        new TreeMap<>(reverse ? Keys.ORDER.reversed() : Keys.ORDER);
-    copyAddedMembers(range, reverse, limit)
-        .forEach(member -> members.put(member.getPosition(), member));
-    findUnwrittenMembers(range, reverse, limit, keysOnly)
-        .forEach(member -> members.put(member.getPosition(), member));
-    return members.values().stream().limit(limit).toList();
+    List<Member> addedCopies = copyAddedMembers(range, reverse, limit);
+    List<Member> unwritten = findUnwrittenMembers(range, reverse, limit, keysOnly);
+    Comparator<Member> order =
+        Comparator.comparing(Member::getPosition, reverse ? Keys.ORDER.reversed() : Keys.ORDER);
+    List<Member> members = new ArrayList<>(addedCopies.size() + unwritten.size());
+    int fromIndex = 0;
+    for (Member added : addedCopies) {
+      // A written row shares no position with an unwritten one.
+      int toIndex = -Collections.binarySearch(unwritten, added, order) - 1;
+      members.addAll(unwritten.subList(fromIndex, toIndex));
+      members.add(added);
+      fromIndex = toIndex;
+    }
+    members.addAll(unwritten.subList(fromIndex, unwritten.size()));
+    return members.subList(0, (int) Math.min(limit, members.size()));
   }
 
   /** Returns the parts of {@code scannedRange} in which no stored row is hidden by a write. */

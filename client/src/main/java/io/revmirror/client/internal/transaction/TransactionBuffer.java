@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * One run of a transaction body: it shows the base revision with the body's own writes on top, and
  * records what the leader must validate (P3).
  *
- * <p>Every read is recorded before its result reaches the body. A scan records only the range that
+ * <p>Every read is recorded before its call returns or throws. A scan records only the range that
  * it consumed; an index scan also records the rows it returned, because an index entry does not
  * change with its rows' values. The base view opens at the first read, so blind writes need none.
  */
@@ -96,23 +97,29 @@ public final class TransactionBuffer implements SourceView {
       long limit,
       boolean keysOnly,
       IndexMemberVisitor visitor) {
-    // Members are collected first, so that the visitor's writes cannot change the result.
-    SpaceOverlay overlay = writtenRows.isEmpty() ? null : getOverlay(space, range);
-    List<SpaceOverlay.Member> members =
-        overlay == null
-            ? SpaceOverlay.collectMembers(getBase(), space, range, reverse, limit, keysOnly)
-            : overlay.findMembers(range, reverse, limit, keysOnly);
-    KeyRange consumed =
-        members.size() == limit
-            ? range.getConsumedRange(members.getLast().getPosition(), reverse)
-            : range;
-    readSet.addRange(space, consumed);
-    if (!keysOnly && space != Keys.ROW_SPACE) {
-      readSet.addIndexedRows(
-          space,
-          members,
-          overlay == null ? List.of(consumed) : overlay.excludeHiddenRows(consumed));
+    ScanSummary scan = new ScanSummary(range, reverse, limit);
+    if (writtenRows.isEmpty()) {
+      SourceView baseView = getBase();
+      ObservingVisitor observer = new ObservingVisitor(scan, keysOnly, visitor);
+      boolean isFinished = false;
+      try {
+        baseView.scanMembers(space, range, reverse, limit, keysOnly, observer);
+        isFinished = true;
+      } finally {
+        // The body may catch an exception, and still use the members that it has received.
+        if (isFinished || scan.getMemberCount() > 0) {
+          recordScan(space, scan, keysOnly, List::of);
+        }
+      }
+      return;
     }
+    // Members are collected and recorded first, because the visitor's writes change the overlay.
+    SpaceOverlay overlay = getOverlay(space, range);
+    List<SpaceOverlay.Member> members = overlay.findMembers(range, reverse, limit, keysOnly);
+    for (SpaceOverlay.Member member : members) {
+      scan.addMember(member.indexKey(), member.row().key(), member.row().modRevision());
+    }
+    recordScan(space, scan, keysOnly, overlay::excludeHiddenRows);
     for (SpaceOverlay.Member member : members) {
       if (!keysOnly) {
         observedKeys.addKey(member.row().key().clone());
@@ -224,6 +231,17 @@ public final class TransactionBuffer implements SourceView {
     }
   }
 
+  private void recordScan(
+      int space,
+      ScanSummary scan,
+      boolean keysOnly,
+      Function<KeyRange, List<KeyRange>> excludeHiddenRows) {
+    readSet.addRange(space, scan.getConsumedRange());
+    if (!keysOnly && space != Keys.ROW_SPACE) {
+      readSet.addIndexedRows(space, scan, excludeHiddenRows.apply(scan.getConsumedRange()));
+    }
+  }
+
   private void addToReadSet(Write write) {
     if (write instanceof Write.Put put) {
       readSet.addKey(put.key());
@@ -266,6 +284,59 @@ public final class TransactionBuffer implements SourceView {
   private void requireOpen() {
     if (isClosed) {
       throw new IllegalStateException("the transaction is used after its body has returned");
+    }
+  }
+
+  /**
+   * Notes each member of the base view before {@code visitor}, which may modify it, receives it.
+   */
+  private final class ObservingVisitor implements IndexMemberVisitor {
+    private final ScanSummary scan;
+    private final boolean keysOnly;
+    private final IndexMemberVisitor visitor;
+
+    ObservingVisitor(ScanSummary scan, boolean keysOnly, IndexMemberVisitor visitor) {
+      this.scan = scan;
+      this.keysOnly = keysOnly;
+      this.visitor = visitor;
+    }
+
+    @Override
+    public void expectMembers(int memberCount) {
+      visitor.expectMembers(memberCount);
+      if (!keysOnly) {
+        observedKeys.reserveKeys(memberCount);
+      }
+    }
+
+    @Override
+    public boolean readsValues() {
+      return !keysOnly;
+    }
+
+    @Override
+    public boolean visitMember(byte[] indexKey, StoredRow row) {
+      observeMember(indexKey, row.key(), row.modRevision());
+      return visitor.visitMember(indexKey, row);
+    }
+
+    @Override
+    public boolean visitFields(
+        byte[] indexKey,
+        byte[] key,
+        byte[] value,
+        long createRevision,
+        long modRevision,
+        long version) {
+      observeMember(indexKey, key, modRevision);
+      return visitor.visitFields(indexKey, key, value, createRevision, modRevision, version);
+    }
+
+    private void observeMember(byte[] indexKey, byte[] key, long modRevision) {
+      scan.addMember(indexKey, key, modRevision);
+      if (!keysOnly) {
+        observedKeys.addKey(key.clone());
+      }
     }
   }
 }

@@ -1,8 +1,7 @@
 package io.revmirror.client.internal.transaction;
 
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.revmirror.client.internal.read.SourceView;
 import io.revmirror.engine.IndexMemberVisitor;
@@ -18,6 +17,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -86,7 +86,8 @@ class TransactionBufferTest {
           throw new ArithmeticException();
         };
     try (TransactionBuffer buffer = new TransactionBuffer(() -> view)) {
-      assertThatThrownBy(() -> buffer.scanMembers(Keys.ROW_SPACE, KeyRange.ALL, false, 2, false, visitor))
+      assertThatThrownBy(
+              () -> buffer.scanMembers(Keys.ROW_SPACE, KeyRange.ALL, false, 2, false, visitor))
           .isInstanceOf(ArithmeticException.class);
 
       assertThat(buffer.buildPayload(RetryTiming.UNKNOWN, "").readRanges())

@@ -1,25 +1,25 @@
 package io.revmirror.client.internal.codec.jackson3;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
-import tools.jackson.core.StreamReadFeature;
-import tools.jackson.core.json.JsonFactory;
-import tools.jackson.core.StreamReadConstraints;
-import tools.jackson.databind.DeserializationConfig;
-import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.databind.MapperFeature;
-import tools.jackson.databind.ObjectMapper;
-import tools.jackson.databind.deser.bean.BeanDeserializer;
-import tools.jackson.databind.deser.BeanDeserializerFactory;
-import tools.jackson.databind.cfg.MapperBuilder;
-import tools.jackson.databind.deser.SettableBeanProperty;
-import tools.jackson.databind.deser.ValueInstantiator;
-import tools.jackson.databind.deser.std.StdValueInstantiator;
 import io.revmirror.client.internal.codec.decoder.MapperInspector;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Type;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.DeserializationConfig;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.ObjectMapper;
+import tools.jackson.databind.cfg.MapperBuilder;
+import tools.jackson.databind.deser.BeanDeserializerFactory;
+import tools.jackson.databind.deser.SettableBeanProperty;
+import tools.jackson.databind.deser.ValueInstantiator;
+import tools.jackson.databind.deser.bean.BeanDeserializer;
+import tools.jackson.databind.deser.std.StdValueInstantiator;
 
 /** Reads the configuration of a Jackson 3 mapper. */
 record Jackson3Inspector(ObjectMapper mapper, DeserializationConfig config)
@@ -93,7 +93,9 @@ record Jackson3Inspector(ObjectMapper mapper, DeserializationConfig config)
 
   @Override
   public Object findStringKeyDeserializer() {
-    return mapper._deserializationContext().findKeyDeserializer(mapper.constructType(String.class), null);
+    return mapper
+        ._deserializationContext()
+        .findKeyDeserializer(mapper.constructType(String.class), null);
   }
 
   @Override

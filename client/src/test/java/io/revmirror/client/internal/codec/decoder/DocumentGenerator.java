@@ -34,8 +34,20 @@ final class DocumentGenerator {
               .split("\\s+", -1));
   private static final List<String> TEXT_PARTS =
       List.of(
-          "a", "owner-17", " ", "#!", "]}", "é", "日本", "😀", "\\\"", "\\\\", "\\/", "\\b\\f\\n\\r\\t",
-          "\\u00E9", "\u007f");
+          "a",
+          "owner-17",
+          " ",
+          "#!",
+          "]}",
+          "é",
+          "日本",
+          "😀",
+          "\\\"",
+          "\\\\",
+          "\\/",
+          "\\b\\f\\n\\r\\t",
+          "\\u00E9",
+          "\u007f");
   private static final byte[] MUTATION_BYTES = "\"\\{}[],: \n\f\0-+.eE019nu".getBytes(UTF_8);
 
   private final SplittableRandom random;

@@ -80,8 +80,14 @@ final class MapperConfigurationTest {
   @ParameterizedTest
   @ValueSource(
       classes = {
-        Inherited.class, Aliased.class, Required.class, ReadOnly.class, Recursive.class,
-        Enclosing.class, Delegating.class, FactoryCreated.class
+        Inherited.class,
+        Aliased.class,
+        Required.class,
+        ReadOnly.class,
+        Recursive.class,
+        Enclosing.class,
+        Delegating.class,
+        FactoryCreated.class
       })
   void declinesCustomizedClass(Class<?> type) {
     assertThat(createDecoder(type, new Jackson2Binding<>(type))).isNull();

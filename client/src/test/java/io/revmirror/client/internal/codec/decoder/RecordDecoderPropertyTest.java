@@ -88,7 +88,9 @@ final class RecordDecoderPropertyTest {
       var builder = createJackson3Builder().configure(feature, !feature.enabledByDefault());
       bindings.add(new Jackson3Binding<>(Root.class, builder.build()));
     }
-    assertThat(bindings.stream().filter(binding -> fuzzDecoder(Root.class, binding, SEED_COUNT / 15) > 0))
+    assertThat(
+            bindings.stream()
+                .filter(binding -> fuzzDecoder(Root.class, binding, SEED_COUNT / 15) > 0))
         .hasSizeGreaterThan(25);
   }
 
