@@ -1,5 +1,6 @@
 package io.revmirror.etcd;
 
+import io.revmirror.etcd.api.PutRequest;
 import static io.revmirror.etcd.EtcdConnection.toBytes;
 import static io.revmirror.etcd.PolledWatch.selectPrefix;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -84,7 +85,7 @@ class EtcdStalledClientsTest extends ThreeNodeFixture {
     Queue<Status.Code> endings = new ConcurrentLinkedQueue<>();
     AtomicInteger answeredCount = new AtomicInteger();
     List<ClientCall<?, ?>> calls = new ArrayList<>();
-    int callCount = 27; // The last one reaches the bound of 256 MiB.
+    int callCount = 14; // The last one exceeds the share of one connection, 128 MiB.
     for (int index = 0; index < callCount; index++) {
       ClientCall<RangeRequest, RangeResponse> call =
           channel.newCall(KVGrpc.getRangeMethod(), CallOptions.DEFAULT);
@@ -108,10 +109,12 @@ class EtcdStalledClientsTest extends ThreeNodeFixture {
     }
     await().atMost(Duration.ofMinutes(1)).until(() -> answeredCount.get() == callCount);
 
+    assertThat(etcd.putRow("other", "")).isPositive();
+    PutRequest put = PutRequest.newBuilder().setKey(toBytes("other")).build();
     await()
         .atMost(Duration.ofMinutes(1))
         .ignoreExceptions()
-        .until(() -> etcd.putRow("other", "") > 0);
+        .until(() -> KVGrpc.newBlockingStub(channel).put(put).hasHeader());
     calls.forEach(call -> call.request(1));
     await().atMost(Duration.ofMinutes(1)).until(() -> endings.contains(Status.Code.CANCELLED));
   }

@@ -55,8 +55,8 @@ final class StatusReporter {
       details.add(describeDivergence(replica.divergentNodeIds()));
     }
     if (!isReady) {
-      details.addAll(driver.listDialFailures());
       details.add(describeWait(raft));
+      details.addAll(driver.listDialFailures());
     }
     QuotaStatus quota = driver.getQuotaMonitor().createStatus();
     String refusalCause =
