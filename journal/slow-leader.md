@@ -75,3 +75,10 @@ No transaction failed. The host was short of CPU in the first row, whose baselin
 | Loss | 6.7 | 85 | 7.8 |
 | Suspension | 6.0 | 283 | 8.4 |
 | Stalls | 5.1 | 497 | 6.0 |
+
+## A busy leader looked slow
+
+With 8 mirrors on one machine, leadership moved without a fault in three of four runs at 25,000 transactions a second, and in every phase that
+collapsed. On separate machines such a move made the cold successor refuse 26,000 transactions. A ping waits behind the leader's tasks of a
+millisecond, which is more than the margin of the moderate rule. Each ping now reports how busy the sender's core loop is, and a busy leader
+stays. A task counts for at most 2 ms, so that a suspended process does not look busy. The cost: a saturated leader that also has a slow link is not replaced.

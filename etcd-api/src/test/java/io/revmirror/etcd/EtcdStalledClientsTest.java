@@ -1,6 +1,5 @@
 package io.revmirror.etcd;
 
-import io.revmirror.etcd.api.PutRequest;
 import static io.revmirror.etcd.EtcdConnection.toBytes;
 import static io.revmirror.etcd.PolledWatch.selectPrefix;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.revmirror.etcd.api.KVGrpc;
+import io.revmirror.etcd.api.PutRequest;
 import io.revmirror.etcd.api.RangeRequest;
 import io.revmirror.etcd.api.RangeResponse;
 import io.revmirror.etcd.api.TxnRequest;

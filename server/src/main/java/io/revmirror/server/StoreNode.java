@@ -67,7 +67,11 @@ public final class StoreNode implements AutoCloseable {
     this.config = config;
     this.environment = environment;
     String threadPrefix = "node-" + config.nodeId();
-    coreLoop = new CoreLoop(environment.createPollingEventLoop(threadPrefix + "-core"), this::stop);
+    coreLoop =
+        new CoreLoop(
+            environment.createPollingEventLoop(threadPrefix + "-core"),
+            environment::nanoTime,
+            this::stop);
     clientLoops =
         IntStream.range(0, config.clientLoopCount())
             .mapToObj(index -> environment.createEventLoop(threadPrefix + "-client-" + index))

@@ -5,8 +5,12 @@ import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Message;
 import java.util.List;
 
-/** Asks a peer for a {@link PeerPong}, and reports the delays that the sender has measured. */
-public record PeerPing(List<Delay> delays) implements Message {
+/**
+ * Asks a peer for a {@link PeerPong}, and reports the delays that the sender has measured.
+ *
+ * @param utilizationPercent how busy the core loop of the sender was in the last second
+ */
+public record PeerPing(List<Delay> delays, int utilizationPercent) implements Message {
   /**
    * The round trip to {@code nodeId}, or for the sender's own id the lag of its disk and log.
    *
@@ -18,7 +22,8 @@ public record PeerPing(List<Delay> delays) implements Message {
   public static PeerPing readFrom(ByteReader reader) {
     return new PeerPing(
         reader.readList(
-            input -> new Delay(input.readVarInt(), input.readVarLong(), input.readVarLong())));
+            input -> new Delay(input.readVarInt(), input.readVarLong(), input.readVarLong())),
+        reader.readVarInt());
   }
 
   @Override
@@ -30,5 +35,6 @@ public record PeerPing(List<Delay> delays) implements Message {
                 .writeVarInt(delay.nodeId())
                 .writeVarLong(delay.sustainedNanos())
                 .writeVarLong(delay.peakNanos()));
+    writer.writeVarInt(utilizationPercent);
   }
 }

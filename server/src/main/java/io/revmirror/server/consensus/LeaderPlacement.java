@@ -8,6 +8,7 @@ import io.revmirror.server.placement.DelayMatrix;
 import io.revmirror.server.placement.DelayWindow;
 import io.revmirror.server.placement.ReplacementBackoff;
 import io.revmirror.server.placement.SurgeDetector;
+import io.revmirror.server.placement.UtilizationWindow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,13 +22,16 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The leader acts first, because its transfer leaves no outcome unknown. If it is too slow for
  * that, the successor starts the election by itself. A leader that is only moderately slower gets
- * several seconds to recover, and then always transfers.
+ * several seconds to recover, and then always transfers. A leader whose own work explains its delay
+ * stays, because its successor would have the same work and colder code.
  */
 final class LeaderPlacement {
   private static final int TAKEOVER_DELAY_TICKS = 5;
   private static final int RETRY_INTERVAL_TICKS = 500;
   private static final int IDLE_TIMEOUT_TICKS = 100;
   private static final int IDLE_PING_INTERVAL_TICKS = 5;
+  private static final int BUSY_PERCENT = 33;
+  private static final int SATURATED_PERCENT = 70;
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderPlacement.class);
 
   private final int nodeId;
@@ -40,6 +44,7 @@ final class LeaderPlacement {
   private final ReplacementBackoff moderateBackoff = new ReplacementBackoff();
   private final AdvantageCounter advantages = new AdvantageCounter();
   private final SurgeDetector surges = new SurgeDetector();
+  private final UtilizationWindow utilization = new UtilizationWindow();
   private long tickCount;
   private long nextAttemptTick;
   private long lastIndex;
@@ -60,13 +65,16 @@ final class LeaderPlacement {
 
   void onPing(int peerId, PeerPing ping) {
     matrix.setDelays(peerId, ping.delays());
+    holdBusyLeader(peerId, ping.utilizationPercent());
   }
 
-  void tick(long revision) {
+  void tick(long revision, long nowNanos, long totalWorkNanos) {
     if (!raft.getMembership().isUpgraded()) {
       return; // A node of the previous version answers no ping, and would count as slow.
     }
     tickCount++;
+    int utilizationPercent = utilization.countTick(nowNanos, totalWorkNanos);
+    holdBusyLeader(nodeId, utilizationPercent);
     List<PeerPing.Delay> delays = sampleDelays();
     matrix.setDelays(nodeId, delays);
     idleTicks = raft.getLastPosition().index() == lastIndex ? idleTicks + 1 : 0;
@@ -77,7 +85,7 @@ final class LeaderPlacement {
           .filter(nanos -> nanos < DelayWindow.MAX_NANOS)
           .min()
           .ifPresent(roundTripListener);
-      PeerPing ping = new PeerPing(delays);
+      PeerPing ping = new PeerPing(delays, utilizationPercent);
       links.values().forEach(link -> link.sendPing(ping));
     }
     if (surges.countTick(revision)) {
@@ -85,6 +93,15 @@ final class LeaderPlacement {
       moderateBackoff.restartHold();
     }
     compareVoters();
+  }
+
+  private void holdBusyLeader(int reporterId, int utilizationPercent) {
+    if (reporterId == raft.getLeaderId() && utilizationPercent >= BUSY_PERCENT) {
+      moderateBackoff.restartHold();
+      if (utilizationPercent >= SATURATED_PERCENT) {
+        backoff.restartHold();
+      }
+    }
   }
 
   private void compareVoters() {

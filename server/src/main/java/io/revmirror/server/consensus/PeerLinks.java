@@ -131,7 +131,7 @@ final class PeerLinks implements PeerConnection.Listener {
           .filter(this::isRevoked)
           .forEach(PeerConnection::close);
     }
-    placement.tick(revision);
+    placement.tick(revision, context.getNanoTime(), context.coreLoop().getWorkNanos());
     raft.upgradeCluster(this::usesCurrentVersion);
   }
 

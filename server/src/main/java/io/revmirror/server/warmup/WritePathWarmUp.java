@@ -55,7 +55,11 @@ public final class WritePathWarmUp {
 
   private WritePathWarmUp(Environment environment, int maxRoundCount) {
     this.maxRoundCount = maxRoundCount;
-    loop = new CoreLoop(environment.createEventLoop("warm-up"), result::completeExceptionally);
+    loop =
+        new CoreLoop(
+            environment.createEventLoop("warm-up"),
+            environment::nanoTime,
+            result::completeExceptionally);
     pipeline =
         new CommitPipeline(
             state,
