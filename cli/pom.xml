@@ -16,11 +16,11 @@
   <dependencies>
     <dependency>
       <groupId>io.revmirror</groupId>
-      <artifactId>revmirror-server</artifactId>
+      <artifactId>revmirror-server-core</artifactId>
     </dependency>
     <dependency>
       <groupId>io.revmirror</groupId>
-      <artifactId>revmirror-client</artifactId>
+      <artifactId>revmirror-client-core</artifactId>
     </dependency>
     <dependency>
       <groupId>io.revmirror</groupId>

@@ -10,8 +10,8 @@
     <version>0.3.0</version>
   </parent>
 
-  <artifactId>revmirror-client</artifactId>
-  <description>Mirror and StoreClient.</description>
+  <artifactId>revmirror-client-core</artifactId>
+  <description>Mirror and StoreClient. Applications use the packaged revmirror-client.</description>
 
   <dependencies>
     <dependency>

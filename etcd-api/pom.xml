@@ -34,7 +34,7 @@
   <dependencies>
     <dependency>
       <groupId>io.revmirror</groupId>
-      <artifactId>revmirror-server</artifactId>
+      <artifactId>revmirror-server-core</artifactId>
     </dependency>
     <dependency>
       <groupId>io.grpc</groupId>
@@ -50,7 +50,7 @@
     </dependency>
     <dependency>
       <groupId>io.revmirror</groupId>
-      <artifactId>revmirror-client</artifactId>
+      <artifactId>revmirror-client-core</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>io.revmirror</groupId>
-      <artifactId>revmirror-client</artifactId>
+      <artifactId>revmirror-client-core</artifactId>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
@@ -25,7 +25,7 @@
     </dependency>
     <dependency>
       <groupId>io.revmirror</groupId>
-      <artifactId>revmirror-server</artifactId>
+      <artifactId>revmirror-server-core</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

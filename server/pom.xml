@@ -10,7 +10,7 @@
     <version>0.3.0</version>
   </parent>
 
-  <artifactId>revmirror-server</artifactId>
+  <artifactId>revmirror-server-core</artifactId>
   <description>The store node.</description>
 
   <dependencies>
@@ -23,10 +23,6 @@
       <artifactId>revmirror-protocol</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
-    </dependency>
-    <dependency>
       <groupId>io.revmirror</groupId>
       <artifactId>revmirror-engine</artifactId>
       <version>${project.version}</version>
@@ -35,7 +31,7 @@
     </dependency>
     <dependency>
       <groupId>io.revmirror</groupId>
-      <artifactId>revmirror-client</artifactId>
+      <artifactId>revmirror-client-core</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -10,6 +10,7 @@ import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.row.RowSlice;
 import io.revmirror.engine.store.ChunkImporter;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.ObjIntConsumer;
@@ -114,21 +115,29 @@ final class ChunkCodec {
       if (compressed.length < maxBytes) {
         compressed = new byte[maxBytes];
       }
-      ByteBuffer source = ByteBuffer.wrap(raw.getBuffer(), 0, 0);
-      ByteBuffer target = ByteBuffer.wrap(compressed);
-      try (ZstdCompressCtx context = new ZstdCompressCtx()) {
+      int compressedBytes = 0;
+      try (Arena arena = Arena.ofConfined();
+          ZstdCompressCtx context = new ZstdCompressCtx()) {
         context.setLevel(COMPRESSION_LEVEL).setPledgedSrcSize(raw.getSize());
+        // The application may select a version of zstd-jni that streams only direct buffers.
+        ByteBuffer source = arena.allocate(ZSTD_BLOCK_BYTES).asByteBuffer().limit(0);
+        ByteBuffer target = arena.allocate(Zstd.compressBound(ZSTD_BLOCK_BYTES)).asByteBuffer();
+        int rawOffset = 0;
         for (boolean isComplete = false; !isComplete; ) {
-          source.limit(Math.min(raw.getSize(), source.position() + ZSTD_BLOCK_BYTES));
-          boolean isLast = source.limit() == raw.getSize();
+          int length = Math.min(source.compact().remaining(), raw.getSize() - rawOffset);
+          source.put(raw.getBuffer(), rawOffset, length).flip();
+          rawOffset += length;
+          boolean isLast = rawOffset == raw.getSize();
           isComplete =
-              context.compressByteBufferStream(
-                      target, source, isLast ? EndDirective.END : EndDirective.CONTINUE)
+              context.compressDirectByteBufferStream(
+                      target.clear(), source, isLast ? EndDirective.END : EndDirective.CONTINUE)
                   && isLast;
+          target.get(0, compressed, compressedBytes, target.position());
+          compressedBytes += target.position();
           yielder.yieldProcessor();
         }
       }
-      return Arrays.copyOf(compressed, target.position());
+      return Arrays.copyOf(compressed, compressedBytes);
     }
   }
 

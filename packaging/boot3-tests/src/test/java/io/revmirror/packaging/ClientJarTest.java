@@ -1,0 +1,99 @@
+package io.revmirror.packaging;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.github.luben.zstd.Zstd;
+import io.revmirror.client.Mirror;
+import io.revmirror.server.embedded.EmbeddedCluster;
+import java.io.File;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.slf4j.Logger;
+
+/** Checks the contents and the module descriptor of the packaged jars. */
+class ClientJarTest {
+  private static final Pattern UNRELOCATED_REFERENCE =
+      Pattern.compile("(?<!shaded/)(io/netty|com/dynatrace|com/fasterxml/jackson/core)/");
+
+  @ParameterizedTest
+  @ValueSource(classes = {Mirror.class, EmbeddedCluster.class})
+  void classesReferOnlyToRelocatedLibraries(Class<?> type) throws IOException {
+    try (ZipFile jar = new ZipFile(findJarFile(type))) {
+      for (ZipEntry entry : Collections.list(jar.entries())) {
+        if (entry.getName().endsWith(".class") && !entry.getName().contains("/jackson2/")) {
+          String content = new String(jar.getInputStream(entry).readAllBytes(), ISO_8859_1);
+          assertThat(entry.getName())
+              .matches("(META-INF/versions/\\d+/)?io/revmirror/.*|module-info.class");
+          assertThat(UNRELOCATED_REFERENCE.matcher(content).find()).as(entry.getName()).isFalse();
+        }
+      }
+    }
+  }
+
+  @Test
+  void runsOnTheModulePath(@TempDir Path directory) throws Exception {
+    String modulePath =
+        Stream.of(
+                Mirror.class,
+                ObjectMapper.class,
+                JsonParser.class,
+                JsonProperty.class,
+                Zstd.class,
+                Logger.class)
+            .map(type -> findJarFile(type).getPath())
+            .collect(Collectors.joining(File.pathSeparator));
+    String classes = directory.resolve("classes").toString();
+    String sources = "src/test/modular-application/";
+    assertThat(
+            ToolProvider.getSystemJavaCompiler()
+                .run(
+                    null,
+                    null,
+                    null,
+                    "--module-path=" + modulePath,
+                    "-d",
+                    classes,
+                    sources + "module-info.java",
+                    sources + "application/Main.java"))
+        .isZero();
+
+    try (EmbeddedCluster store = EmbeddedCluster.start(directory, 1)) {
+      Process process =
+          new ProcessBuilder(
+                  System.getProperty("java.home") + "/bin/java",
+                  "-XX:TieredStopAtLevel=1",
+                  "--module-path=" + modulePath + File.pathSeparator + classes,
+                  "--enable-native-access=io.revmirror.client,com.github.luben.zstd_jni",
+                  "--module=application/application.Main",
+                  store.getEndpoints().getFirst().toString())
+              .redirectErrorStream(true)
+              .start();
+
+      assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
+          .endsWith("Device[owner=acme]\n");
+      assertThat(process.waitFor()).isZero();
+    }
+  }
+
+  private static File findJarFile(Class<?> type) {
+    return new File(
+        URI.create(type.getProtectionDomain().getCodeSource().getLocation().toString()));
+  }
+}

@@ -1,0 +1,3 @@
+open module application {
+  requires io.revmirror.client;
+}

@@ -1,0 +1,23 @@
+/** The API of Revmirror. Packages that are not exported change without notice. */
+module io.revmirror.client {
+  requires com.fasterxml.jackson.databind;
+  requires com.github.luben.zstd_jni;
+  requires java.logging;
+  requires java.naming;
+  requires jdk.management;
+  requires jdk.net;
+  requires jdk.unsupported;
+  requires org.slf4j;
+  requires static jdk.jfr;
+  requires static micrometer.core;
+  requires static org.jspecify;
+  requires static tools.jackson.databind;
+
+  exports io.revmirror.client;
+  exports io.revmirror.client.admin;
+  exports io.revmirror.client.history;
+  exports io.revmirror.client.metrics;
+  exports io.revmirror.engine.model;
+  exports io.revmirror.protocol;
+  exports io.revmirror.protocol.security;
+}

@@ -1,0 +1,46 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.revmirror</groupId>
+    <artifactId>revmirror-packaging</artifactId>
+    <version>0.3.0</version>
+  </parent>
+
+  <artifactId>revmirror-server</artifactId>
+  <description>EmbeddedCluster, for the tests of applications.</description>
+
+  <dependencies>
+    <!-- Contains the engine, the protocol and the relocated libraries. -->
+    <dependency>
+      <groupId>io.revmirror</groupId>
+      <artifactId>revmirror-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.revmirror</groupId>
+      <artifactId>revmirror-server-core</artifactId>
+      <optional>true</optional>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>org.apache.maven.plugins</groupId>
+        <artifactId>maven-shade-plugin</artifactId>
+        <configuration>
+          <artifactSet>
+            <includes>
+              <include>io.revmirror:revmirror-raft</include>
+              <include>io.revmirror:revmirror-server-core</include>
+            </includes>
+          </artifactSet>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
+</project>
