@@ -17,9 +17,23 @@ final class CheapLane extends Lane<Operation> {
   private static final long MAX_BURST_NANOS = SECONDS.toNanos(2);
   private static final long MAX_STANDING_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
+  /**
+   * The limit while the loop is saturated. A conflict and its retry cost several commits, so with
+   * older reads it would stay saturated at half of its capacity. See journal/commit-cost.md.
+   */
+  private static final long MAX_SATURATED_DELAY_NANOS = MILLISECONDS.toNanos(10);
+
+  private static final long MAX_SATURATED_BURST_NANOS = MILLISECONDS.toNanos(250);
+  private static final long MAX_SATURATION_NANOS = SECONDS.toNanos(3);
+
   private final ExpensiveLane expensiveLane;
   private final CostMeter meter;
   private final Pacer pacer;
+
+  /** Rises with the time in which loop tasks use their whole budget, and falls with all other. */
+  private long saturatedNanos;
+
+  private long lastTaskNanos;
 
   CheapLane(
       ExpensiveLane expensiveLane,
@@ -35,8 +49,18 @@ final class CheapLane extends Lane<Operation> {
 
   @Override
   boolean isOverdue(Flow<Operation> flow, long nowNanos) {
-    return flow.getBacklogNanos(nowNanos) > MAX_BURST_NANOS
-        && flow.getWaitNanos(nowNanos) > MAX_STANDING_DELAY_NANOS;
+    boolean isSaturated = saturatedNanos > MAX_BURST_NANOS;
+    return flow.getBacklogNanos(nowNanos) > (isSaturated ? MAX_SATURATED_BURST_NANOS : MAX_BURST_NANOS)
+        && flow.getWaitNanos(nowNanos) > (isSaturated ? MAX_SATURATED_DELAY_NANOS : MAX_STANDING_DELAY_NANOS);
+  }
+
+  /** Records the end of a loop task, and whether only its time budget stopped it. */
+  void recordTask(boolean hasExhaustedBudget, long nowNanos) {
+    long elapsedNanos = Math.max(0, nowNanos - lastTaskNanos);
+    // A stall or an idle period before the task is not saturation.
+    long changeNanos = hasExhaustedBudget ? Math.min(elapsedNanos, MAX_STANDING_DELAY_NANOS) : -elapsedNanos;
+    saturatedNanos = Math.clamp(saturatedNanos + changeNanos, 0, MAX_SATURATION_NANOS);
+    lastTaskNanos = nowNanos;
   }
 
   /** Executes or refuses the next operation, and returns false if none can run. */

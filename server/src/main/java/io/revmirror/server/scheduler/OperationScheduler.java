@@ -140,6 +140,7 @@ public final class OperationScheduler {
       expensiveLane.runStep();
     }
     runOperations(/* priorityOnly= */ false);
+    cheapLane.recordTask(isActive() && canRunCheapOperation(), environment.nanoTime());
     if (isActive() && batcher.findProposalDelayNanos() == 0) {
       batcher.proposeOpenBatch(clockMillis);
     }

@@ -29,10 +29,15 @@ public final class ManualRuntime implements Environment, EventLoop {
     long endNanos = nowNanos + duration.toNanos();
     while (!tasks.isEmpty() && tasks.peek().dueNanos() <= endNanos) {
       Task task = tasks.remove();
-      nowNanos = task.dueNanos();
+      nowNanos = Math.max(nowNanos, task.dueNanos());
       task.action().run();
     }
-    nowNanos = endNanos;
+    nowNanos = Math.max(nowNanos, endNanos);
+  }
+
+  /** Makes the running task take {@code duration}. */
+  void consumeTime(Duration duration) {
+    nowNanos += duration.toNanos();
   }
 
   @Override

@@ -1,5 +1,8 @@
 package io.revmirror.server.commit;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.protocol.ErrorCode;
@@ -24,6 +27,27 @@ class OverloadTest {
   }
 
   @Test
+  void saturatedLoopShortensItsQueueToTenMillisecondsUntilItIsIdleAgain() {
+    try (TestLeader leader = new TestLeader(TestLeader.CONFIG)) {
+      List<CompletableFuture<?>> results = new ArrayList<>();
+      for (int count = 0; count < 50; count++) {
+        submitRepeatedly(leader, results);
+      }
+      leader.advanceTime(Duration.ofMillis(1900));
+      assertThat(results).noneMatch(CompletableFuture::isCompletedExceptionally);
+      leader.advanceTime(Duration.ofSeconds(5));
+      assertThat(results).filteredOn(CompletableFuture::isCompletedExceptionally).hasSize(39);
+
+      leader.commitAll();
+      TestSession session = new TestSession(leader);
+      leader.getPipeline().setPaused(true);
+      var reply = session.beginTransaction().putRow("burst", "1").submit();
+      leader.advanceTime(Duration.ofSeconds(1));
+      assertThat(reply).isNotDone();
+    }
+  }
+
+  @Test
   void refusesOnlyRequestsThatWaitedInAStandingQueue() {
     try (TestLeader leader = new TestLeader(TestLeader.CONFIG)) {
       TestSession session = new TestSession(leader);
@@ -42,6 +66,19 @@ class OverloadTest {
       assertThat(recent.resultNow()).isInstanceOf(Committed.class);
       assertThat(((Failure) delayed.resultNow()).code()).isEqualTo(ErrorCode.OVERLOADED);
       assertThat(leader.getValue("delayed")).isNull();
+    }
+  }
+
+  /** Submits a procedure that takes 1 ms and then submits its successor, up to 3,000 in all. */
+  private static void submitRepeatedly(TestLeader leader, List<CompletableFuture<?>> results) {
+    Procedure<Long> procedure =
+        draft -> {
+          leader.getRuntime().consumeTime(Duration.ofMillis(1));
+          submitRepeatedly(leader, results);
+          return draft.getRevision();
+        };
+    if (results.size() < 3000) {
+      results.add(leader.getPipeline().submitProcedure(1, 0, procedure));
     }
   }
 }

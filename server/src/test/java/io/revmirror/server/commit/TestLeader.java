@@ -56,6 +56,10 @@ final class TestLeader implements History, AutoCloseable {
     evaluationTime = duration;
   }
 
+  ManualRuntime getRuntime() {
+    return runtime;
+  }
+
   int getEvaluationCount() {
     return evaluationCount;
   }
