@@ -28,9 +28,8 @@ public final class Batcher {
   /** A batch takes no further commit once it has this size. */
   private static final int TARGET_BATCH_BYTES = 256 << 10;
 
-  private final ReplicatedState state;
   private final PendingState pending;
-  private final long minCheckpointIntervalBytes;
+  private final CheckpointTrigger checkpoints;
   private final Environment environment;
   private final Consumer<ChangeBatch> proposer;
   private final ArrayDeque<PendingBatch> inFlight = new ArrayDeque<>();
@@ -39,7 +38,6 @@ public final class Batcher {
   private final OriginSection origins = new OriginSection();
   private PendingBatch open;
   private long appliedRevision;
-  private long bytesSinceCheckpoint;
   private long compactRevision;
 
   public Batcher(
@@ -49,14 +47,12 @@ public final class Batcher {
       Environment environment,
       Consumer<ChangeBatch> proposer) {
     EngineView applied = state.getEngine().getWriterView();
-    this.state = state;
     this.pending = pending;
-    this.minCheckpointIntervalBytes = minCheckpointIntervalBytes;
+    this.checkpoints = new CheckpointTrigger(minCheckpointIntervalBytes, state.getBytesSinceCheckpoint(), state::getDataBytes);
     this.environment = environment;
     this.proposer = proposer;
     this.open = new PendingBatch(applied.getRevision(), applied.getHistoryHash(), openBatchWriter);
     this.appliedRevision = applied.getRevision();
-    this.bytesSinceCheckpoint = state.getBytesSinceCheckpoint();
     this.compactRevision = state.getCompactRevision();
   }
 
@@ -127,16 +123,14 @@ public final class Batcher {
   }
 
   public void proposeOpenBatch(long clockMillis) {
-    if (bytesSinceCheckpoint >= minCheckpointIntervalBytes
-        && bytesSinceCheckpoint >= state.getDataBytes() / 8) {
+    if (checkpoints.isDue(clockMillis)) {
       open.raiseMark(BatchMark.CHECKPOINT);
     }
     byte[] originSection = origins.finishSection(environment.currentTimeMillis());
     // A node of the previous version cannot decode metadata that has the section.
     ChangeBatch batch =
         open.build(clockMillis, pending.isClusterUpgraded() ? originSection : new byte[0]);
-    bytesSinceCheckpoint =
-        open.getMark() == BatchMark.NONE ? bytesSinceCheckpoint + batch.getBytes().length : 0;
+    checkpoints.recordBatch(batch, open.getMark() != BatchMark.NONE, clockMillis);
     long proposalNanos = environment.nanoTime();
     spacing.recordProposal(proposalNanos, batch.getCommitCount());
     open.addWaiter(
