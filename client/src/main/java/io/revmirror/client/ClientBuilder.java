@@ -3,6 +3,7 @@ package io.revmirror.client;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.revmirror.client.internal.BurstExecutor;
 import io.revmirror.client.internal.ClientConfig;
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.protocol.Endpoint;
@@ -28,7 +29,7 @@ public abstract sealed class ClientBuilder<B extends ClientBuilder<B>>
   private @Nullable UUID expectedClusterId;
   private long commitTimeoutNanos = SECONDS.toNanos(10);
   private long readTimeoutNanos = SECONDS.toNanos(3);
-  private Executor executor = Thread::startVirtualThread;
+  private Executor executor = new BurstExecutor();
   private @Nullable Environment environment;
   private RevisionFloor revisionFloor = RevisionFloor.PROCESS;
 
@@ -85,7 +86,7 @@ public abstract sealed class ClientBuilder<B extends ClientBuilder<B>>
   /**
    * Sets where listeners, asynchronous callbacks and future completions run. If it rejects a task
    * or does not start it by the timeout of its call, the future completes on a thread of the
-   * client. Default: a virtual thread for each task.
+   * client. Default: as many virtual threads as the tasks need.
    */
   public B executor(Executor executor) {
     this.executor = requireNonNull(executor, "executor");

@@ -48,7 +48,9 @@ public final class Batcher {
       Consumer<ChangeBatch> proposer) {
     EngineView applied = state.getEngine().getWriterView();
     this.pending = pending;
-    this.checkpoints = new CheckpointTrigger(minCheckpointIntervalBytes, state.getBytesSinceCheckpoint(), state::getDataBytes);
+    this.checkpoints =
+        new CheckpointTrigger(
+            minCheckpointIntervalBytes, state.getBytesSinceCheckpoint(), state::getDataBytes);
     this.environment = environment;
     this.proposer = proposer;
     this.open = new PendingBatch(applied.getRevision(), applied.getHistoryHash(), openBatchWriter);

@@ -6,7 +6,8 @@ import java.util.function.LongSupplier;
 /**
  * Decides which batch asks for a checkpoint. The interval in log bytes grows with the data, and
  * under a high commit rate, at which all nodes would otherwise write checkpoints without a pause. A
- * bulk load has few commits and keeps the short interval, because mirrors often load right after it.
+ * bulk load has few commits and keeps the short interval, because mirrors often load right after
+ * it.
  */
 final class CheckpointTrigger {
   private static final int DATA_BYTES_PER_LOG_BYTE = 8;
@@ -29,7 +30,8 @@ final class CheckpointTrigger {
   }
 
   boolean isDue(long clockMillis) {
-    boolean isBusy = commitCount >= BUSY_COMMIT_COUNT && clockMillis - startMillis < BUSY_INTERVAL_MILLIS;
+    boolean isBusy =
+        commitCount >= BUSY_COMMIT_COUNT && clockMillis - startMillis < BUSY_INTERVAL_MILLIS;
     return logBytes / (isBusy ? MAX_BUSY_FACTOR : 1) >= minIntervalBytes
         && logBytes >= dataBytes.getAsLong() / DATA_BYTES_PER_LOG_BYTE;
   }

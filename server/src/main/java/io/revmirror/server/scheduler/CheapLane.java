@@ -50,15 +50,18 @@ final class CheapLane extends Lane<Operation> {
   @Override
   boolean isOverdue(Flow<Operation> flow, long nowNanos) {
     boolean isSaturated = saturatedNanos > MAX_BURST_NANOS;
-    return flow.getBacklogNanos(nowNanos) > (isSaturated ? MAX_SATURATED_BURST_NANOS : MAX_BURST_NANOS)
-        && flow.getWaitNanos(nowNanos) > (isSaturated ? MAX_SATURATED_DELAY_NANOS : MAX_STANDING_DELAY_NANOS);
+    return flow.getBacklogNanos(nowNanos)
+            > (isSaturated ? MAX_SATURATED_BURST_NANOS : MAX_BURST_NANOS)
+        && flow.getWaitNanos(nowNanos)
+            > (isSaturated ? MAX_SATURATED_DELAY_NANOS : MAX_STANDING_DELAY_NANOS);
   }
 
   /** Records the end of a loop task, and whether only its time budget stopped it. */
   void recordTask(boolean hasExhaustedBudget, long nowNanos) {
     long elapsedNanos = Math.max(0, nowNanos - lastTaskNanos);
     // A stall or an idle period before the task is not saturation.
-    long changeNanos = hasExhaustedBudget ? Math.min(elapsedNanos, MAX_STANDING_DELAY_NANOS) : -elapsedNanos;
+    long changeNanos =
+        hasExhaustedBudget ? Math.min(elapsedNanos, MAX_STANDING_DELAY_NANOS) : -elapsedNanos;
     saturatedNanos = Math.clamp(saturatedNanos + changeNanos, 0, MAX_SATURATION_NANOS);
     lastTaskNanos = nowNanos;
   }
