@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.cluster;
 
+import java.util.OptionalLong;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.internal.ClientContext;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class DelayMonitor {
   private static final int TICKS_PER_SLOT = 2;
   private static final int ROUTINE_INTERVAL_SLOTS = 10;
-  private static final int RECOVERY_INTERVAL_SLOTS = 5;
+  private static final int RECOVERY_INTERVAL_SLOTS = 4;
   private static final int IDLE_TIMEOUT_SLOTS = 20;
 
   /** These span more than a second, and so reveal a node that stalls once a second. */
@@ -199,6 +200,11 @@ public final class DelayMonitor {
     private final NodeLink peer;
     private @Nullable Cancellable cutoffTimer;
     private long winnerNanos;
+
+/** A timer after the first answer. If it is late, this process was stalled, not the loser. */
+private long stallCheckDueNanos;
+
+private OptionalLong stallCheckNanos = OptionalLong.empty();
     private boolean isFinished;
 
     Round(NodeLink peer) {
@@ -220,6 +226,8 @@ public final class DelayMonitor {
       }
       winnerNanos = context.getNanoTime() - startNanos;
       roundTrips.addSample(winnerNanos);
+stallCheckDueNanos = context.getNanoTime() + getNoiseNanos();
+context.getLoop().schedule(getNoiseNanos(), () -> stallCheckNanos = OptionalLong.of(context.getNanoTime()));
       long remainingNanos = DelayScore.getCutoffNanos(winnerNanos, getNoiseNanos()) - winnerNanos;
       cutoffTimer = context.getLoop().schedule(remainingNanos, () -> finishRound(target, other));
     }
@@ -230,7 +238,9 @@ public final class DelayMonitor {
       }
       isFinished = true;
       long nowNanos = context.getNanoTime();
-      long loserNanos = nowNanos - startNanos;
+      long stallNanos = Math.max(0, stallCheckNanos.orElse(nowNanos) - stallCheckDueNanos);
+long loserNanos = nowNanos - startNanos;
+if (stallNanos > loserNanos / 2) { return; }
       winner.getDelayScore().addComparison(winnerNanos, loserNanos, getNoiseNanos(), nowNanos);
       loser.getDelayScore().addComparison(loserNanos, winnerNanos, getNoiseNanos(), nowNanos);
       if (DelayScore.isClearlySlower(loserNanos, winnerNanos, getNoiseNanos())) {
