@@ -14,7 +14,7 @@ public final class SnapshotMessages {
           new MessageType<>(104, ChunkRedirect.class, ChunkRedirect::readFrom),
           new MessageType<>(105, LeaseRequest.class, LeaseRequest::readFrom),
           new MessageType<>(106, LeaseReply.class, LeaseReply::readFrom),
-          new MessageType<>(107, MirrorPing.class, _ -> new MirrorPing()));
+          new MessageType<>(107, ClientPing.class, _ -> new ClientPing()));
 
   private SnapshotMessages() {}
 }

@@ -1,5 +1,6 @@
 package io.revmirror.server.consensus;
 
+import io.revmirror.protocol.snapshot.BandwidthBudget;
 import io.revmirror.protocol.cluster.PeerPing;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.raft.model.Member;
@@ -39,7 +40,7 @@ final class LeaderPlacement {
   private final Map<Integer, PeerLink> links;
   private final DelayMatrix matrix = new DelayMatrix(RaftDriver.TICK_NANOS);
   private final DelayWindow localLag;
-  private final LongConsumer roundTripListener;
+  private final BandwidthBudget snapshotBudget;
   private final ReplacementBackoff backoff = new ReplacementBackoff();
   private final ReplacementBackoff moderateBackoff = new ReplacementBackoff();
   private final AdvantageCounter advantages = new AdvantageCounter();
@@ -51,12 +52,12 @@ final class LeaderPlacement {
   private long idleTicks;
 
   /**
-   * {@code roundTripListener} gets the least round trip of each round of pings, which only this
+   * {@code snapshotBudget} gets the least round trip of each round of pings, which only this
    * node's own link and processors raise.
    */
   LeaderPlacement(
-      int nodeId, RaftNode raft, Map<Integer, PeerLink> links, LongConsumer roundTripListener) {
-    this.roundTripListener = roundTripListener;
+      int nodeId, RaftNode raft, Map<Integer, PeerLink> links, BandwidthBudget snapshotBudget) {
+    this.snapshotBudget = snapshotBudget;
     this.nodeId = nodeId;
     this.raft = raft;
     this.links = links;
@@ -79,13 +80,13 @@ final class LeaderPlacement {
     matrix.setDelays(nodeId, delays);
     idleTicks = raft.getLastPosition().index() == lastIndex ? idleTicks + 1 : 0;
     lastIndex = raft.getLastPosition().index();
-    if (idleTicks < IDLE_TIMEOUT_TICKS || tickCount % IDLE_PING_INTERVAL_TICKS == 0) {
+    if (idleTicks < IDLE_TIMEOUT_TICKS || !snapshotBudget.isIdle() || tickCount % IDLE_PING_INTERVAL_TICKS == 0) {
       links.values().stream()
           .mapToLong(PeerLink::getRoundTripNanos)
           .filter(nanos -> nanos < DelayWindow.MAX_NANOS)
           .min()
-          .ifPresent(roundTripListener);
       PeerPing ping = new PeerPing(delays, utilizationPercent);
+          .ifPresent(snapshotBudget::addRoundTrip);
       links.values().forEach(link -> link.sendPing(ping));
     }
     if (surges.countTick(revision)) {

@@ -1,5 +1,6 @@
 package io.revmirror.server.consensus;
 
+import io.revmirror.protocol.snapshot.BandwidthBudget;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.engine.codec.MalformedDataException;
@@ -49,14 +50,14 @@ final class PeerLinks implements PeerConnection.Listener {
       RaftNode raft,
       DigestMonitor digestMonitor,
       QuotaMonitor quotaMonitor,
-      LongConsumer roundTripListener,
+      BandwidthBudget snapshotBudget,
       Runnable drainScheduler) {
     this.context = context;
     this.raft = raft;
     this.digestMonitor = digestMonitor;
     this.quotaMonitor = quotaMonitor;
     this.drainScheduler = drainScheduler;
-    placement = new LeaderPlacement(context.getNodeId(), raft, links, roundTripListener);
+    placement = new LeaderPlacement(context.getNodeId(), raft, links, snapshotBudget);
     processId = context.environment().getRandom().nextLong();
     ownEndpoint = requireNonNull(context.config().members().get(context.getNodeId()));
     configuredIdsByNode.put(context.getNodeId(), context.config().raft().configuredIds());

@@ -81,7 +81,7 @@ public final class RaftDriver {
             raft,
             replica.getDigestMonitor(),
             quotaMonitor,
-            storage.getSnapshotService().getBudget()::addRoundTrip,
+            storage.getSnapshotService().getBudget(),
             this::scheduleDrain);
     outbox = new PiggybackQueue(context.coreLoop(), context::getNanoTime, peers::sendMessages);
     handle = new RaftHandle(this, readBarrier, peers);

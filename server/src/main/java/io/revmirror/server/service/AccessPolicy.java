@@ -23,7 +23,7 @@ import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.read.ViewRequest;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;
-import io.revmirror.protocol.snapshot.MirrorPing;
+import io.revmirror.protocol.snapshot.ClientPing;
 import io.revmirror.protocol.snapshot.SnapshotRequest;
 import io.revmirror.protocol.stream.FetchRequest;
 import io.revmirror.protocol.stream.StreamDemand;
@@ -71,9 +71,9 @@ final class AccessPolicy {
     return switch (request) {
       case CommitRequest commit -> checkCommit(commit);
       case OpenSession _, ResolveRequest _, TraceRequest _ -> checkRole(identity, Role.WRITER);
-      case ViewRequest _, CloseView _, DelayProbe _ -> null;
+      case ViewRequest _, CloseView _, DelayProbe _, ClientPing _ -> null;
       case Probe _,
-          MirrorPing _,
+          
           MirrorProgress _,
           Subscribe _,
           StreamDemand _,

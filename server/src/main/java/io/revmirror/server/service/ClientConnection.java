@@ -20,7 +20,7 @@ import io.revmirror.protocol.read.ProbeReply;
 import io.revmirror.protocol.read.ViewRequest;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.security.Role;
-import io.revmirror.protocol.snapshot.MirrorPing;
+import io.revmirror.protocol.snapshot.ClientPing;
 import io.revmirror.protocol.snapshot.SnapshotRequest;
 import io.revmirror.protocol.stream.FetchReply;
 import io.revmirror.protocol.stream.FetchRequest;
@@ -30,7 +30,7 @@ import io.revmirror.protocol.trace.TraceRequest;
 import io.revmirror.server.admin.AdminService;
 import io.revmirror.server.commit.Requester;
 import io.revmirror.server.consensus.RaftHandle;
-import io.revmirror.server.snapshot.MirrorPinger;
+import io.revmirror.server.snapshot.ClientPinger;
 import io.revmirror.server.stream.Subscription;
 import io.revmirror.server.trace.ConnectionTimeline;
 import io.revmirror.server.validation.RequestSizes;
@@ -99,7 +99,7 @@ final class ClientConnection {
       case ViewRequest read ->
           views.handleRequest(
               read, inFlight.beginRequest(requestId, ViewReader.estimateBytes(read)));
-      case MirrorPing _ -> getPinger().recordEcho(connection);
+      case ClientPing _ -> getPinger().recordEcho(connection);
       case CloseView close -> views.closeView(close.viewId());
       case Subscribe subscribe -> startStream(requestId, subscribe);
       case StreamDemand demand -> addStreamDemand(demand);
@@ -138,7 +138,7 @@ final class ClientConnection {
   void releaseResources() {
     connection.getEventLoop().checkThread();
     store.getClients().removeClient(requester.clientId());
-    views.closeAllViews();
+    views.closeAllViews(); getPinger().removeClient(connection);
     closeSubscription();
   }
 
@@ -215,13 +215,7 @@ final class ClientConnection {
 
   private void answerProbe(Probe probe, Consumer<Message> receiver) {
     probes.recordProbe(probe);
-    if (!isPinged
-        && subscription != null
-        && !connection.usesPreviousVersion()
-        && probe.state().equals("READY")) {
-      isPinged = true;
-      getPinger().addMirror(connection);
-    }
+    
     raft.getReadBarrier()
         .waitUntilCurrent(
             () -> {
@@ -231,7 +225,7 @@ final class ClientConnection {
             receiver::accept);
   }
 
-  private void answerDelayProbe(Consumer<Message> receiver) {
+  private void answerDelayProbe(Consumer<Message> receiver) { if (!isPinged) { isPinged = true; getPinger().addClient(connection); }
     raft.getReadBarrier()
         .waitUntilCurrent(
             () -> receiver.accept(new DelayProbe(raft.getEngine().getRevision())),
@@ -296,12 +290,11 @@ final class ClientConnection {
     if (subscription != null) {
       subscription.close();
       subscription = null;
-      isPinged = false;
-      getPinger().removeMirror(connection);
+      
     }
   }
 
-  private MirrorPinger getPinger() {
+  private ClientPinger getPinger() {
     return raft.getSnapshotService().getPinger();
   }
 

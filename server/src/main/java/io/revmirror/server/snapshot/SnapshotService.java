@@ -52,7 +52,7 @@ public final class SnapshotService {
   private final PeerFailures peerFailures;
   private final PeerTracker peerTracker;
   private final BandwidthBudget budget;
-  private final MirrorPinger pinger;
+  private final ClientPinger pinger;
   private final ChunkQueue queue;
   private final AtomicLong servedBytes = new AtomicLong();
   private volatile boolean isLeader;
@@ -71,7 +71,7 @@ public final class SnapshotService {
     this.loop = loop;
     this.readers = readers;
     this.budget = budget;
-    this.pinger = new MirrorPinger(environment::nanoTime, loop, budget);
+    this.pinger = new ClientPinger(environment::nanoTime, loop, budget);
     this.onDamage = onDamage;
     this.peerFailures = new PeerFailures(environment::nanoTime);
     this.peerTracker = new PeerTracker(environment, peerFailures);
@@ -104,7 +104,7 @@ public final class SnapshotService {
     return budget;
   }
 
-  public MirrorPinger getPinger() {
+  public ClientPinger getPinger() {
     return pinger;
   }
 

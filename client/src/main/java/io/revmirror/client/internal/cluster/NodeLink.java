@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.cluster;
 
+import io.revmirror.protocol.snapshot.ClientPing;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -118,7 +119,7 @@ public final class NodeLink implements RpcListener {
     if (!source.equals(connection)) {
       return;
     }
-    if (message instanceof RevokedIdentities revoked) {
+    if (message instanceof ClientPing) { source.push(message); } else if (message instanceof RevokedIdentities revoked) {
       revokedNames = revoked.names();
       changeHandler.run();
     } else if (message instanceof Topology pushed) {

@@ -84,7 +84,10 @@ public final class Replica {
     return current.isFreshAt(nowNanos) ? MirrorState.READY : MirrorState.STALE;
   }
 
-  public boolean hasServed() {
+  /** Returns whether the current copy has caught up once. */
+public boolean hasConfirmedCopy() { return confirmation != null; }
+
+public boolean hasServed() {
     return hasServed;
   }
 

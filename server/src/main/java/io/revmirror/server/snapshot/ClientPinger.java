@@ -6,7 +6,7 @@ import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.snapshot.BandwidthBudget;
 import io.revmirror.protocol.snapshot.DelayBaseline;
-import io.revmirror.protocol.snapshot.MirrorPing;
+import io.revmirror.protocol.snapshot.ClientPing;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,11 +14,11 @@ import java.util.Queue;
 import java.util.function.LongSupplier;
 
 /**
- * Gives the budget the round trips to this node's serving mirrors, in turn. They cross queues that
+ * Gives the budget the round trips to serving mirrors and other reading clients, in turn. They cross queues that
  * pings between nodes do not, such as that of a link between the store and the applications. State
  * is confined to the storage loop; public methods are thread-safe.
  */
-public final class MirrorPinger {
+public final class ClientPinger {
   private static final long PING_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
   private static final long IDLE_PING_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
@@ -44,14 +44,14 @@ public final class MirrorPinger {
   private final Queue<Target> pingOrder = new ArrayDeque<>();
   private boolean isTimerSet;
 
-  MirrorPinger(LongSupplier nanoClock, EventLoop loop, BandwidthBudget budget) {
+  ClientPinger(LongSupplier nanoClock, EventLoop loop, BandwidthBudget budget) {
     this.nanoClock = nanoClock;
     this.loop = loop;
     this.budget = budget;
   }
 
-  /** Starts pinging the mirror that streams from {@code connection}. */
-  public void addMirror(Connection connection) {
+  /** Starts pinging the client of {@code connection}. */
+  public void addClient(Connection connection) {
     loop.execute(
         () -> {
           Target target = new Target(connection);
@@ -63,11 +63,11 @@ public final class MirrorPinger {
         });
   }
 
-  public void removeMirror(Connection connection) {
+  public void removeClient(Connection connection) {
     loop.execute(() -> pingOrder.remove(targets.remove(connection)));
   }
 
-  /** Takes a mirror's answer. One that answers no ping is ignored. */
+  /** Takes a client's answer. One that answers no ping is ignored. */
   public void recordEcho(Connection connection) {
     long receivedNanos = nanoClock.getAsLong();
     loop.execute(
@@ -92,7 +92,7 @@ public final class MirrorPinger {
     if (!target.isPingOutstanding) {
       target.isPingOutstanding = true;
       target.pingSentNanos = nowNanos;
-      target.connection.send(Connection.PUSH_REQUEST_ID, new MirrorPing());
+      target.connection.send(Connection.PUSH_REQUEST_ID, new ClientPing());
     } else if (nowNanos - target.pingSentNanos > target.roundTripNanos) {
       addRoundTrip(target, nowNanos - target.pingSentNanos);
     }
