@@ -20,15 +20,18 @@ final class ChunkCompressionTable {
 
   static void main(String[] arguments) throws IOException {
     List<byte[]> chunks = new ArrayList<>();
-    long storedBytes = 0; try (SnapshotFile file = SnapshotFile.open(new LocalDisk(), Path.of(arguments[0]))) {
+    long storedBytes = 0;
+    try (SnapshotFile file = SnapshotFile.open(new LocalDisk(), Path.of(arguments[0]))) {
       for (int index = 0; index < file.getManifest().getChunkCount(); index += SAMPLING_INTERVAL) {
-        storedBytes += file.getManifest().chunks().get(index).compressedBytes();chunks.add(
+        storedBytes += file.getManifest().chunks().get(index).compressedBytes();
+        chunks.add(
             Zstd.decompress(
                 file.readChunk(index), file.getManifest().chunks().get(index).rawBytes()));
       }
     }
     double rawBytes = (double) chunks.stream().mapToLong(chunk -> chunk.length).sum();
-    System.out.printf("Ratio in the file: %.2f%n", rawBytes / storedBytes);System.out.println("| Level | Least match | Ratio | MB/s |");
+    System.out.printf("Ratio in the file: %.2f%n", rawBytes / storedBytes);
+    System.out.println("| Level | Least match | Ratio | MB/s |");
     for (int level : List.of(1, 3, 6, 9, 16)) {
       for (int minMatch : List.of(0, 7)) {
         try (ZstdCompressCtx context =

@@ -39,6 +39,7 @@ public final class BandwidthBudget {
   private static final double RESTART_BYTES_PER_SECOND = 20e6;
 
   private final LongSupplier nanoClock;
+  private final double initialBytesPerSecond;
   private final double maxBytesPerSecond;
   private final DelayBaseline localBaseline = new DelayBaseline();
   private final CongestionFilter localFilter = new CongestionFilter();
@@ -50,21 +51,26 @@ public final class BandwidthBudget {
   private long idleStartNanos;
   private long pauseEndNanos;
   private long nextIncreaseNanos;
+  private long localSampleExpiryNanos;
+  private boolean hasRemoteSamples;
   private boolean hasDelayedSender;
 
   public BandwidthBudget(
       LongSupplier nanoClock, long initialBytesPerSecond, long maxBytesPerSecond) {
     this.nanoClock = nanoClock;
     this.bytesPerSecond = (double) initialBytesPerSecond;
+    this.initialBytesPerSecond = bytesPerSecond;
     this.maxBytesPerSecond = (double) maxBytesPerSecond;
     nextSendNanos = nanoClock.getAsLong();
     idleStartNanos = nextSendNanos;
     pauseEndNanos = nextSendNanos;
+    localSampleExpiryNanos = nextSendNanos;
     nextIncreaseNanos = nextSendNanos;
   }
 
   /** Adjusts the rate to a round trip that crossed this machine's link on another connection. */
   public synchronized void addRoundTrip(long roundTripNanos) {
+    localSampleExpiryNanos = nanoClock.getAsLong() + IDLE_TIMEOUT_NANOS;
     if (localFilter.addRoundTrip(localBaseline, roundTripNanos)
         && hasDelayedSender
         && nanoClock.getAsLong() - nextIncreaseNanos >= 0) {
@@ -81,6 +87,10 @@ public final class BandwidthBudget {
    * starts at a low rate.
    */
   public synchronized void addRemoteRoundTrip(DelayBaseline baseline, long roundTripNanos) {
+    if (!hasLocalSamples()) {
+      return;
+    }
+    hasRemoteSamples = true;
     remoteFilter.addRoundTrip(baseline, roundTripNanos);
     if (isIdle()) {
       bytesPerSecond = Math.min(bytesPerSecond, RESTART_BYTES_PER_SECOND);
@@ -97,6 +107,9 @@ public final class BandwidthBudget {
 
   /** Delays later senders by the transfer time of {@code byteCount}. */
   public synchronized void chargeBytes(int byteCount) {
+    if (hasRemoteSamples && !hasLocalSamples()) {
+      bytesPerSecond = initialBytesPerSecond;
+    }
     // The least rate is one chunk a second.
     bytesPerSecond = Math.min(Math.max(bytesPerSecond, byteCount), maxBytesPerSecond);
     postponeSending(nanoClock.getAsLong() - MAX_BURST_NANOS);
@@ -130,6 +143,11 @@ public final class BandwidthBudget {
   /** Returns the time that {@code byteCount} takes at the current rate. */
   public synchronized long getTransferNanos(long byteCount) {
     return (long) (1e9 * byteCount / bytesPerSecond);
+  }
+
+  /** Only local samples raise the rate, so without them remote ones must not lower it. */
+  private boolean hasLocalSamples() {
+    return nanoClock.getAsLong() - localSampleExpiryNanos < 0;
   }
 
   private void postponeSending(long earliestNanos) {

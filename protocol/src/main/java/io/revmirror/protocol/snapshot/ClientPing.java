@@ -3,7 +3,9 @@ package io.revmirror.protocol.snapshot;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Message;
 
-/** Pushed by a node to a client that has sent it a delay probe. The client pushes it back at once. */
+/**
+ * Pushed by a node to a client that has sent it a delay probe. The client pushes it back at once.
+ */
 public record ClientPing() implements Message {
   @Override
   public void writeTo(ByteWriter writer) {}

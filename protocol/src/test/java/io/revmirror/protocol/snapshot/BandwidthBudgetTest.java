@@ -51,6 +51,18 @@ class BandwidthBudgetTest {
     assertThat(measureRate(10)).isBetween(400e6, 501e6);
   }
 
+  @Test
+  void nodeThatHasLostItsPeersReturnsToTheInitialRate() {
+    budget.addRoundTrip(pathNanos);
+    budget.addRemoteRoundTrip(new DelayBaseline(), pathNanos);
+    assertThat(budget.getTransferNanos(1_000_000)).isEqualTo(50_000_000);
+
+    nowNanos += 2_000_000_000;
+    budget.addRemoteRoundTrip(new DelayBaseline(), pathNanos);
+    budget.chargeBytes(CHUNK_BYTES);
+    assertThat(budget.getTransferNanos(1_000_000)).isEqualTo(10_000_000);
+  }
+
   private double measureRate(int seconds) {
     maxQueueNanos = 0;
     double sentBytes = 0;

@@ -1,7 +1,7 @@
 package io.revmirror.server.consensus;
 
-import io.revmirror.protocol.snapshot.BandwidthBudget;
 import io.revmirror.protocol.cluster.PeerPing;
+import io.revmirror.protocol.snapshot.BandwidthBudget;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.raft.model.Member;
 import io.revmirror.server.placement.AdvantageCounter;
@@ -13,7 +13,6 @@ import io.revmirror.server.placement.UtilizationWindow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,8 +51,8 @@ final class LeaderPlacement {
   private long idleTicks;
 
   /**
-   * {@code snapshotBudget} gets the least round trip of each round of pings, which only this
-   * node's own link and processors raise.
+   * {@code snapshotBudget} gets the least round trip of each round of pings, which only this node's
+   * own link and processors raise.
    */
   LeaderPlacement(
       int nodeId, RaftNode raft, Map<Integer, PeerLink> links, BandwidthBudget snapshotBudget) {
@@ -80,13 +79,15 @@ final class LeaderPlacement {
     matrix.setDelays(nodeId, delays);
     idleTicks = raft.getLastPosition().index() == lastIndex ? idleTicks + 1 : 0;
     lastIndex = raft.getLastPosition().index();
-    if (idleTicks < IDLE_TIMEOUT_TICKS || !snapshotBudget.isIdle() || tickCount % IDLE_PING_INTERVAL_TICKS == 0) {
+    if (idleTicks < IDLE_TIMEOUT_TICKS
+        || !snapshotBudget.isIdle()
+        || tickCount % IDLE_PING_INTERVAL_TICKS == 0) {
       links.values().stream()
           .mapToLong(PeerLink::getRoundTripNanos)
           .filter(nanos -> nanos < DelayWindow.MAX_NANOS)
           .min()
-      PeerPing ping = new PeerPing(delays, utilizationPercent);
           .ifPresent(snapshotBudget::addRoundTrip);
+      PeerPing ping = new PeerPing(delays, utilizationPercent);
       links.values().forEach(link -> link.sendPing(ping));
     }
     if (surges.countTick(revision)) {

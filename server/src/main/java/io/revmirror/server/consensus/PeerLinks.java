@@ -1,6 +1,5 @@
 package io.revmirror.server.consensus;
 
-import io.revmirror.protocol.snapshot.BandwidthBudget;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.engine.codec.MalformedDataException;
@@ -13,6 +12,7 @@ import io.revmirror.protocol.cluster.PeerState;
 import io.revmirror.protocol.cluster.QuotaStatus;
 import io.revmirror.protocol.cluster.RaftPayload;
 import io.revmirror.protocol.runtime.Connection;
+import io.revmirror.protocol.snapshot.BandwidthBudget;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.raft.message.OutboundMessage;
 import io.revmirror.raft.message.RaftMessage;
@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

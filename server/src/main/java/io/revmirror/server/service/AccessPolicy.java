@@ -73,7 +73,6 @@ final class AccessPolicy {
       case OpenSession _, ResolveRequest _, TraceRequest _ -> checkRole(identity, Role.WRITER);
       case ViewRequest _, CloseView _, DelayProbe _, ClientPing _ -> null;
       case Probe _,
-          
           MirrorProgress _,
           Subscribe _,
           StreamDemand _,

@@ -138,7 +138,8 @@ final class ClientConnection {
   void releaseResources() {
     connection.getEventLoop().checkThread();
     store.getClients().removeClient(requester.clientId());
-    views.closeAllViews(); getPinger().removeClient(connection);
+    views.closeAllViews();
+    getPinger().removeClient(connection);
     closeSubscription();
   }
 
@@ -215,7 +216,7 @@ final class ClientConnection {
 
   private void answerProbe(Probe probe, Consumer<Message> receiver) {
     probes.recordProbe(probe);
-    
+
     raft.getReadBarrier()
         .waitUntilCurrent(
             () -> {
@@ -225,7 +226,11 @@ final class ClientConnection {
             receiver::accept);
   }
 
-  private void answerDelayProbe(Consumer<Message> receiver) { if (!isPinged) { isPinged = true; getPinger().addClient(connection); }
+  private void answerDelayProbe(Consumer<Message> receiver) {
+    if (!isPinged) {
+      isPinged = true;
+      getPinger().addClient(connection);
+    }
     raft.getReadBarrier()
         .waitUntilCurrent(
             () -> receiver.accept(new DelayProbe(raft.getEngine().getRevision())),
@@ -290,7 +295,6 @@ final class ClientConnection {
     if (subscription != null) {
       subscription.close();
       subscription = null;
-      
     }
   }
 

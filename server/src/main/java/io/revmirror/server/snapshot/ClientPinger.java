@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.snapshot.BandwidthBudget;
-import io.revmirror.protocol.snapshot.DelayBaseline;
 import io.revmirror.protocol.snapshot.ClientPing;
+import io.revmirror.protocol.snapshot.DelayBaseline;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,9 +14,9 @@ import java.util.Queue;
 import java.util.function.LongSupplier;
 
 /**
- * Gives the budget the round trips to serving mirrors and other reading clients, in turn. They cross queues that
- * pings between nodes do not, such as that of a link between the store and the applications. State
- * is confined to the storage loop; public methods are thread-safe.
+ * Gives the budget the round trips to serving mirrors and other reading clients, in turn. They
+ * cross queues that pings between nodes do not, such as that of a link between the store and the
+ * applications. State is confined to the storage loop; public methods are thread-safe.
  */
 public final class ClientPinger {
   private static final long PING_INTERVAL_NANOS = MILLISECONDS.toNanos(10);

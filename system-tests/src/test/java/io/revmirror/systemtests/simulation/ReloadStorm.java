@@ -1,6 +1,5 @@
 package io.revmirror.systemtests.simulation;
 
-import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -14,6 +13,7 @@ import io.revmirror.systemtests.simulation.runtime.SimulatedProcess;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Machines that download the snapshot of a {@link SimulatedFleet} again and again. */
@@ -21,10 +21,10 @@ final class ReloadStorm {
   private static final long FAULT_NANOS = SECONDS.toNanos(3600);
   private static final int HOST_COUNT = 4;
 
-/** Gives downloads of about 750 MB, as 20 million records do. */
-private static final int REPETITION_COUNT = 150;
+  /** Gives downloads of about 750 MB, as 20 million records do. */
+  private static final int REPETITION_COUNT = 150;
 
-private static final int ROW_COUNT = 500;
+  private static final int ROW_COUNT = 500;
   private static final int VALUE_BYTES = 50_000;
 
   /** Gives chunks of about 210 KB, as the fleet workload does. */
@@ -36,8 +36,9 @@ private static final int ROW_COUNT = 500;
     NODE_UPLINKS,
     /** One link from the store to all applications, which pings between nodes do not cross. */
     SHARED_DOWNLINK,
-/** The downlink of each of four hosts, which run both serving and loading mirrors. */
-HOST_DOWNLINKS }
+    /** The downlink of each of four hosts, which run both serving and loading mirrors. */
+    HOST_DOWNLINKS
+  }
 
   /**
    * The p99 of transactions, and the share of the bottleneck that chunks got.
@@ -91,10 +92,14 @@ HOST_DOWNLINKS }
       return bytesPerSecond;
     }
     if (bottleneck == Bottleneck.HOST_DOWNLINKS) {
- all.stream().skip(nodes.size()).collect(Collectors.groupingBy(machine -> all.indexOf(machine) % HOST_COUNT)).values()
-  .forEach(host -> fleet.network.limitBandwidth(all, host, bitsPerSecond, FAULT_NANOS));
- return bytesPerSecond * HOST_COUNT; }
-nodes.forEach(
+      all.stream()
+          .skip(nodes.size())
+          .collect(Collectors.groupingBy(machine -> all.indexOf(machine) % HOST_COUNT))
+          .values()
+          .forEach(host -> fleet.network.limitBandwidth(all, host, bitsPerSecond, FAULT_NANOS));
+      return bytesPerSecond * HOST_COUNT;
+    }
+    nodes.forEach(
         node -> fleet.network.limitBandwidth(List.of(node), all, bitsPerSecond, FAULT_NANOS));
     return bytesPerSecond * fleet.getFollowerIds().size();
   }
@@ -116,7 +121,12 @@ nodes.forEach(
         new DownloadOptions(
             fleet.getEndpoints(), Hello.forClient(null, process.getHost()), 0, 0, 0);
     var _ =
-        SnapshotDownload.start(new RepeatedSnapshotEnvironment(process, REPETITION_COUNT), loop, loop, options, _ -> new CountingSink())
+        SnapshotDownload.start(
+                new RepeatedSnapshotEnvironment(process, REPETITION_COUNT),
+                loop,
+                loop,
+                options,
+                _ -> new CountingSink())
             .getResult()
             .thenRun(() -> repeatDownload(process, loop));
   }

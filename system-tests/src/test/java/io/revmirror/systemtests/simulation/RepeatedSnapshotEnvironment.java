@@ -1,16 +1,16 @@
 package io.revmirror.systemtests.simulation;
 
 import io.revmirror.engine.snapshot.SnapshotManifest;
-import io.revmirror.protocol.snapshot.ChunkRequest;
-import io.revmirror.protocol.snapshot.ManifestReply;
-import io.revmirror.protocol.runtime.ConnectionHandler;
-import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.runtime.Connection;
+import io.revmirror.protocol.runtime.ConnectionHandler;
 import io.revmirror.protocol.runtime.Environment;
+import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.snapshot.ChunkRequest;
+import io.revmirror.protocol.snapshot.ManifestReply;
 import io.revmirror.systemtests.ForwardingEnvironment;
-import java.util.Arrays;
 import java.lang.reflect.Proxy;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 
@@ -45,16 +45,32 @@ final class RepeatedSnapshotEnvironment extends ForwardingEnvironment {
 
   private Object translateArgument(Object argument) {
     return switch (argument) {
-      case ManifestReply reply -> new ManifestReply(repeatChunks(SnapshotManifest.decode(reply.bytes())).encode(), reply.isLeader());
+      case ManifestReply reply ->
+          new ManifestReply(
+              repeatChunks(SnapshotManifest.decode(reply.bytes())).encode(), reply.isLeader());
       case ChunkRequest request ->
-          new ChunkRequest(request.snapshotRevision(), request.chunkIndex() % storedChunkCount, request.startTimeMillis(), request.allowLeader(), request.peerPort(), request.allowRedirect());
+          new ChunkRequest(
+              request.snapshotRevision(),
+              request.chunkIndex() % storedChunkCount,
+              request.startTimeMillis(),
+              request.allowLeader(),
+              request.peerPort(),
+              request.allowRedirect());
       case null, default -> argument;
     };
   }
 
   private SnapshotManifest repeatChunks(SnapshotManifest stored) {
     storedChunkCount = stored.getChunkCount();
-    return new SnapshotManifest(stored.clusterId(), stored.revision(), stored.historyHash(), stored.digest(), stored.catalog(),
-        Collections.nCopies(repetitionCount, stored.chunks()).stream().flatMap(List::stream).toList(), stored.attachment());
+    return new SnapshotManifest(
+        stored.clusterId(),
+        stored.revision(),
+        stored.historyHash(),
+        stored.digest(),
+        stored.catalog(),
+        Collections.nCopies(repetitionCount, stored.chunks()).stream()
+            .flatMap(List::stream)
+            .toList(),
+        stored.attachment());
   }
 }

@@ -10,8 +10,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SnapshotCongestionTest {
   @ParameterizedTest
   @CsvSource({"NODE_UPLINKS, 0.8", "SHARED_DOWNLINK, 0.8", "HOST_DOWNLINKS, 0.5"})
-  void chunksFillTheLinkWithoutDoublingTheTransactionLatency(ReloadStorm.Bottleneck bottleneck, double minUtilization)
-      throws IOException {
+  void chunksFillTheLinkWithoutDoublingTheTransactionLatency(
+      ReloadStorm.Bottleneck bottleneck, double minUtilization) throws IOException {
     try (SimulatedFleet fleet = new SimulatedFleet(0, 3, 8, 2_000_000)) {
       ReloadStorm.Result result = ReloadStorm.measureStorm(fleet, 12, bottleneck, 150e6, 1);
 

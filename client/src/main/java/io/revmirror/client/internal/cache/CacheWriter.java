@@ -128,8 +128,8 @@ public final class CacheWriter {
     CompletableFuture<?> lastFlush = submitLogTask(() -> {});
     return CompletableFuture.allOf(lastFlush, write == null ? lastFlush : write.result())
         .thenComposeAsync(_ -> writeMissingSnapshot(engine, clusterId), context.getLoop())
-        .handle((_, _) -> submitLogTask(log::close))
-        .thenCompose(closed -> closed)
+        .handle((_, failure) -> failure == null)
+        .thenCompose(_ -> submitLogTask(log::close))
         .whenComplete((_, _) -> logWorker.close());
   }
 

@@ -1,6 +1,5 @@
 package io.revmirror.client.internal.cluster;
 
-import java.util.OptionalLong;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.internal.ClientContext;
@@ -10,6 +9,7 @@ import io.revmirror.protocol.runtime.Cancellable;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -201,10 +201,10 @@ public final class DelayMonitor {
     private @Nullable Cancellable cutoffTimer;
     private long winnerNanos;
 
-/** A timer after the first answer. If it is late, this process was stalled, not the loser. */
-private long stallCheckDueNanos;
+    /** A timer after the first answer. If it is late, this process was stalled, not the loser. */
+    private long stallCheckDueNanos;
 
-private OptionalLong stallCheckNanos = OptionalLong.empty();
+    private OptionalLong stallCheckNanos = OptionalLong.empty();
     private boolean isFinished;
 
     Round(NodeLink peer) {
@@ -226,8 +226,11 @@ private OptionalLong stallCheckNanos = OptionalLong.empty();
       }
       winnerNanos = context.getNanoTime() - startNanos;
       roundTrips.addSample(winnerNanos);
-stallCheckDueNanos = context.getNanoTime() + getNoiseNanos();
-context.getLoop().schedule(getNoiseNanos(), () -> stallCheckNanos = OptionalLong.of(context.getNanoTime()));
+      stallCheckDueNanos = context.getNanoTime() + getNoiseNanos();
+      context
+          .getLoop()
+          .schedule(
+              getNoiseNanos(), () -> stallCheckNanos = OptionalLong.of(context.getNanoTime()));
       long remainingNanos = DelayScore.getCutoffNanos(winnerNanos, getNoiseNanos()) - winnerNanos;
       cutoffTimer = context.getLoop().schedule(remainingNanos, () -> finishRound(target, other));
     }
@@ -239,8 +242,10 @@ context.getLoop().schedule(getNoiseNanos(), () -> stallCheckNanos = OptionalLong
       isFinished = true;
       long nowNanos = context.getNanoTime();
       long stallNanos = Math.max(0, stallCheckNanos.orElse(nowNanos) - stallCheckDueNanos);
-long loserNanos = nowNanos - startNanos;
-if (stallNanos > loserNanos / 2) { return; }
+      long loserNanos = nowNanos - startNanos;
+      if (stallNanos > loserNanos / 2) {
+        return;
+      }
       winner.getDelayScore().addComparison(winnerNanos, loserNanos, getNoiseNanos(), nowNanos);
       loser.getDelayScore().addComparison(loserNanos, winnerNanos, getNoiseNanos(), nowNanos);
       if (DelayScore.isClearlySlower(loserNanos, winnerNanos, getNoiseNanos())) {

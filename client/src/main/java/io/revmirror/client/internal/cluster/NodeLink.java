@@ -1,6 +1,5 @@
 package io.revmirror.client.internal.cluster;
 
-import io.revmirror.protocol.snapshot.ClientPing;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -19,6 +18,7 @@ import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.rpc.RpcListener;
 import io.revmirror.protocol.security.CertificateStatus;
+import io.revmirror.protocol.snapshot.ClientPing;
 import io.revmirror.protocol.stream.StreamDemand;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,7 +119,9 @@ public final class NodeLink implements RpcListener {
     if (!source.equals(connection)) {
       return;
     }
-    if (message instanceof ClientPing) { source.push(message); } else if (message instanceof RevokedIdentities revoked) {
+    if (message instanceof ClientPing) {
+      source.push(message);
+    } else if (message instanceof RevokedIdentities revoked) {
       revokedNames = revoked.names();
       changeHandler.run();
     } else if (message instanceof Topology pushed) {

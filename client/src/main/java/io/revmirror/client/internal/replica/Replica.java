@@ -85,9 +85,11 @@ public final class Replica {
   }
 
   /** Returns whether the current copy has caught up once. */
-public boolean hasConfirmedCopy() { return confirmation != null; }
+  public boolean hasConfirmedCopy() {
+    return confirmation != null;
+  }
 
-public boolean hasServed() {
+  public boolean hasServed() {
     return hasServed;
   }
 

@@ -19,7 +19,6 @@ import io.revmirror.protocol.Message;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.rpc.RpcListener;
-import io.revmirror.protocol.snapshot.ClientPing;
 import io.revmirror.protocol.stream.BatchFrame;
 import io.revmirror.protocol.stream.CompressedBatchFrame;
 import io.revmirror.protocol.stream.FetchReply;
@@ -103,7 +102,13 @@ final class StreamFollower implements RpcListener {
     this.seed = context.getEnvironment().getRandom().nextLong();
     delayMonitor =
         new DelayMonitor(
-            context, cluster, seed, () -> Optional.ofNullable(source).filter(_ -> replica.hasConfirmedCopy()).map(Source::link));
+            context,
+            cluster,
+            seed,
+            () ->
+                Optional.ofNullable(source)
+                    .filter(_ -> replica.hasConfirmedCopy())
+                    .map(Source::link));
     context.addComponent(this::onTick, this::disconnect);
   }
 
@@ -188,7 +193,7 @@ final class StreamFollower implements RpcListener {
 
   @Override
   public void onPush(RpcConnection connection, Message message) {
-    
+
     if (source == null || !source.connection().equals(connection)) {
       return;
     }

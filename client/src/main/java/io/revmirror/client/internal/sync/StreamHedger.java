@@ -19,8 +19,8 @@ import java.util.function.Supplier;
  */
 final class StreamHedger {
   private static final int COMMIT_DELAY_FACTOR = 2;
-private static final int SLOW_FETCH_BACKOFF_FACTOR = 16;
-private static final long MAX_BACKOFF_NANOS = 1_000_000_000;
+  private static final int SLOW_FETCH_BACKOFF_FACTOR = 16;
+  private static final long MAX_BACKOFF_NANOS = 1_000_000_000;
 
   private final EventLoop loop;
   private final LongSupplier clock;
@@ -64,13 +64,13 @@ private static final long MAX_BACKOFF_NANOS = 1_000_000_000;
   }
 
   /** A slow fetch may have queued on this mirror's link, which more duplicates would overload. */
-private void onFetched(long startNanos) {
- isFetching = false;
- long excessNanos = clock.getAsLong() - startNanos - commitLatencies.getMedianNanos() / 2;
- nextFetchNanos += Math.clamp(SLOW_FETCH_BACKOFF_FACTOR * excessNanos, 0, MAX_BACKOFF_NANOS);
-}
+  private void onFetched(long startNanos) {
+    isFetching = false;
+    long excessNanos = clock.getAsLong() - startNanos - commitLatencies.getMedianNanos() / 2;
+    nextFetchNanos += Math.clamp(SLOW_FETCH_BACKOFF_FACTOR * excessNanos, 0, MAX_BACKOFF_NANOS);
+  }
 
-private void onOverdue(CompletableFuture<?> arrival, long startNanos) {
+  private void onOverdue(CompletableFuture<?> arrival, long startNanos) {
     long nowNanos = clock.getAsLong();
     if (!isFetching && nowNanos - nextFetchNanos >= 0) {
       isFetching = true;
