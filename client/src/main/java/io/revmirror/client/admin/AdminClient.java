@@ -47,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  * fail with the {@code RevmirrorException} of the last attempt. They fail after 5 s if there is no
  * leader to begin with. Unlike a failed commit, such an operation may have partly taken effect; all
  * are safe to call again. Futures complete on the client's event loop, and those still pending at
- * {@link #close} may never complete.
+ * {@link #close} fail with {@code CLOSED} on the thread that calls it.
  *
  * <p>A node has <em>caught up</em> if it is ready and has applied every commit acknowledged before
  * the call.
@@ -62,6 +62,7 @@ public final class AdminClient implements AutoCloseable {
   private final WorkerPool backupWorker;
   private final NodeCaller caller;
   private final StatusQuery statusQuery;
+  private final AdminCalls calls = new AdminCalls();
 
   /** Creates a client in {@code environment}, which the caller closes. */
   public AdminClient(List<Endpoint> endpoints, Environment environment) {
@@ -97,18 +98,18 @@ public final class AdminClient implements AutoCloseable {
 
   /** Reports every member. If no node that answers knows the members, it reports the endpoints. */
   public CompletableFuture<ClusterStatus> getStatus() {
-    return statusQuery.queryAnyCluster();
+    return calls.trackCall(statusQuery.queryAnyCluster());
   }
 
   /** Waits until a node accepts commits. */
   public CompletableFuture<NodeReport> waitForLeader(Duration timeout) {
-    return caller.retryUntil(caller.getDeadlineNanos(timeout), this::findLeader);
+    return calls.trackCall(caller.retryUntil(caller.getDeadlineNanos(timeout), this::findLeader));
   }
 
   /** Waits until there is a leader and every member has caught up. */
   public CompletableFuture<ClusterStatus> waitUntilReady(Duration timeout) {
     long deadlineNanos = caller.getDeadlineNanos(timeout);
-    return waitForLeader(timeout)
+    return calls.trackCall(waitForLeader(timeout)
         .thenApply(StatusChecks::getRevision)
         .thenCompose(
             revision ->
@@ -117,7 +118,7 @@ public final class AdminClient implements AutoCloseable {
                     () ->
                         statusQuery
                             .querySelectedCluster()
-                            .thenApply(status -> StatusChecks.requireReady(status, revision))));
+                            .thenApply(status -> StatusChecks.requireReady(status, revision)))));
   }
 
   /**
@@ -125,11 +126,11 @@ public final class AdminClient implements AutoCloseable {
    * node has done so. The other nodes do so when they catch up.
    */
   public CompletableFuture<Long> compact(Duration timeout) {
-    return runAfterCheckpoint(
+    return calls.trackCall(runAfterCheckpoint(
         new CheckpointRequest(true),
         timeout,
         (status, revision) ->
-            CompletableFuture.completedFuture(StatusChecks.requireCompacted(status, revision)));
+            CompletableFuture.completedFuture(StatusChecks.requireCompacted(status, revision))));
   }
 
   /**
@@ -147,29 +148,29 @@ public final class AdminClient implements AutoCloseable {
             Success.class,
             timeout);
     long deadlineNanos = caller.getDeadlineNanos(timeout);
-    return member.voter()
+    return calls.trackCall(member.voter()
         ? added.thenCompose(
             _ -> promoteLearner(member, Duration.ofNanos(deadlineNanos - environment.nanoTime())))
-        : added;
+        : added);
   }
 
   /**
    * Removes a member for good, provided that a caught-up majority remains. Stop the node afterward.
    */
   public CompletableFuture<Success> removeMember(int nodeId, Duration timeout) {
-    return callLeader(
+    return calls.trackCall(callLeader(
         (status, revision) -> {
           StatusChecks.requireMajorityWithout(status, nodeId, /* isRemoved= */ true, revision);
           return new RemoveMemberRequest(nodeId);
         },
         Success.class,
-        timeout);
+        timeout));
   }
 
   /** Adds {@code newMember}, then removes the current member {@code oldNodeId}. */
   public CompletableFuture<Success> replaceMember(
       int oldNodeId, Member newMember, Duration timeout) {
-    return statusQuery
+    return calls.trackCall(statusQuery
         .querySelectedCluster()
         .thenCompose(
             status -> {
@@ -184,7 +185,7 @@ public final class AdminClient implements AutoCloseable {
               }
               return addMember(newMember, timeout);
             })
-        .thenCompose(_ -> removeMember(oldNodeId, timeout));
+        .thenCompose(_ -> removeMember(oldNodeId, timeout)));
   }
 
   /**
@@ -193,31 +194,31 @@ public final class AdminClient implements AutoCloseable {
    * member's.
    */
   public CompletableFuture<Success> revokeIdentity(String identityName, Duration timeout) {
-    return callLeader((_, _) -> new RevocationRequest(identityName, true), Success.class, timeout);
+    return calls.trackCall(callLeader((_, _) -> new RevocationRequest(identityName, true), Success.class, timeout));
   }
 
   /** Reverses {@link #revokeIdentity}, for every unexpired certificate with that name. */
   public CompletableFuture<Success> reinstateIdentity(String identityName, Duration timeout) {
-    return callLeader((_, _) -> new RevocationRequest(identityName, false), Success.class, timeout);
+    return calls.trackCall(callLeader((_, _) -> new RevocationRequest(identityName, false), Success.class, timeout));
   }
 
   /** Makes {@code nodeId} the leader, or for 0 the most current follower, and yields its id. */
   public CompletableFuture<Integer> transferLeadership(int nodeId, Duration timeout) {
     if (nodeId == 0) {
-      return caller
+      return calls.trackCall(caller
           .retryUntil(
               caller.getDeadlineNanos(timeout),
               () -> statusQuery.querySelectedCluster().thenApply(StatusChecks::selectSuccessor))
-          .thenCompose(successorId -> transferLeadership(successorId, timeout));
+          .thenCompose(successorId -> transferLeadership(successorId, timeout)));
     }
-    return callLeader(
+    return calls.trackCall(callLeader(
             (status, revision) -> {
               StatusChecks.requireNodeCaughtUp(status, nodeId, revision);
               return new TransferLeadershipRequest(nodeId);
             },
             Success.class,
             timeout)
-        .thenApply(_ -> nodeId);
+        .thenApply(_ -> nodeId));
   }
 
   /**
@@ -225,13 +226,13 @@ public final class AdminClient implements AutoCloseable {
    * nodeId}.
    */
   public CompletableFuture<Success> waitUntilSafeToStop(int nodeId, Duration timeout) {
-    return callLeader(
+    return calls.trackCall(callLeader(
         (status, revision) -> {
           StatusChecks.requireMajorityWithout(status, nodeId, /* isRemoved= */ false, revision);
           return new SafeToStopRequest(nodeId);
         },
         Success.class,
-        timeout);
+        timeout));
   }
 
   /**
@@ -240,7 +241,7 @@ public final class AdminClient implements AutoCloseable {
    * every commit; if they do not, commits are lost.
    */
   public CompletableFuture<List<Integer>> vouch(List<Integer> absentIds) {
-    return statusQuery
+    return calls.trackCall(statusQuery
         .querySelectedCluster()
         .thenCompose(
             status -> {
@@ -263,18 +264,18 @@ public final class AdminClient implements AutoCloseable {
                       Success.class,
                       CALL_TIMEOUT_NANOS)
                   .thenApply(_ -> reachableIds);
-            });
+            }));
   }
 
   /** Makes every member recompute its digest and indexes. It fails unless all members do. */
   public CompletableFuture<List<VerifyReply>> verify(Duration timeout) {
-    return statusQuery
+    return calls.trackCall(statusQuery
         .querySelectedCluster()
         .thenCompose(
             status ->
                 callNodes(
                     status.nodes(), new VerifyRequest(), VerifyReply.class, timeout.toNanos()))
-        .thenApply(StatusChecks::compareDigests);
+        .thenApply(StatusChecks::compareDigests));
   }
 
   /**
@@ -283,14 +284,15 @@ public final class AdminClient implements AutoCloseable {
    */
   public CompletableFuture<SnapshotManifest> backup(Path backupFile, Duration timeout) {
     ZstdLibrary.requireLoaded();
-    return runAfterCheckpoint(
+    return calls.trackCall(runAfterCheckpoint(
         new CheckpointRequest(false),
         timeout,
-        (status, revision) -> downloadSnapshot(status, revision, backupFile));
+        (status, revision) -> downloadSnapshot(status, revision, backupFile)));
   }
 
   @Override
   public void close() {
+    calls.close();
     loop.close();
     backupWorker.close();
     if (ownsEnvironment) {
