@@ -20,7 +20,7 @@ import java.util.concurrent.locks.LockSupport;
  *   <li>{@code write}: N transactions a second, each of which puts one value at two keys.
  *   <li>{@code serve}: reads, remote reads and transactions.
  *   <li>{@code busy}: 64 threads that compute for N microseconds between reads.
- *   <li>{@code spin}: one reader beside 64 threads that only compute.
+ *   <li>{@code spin}: after a warm-up, one reader beside 64 threads of priority N that only compute.
  *   <li>{@code heap}: like {@code serve}, after exhausting the heap N times for 1.5 s.
  * </ul>
  */
@@ -53,6 +53,10 @@ public final class HostTrial {
   private static void startScenario(String name, int parameter, Mirror mirror, StoreClient store)
       throws InterruptedException {
     Runnable read = () -> countOutcome("read", () -> readPair(mirror));
+    startLoop(1, read);
+    if (name.equals("spin")) {
+      Thread.sleep(15_000);
+    }
     for (int index = 0; index < BUSY_THREAD_COUNT; index++) {
       if (name.equals("busy")) {
         startLoop(0, () -> {
@@ -60,10 +64,9 @@ public final class HostTrial {
           read.run();
         });
       } else if (name.equals("spin")) {
-        startLoop(0, () -> computeFor(1000));
+        startLoop(0, () -> computeFor(1000)).setPriority(parameter);
       }
     }
-    startLoop(1, read);
     if (name.equals("serve") || name.equals("heap")) {
       for (int index = 0; index < 4; index++) {
         startLoop(1, () -> countOutcome("remote read", () -> readPair(store)));
@@ -138,8 +141,8 @@ public final class HostTrial {
     COUNTS.computeIfAbsent(outcome, _ -> new LongAdder()).increment();
   }
 
-  private static void startLoop(long pauseMillis, Runnable step) {
-    Thread.ofPlatform().daemon().start(() -> {
+  private static Thread startLoop(long pauseMillis, Runnable step) {
+    return Thread.ofPlatform().daemon().start(() -> {
       while (true) {
         try {
           LockSupport.parkNanos(1_000_000 * pauseMillis);

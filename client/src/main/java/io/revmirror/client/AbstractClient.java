@@ -2,6 +2,7 @@ package io.revmirror.client;
 
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.propagation.PropagationBarriers;
 import io.revmirror.client.internal.read.ReadBackend;
 import io.revmirror.client.internal.read.SourceView;
 import io.revmirror.client.internal.read.StalenessBound;
@@ -115,6 +116,19 @@ abstract class AbstractClient implements Client {
             getComponents().transactions().resolveCommit(transactionId),
             getContext().getConfig().commitTimeoutNanos(),
             outcome -> outcome);
+  }
+
+  @Override
+  public final void waitForPropagation(long revision) {
+    Futures.joinFuture(getComponents().barriers().startBarrier(revision));
+  }
+
+  @Override
+  public final CompletableFuture<@Nullable Void> waitForPropagationAsync(long revision) {
+    PropagationBarriers barriers = getComponents().barriers();
+    return getContext()
+        .<@Nullable Void, @Nullable Void>continueOnExecutor(
+            barriers.startBarrier(revision), barriers.getTimeoutNanos(), result -> result);
   }
 
   @Override

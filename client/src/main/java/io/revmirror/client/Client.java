@@ -150,6 +150,22 @@ public interface Client extends AutoCloseable {
   CompletableFuture<CommitOutcome> resolveCommitAsync(TransactionId transactionId);
 
   /**
+   * Waits until no mirror or store client, in any process, can begin a read below {@code revision}.
+   * Pass the revision of a commit that revokes a permission. Reads and snapshots that have already
+   * begun are not affected. It needs the writer role.
+   *
+   * <p>Once the leader has answered, which the commit timeout bounds, a mirror or node that does
+   * not respond delays the return by about 2 s.
+   *
+   * @throws UnavailableException if no majority is reachable; call again
+   * @throws RejectedException with {@code FUTURE_REVISION} if {@code revision} is not committed
+   */
+  void waitForPropagation(long revision);
+
+  /** The non-blocking form of {@link #waitForPropagation}. */
+  CompletableFuture<@Nullable Void> waitForPropagationAsync(long revision);
+
+  /**
    * Creates an index and returns while existing rows are still being indexed; see {@link
    * #waitForIndex}. Creating an index that exists with an equal {@code spec} changes nothing and
    * needs no admin role.

@@ -4,6 +4,7 @@ import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.client.internal.commit.CommitSender;
 import io.revmirror.client.internal.commit.StreamedOutcomes;
+import io.revmirror.client.internal.propagation.PropagationBarriers;
 import io.revmirror.client.internal.read.ReadBackend;
 import io.revmirror.client.internal.remote.RemoteBackend;
 import io.revmirror.client.internal.sync.MirrorSync;
@@ -21,6 +22,7 @@ record ClientComponents(
     ClusterConnections cluster,
     ReadBackend backend,
     TransactionRunner transactions,
+    PropagationBarriers barriers,
     @Nullable MirrorSync sync) {
   /** {@code mirrorState} is null for a store client. */
   static ClientComponents create(ClientContext context, @Nullable RetainedState mirrorState) {
@@ -31,7 +33,8 @@ record ClientComponents(
         sync == null ? new StreamedOutcomes(/* stream= */ null) : sync.getStreamedOutcomes();
     TransactionRunner transactions =
         new TransactionRunner(context, backend, new CommitSender(context, cluster, outcomes));
-    return new ClientComponents(context, cluster, backend, transactions, sync);
+    return new ClientComponents(
+        context, cluster, backend, transactions, new PropagationBarriers(context, cluster), sync);
   }
 
   void inheritState(ClientComponents previous) {

@@ -23,6 +23,10 @@ final class LocalReads {
     this.timeouts = timeouts;
   }
 
+  long getNonce() {
+    return nonce;
+  }
+
   long addRead() {
     return ++lastReadId;
   }

@@ -3,6 +3,7 @@ package io.revmirror.raft;
 import io.revmirror.raft.log.RaftLog;
 import io.revmirror.raft.message.AppendRequest;
 import io.revmirror.raft.message.RaftMessage;
+import io.revmirror.raft.message.ReadIndexRequest;
 import io.revmirror.raft.message.VoteKind;
 import io.revmirror.raft.message.VoteRequest;
 import io.revmirror.raft.model.EntryType;
@@ -30,6 +31,7 @@ import java.util.random.RandomGenerator;
 public final class RaftNode {
   private final RaftContext context;
   private final RaftLog log;
+  private final ReadRequesters readRequesters;
   private Role role;
   private boolean deliveryIncomplete;
   private boolean isDeliveryPaused;
@@ -43,6 +45,7 @@ public final class RaftNode {
       RaftConfig config, RecoveredState recovered, RandomGenerator random, long nowNanos) {
     context = RaftContext.create(config, recovered, random, nowNanos);
     log = context.log();
+    readRequesters = new ReadRequesters(context.reads().getNonce());
     context.checkIncarnation();
     Follower follower = new Follower(context);
     follower.expireTimeout();
@@ -52,11 +55,15 @@ public final class RaftNode {
   /** Advances time from a monotonic clock. Call it about five times per heartbeat interval. */
   public void tick(long nowNanos) {
     context.timeouts().advanceClock(nowNanos);
+    getReadRequesters().tick(nowNanos);
   }
 
   /** Handles a message from another node of the same cluster, member or not. */
   public void onMessage(int senderId, RaftMessage message) {
     observeTerm(message.term());
+    if (message instanceof ReadIndexRequest read) {
+      readRequesters.recordRequest(read.nonce());
+    }
     if (message instanceof VoteRequest request) {
       checkLineage(request.lastPosition(), request.recipientIncarnation());
       VoteRequestHandler.handleRequest(context, role, senderId, request);
@@ -167,6 +174,12 @@ public final class RaftNode {
    */
   public long requestRead() {
     return context.reads().addRead();
+  }
+
+  /** Returns the processes that may have served recent reads. It is valid until the next event. */
+  public ReadRequesters getReadRequesters() {
+    readRequesters.setLeaderTerm(isLeader() ? getTerm() : 0);
+    return readRequesters;
   }
 
   /** Returns what a checkpoint of the state machine at {@code appliedIndex} must record. */

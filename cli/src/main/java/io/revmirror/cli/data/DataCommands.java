@@ -14,6 +14,7 @@ public final class DataCommands {
         DeleteCommand.class,
         TransactionCommand.class,
         ResolveCommand.class,
+        WaitPropagationCommand.class,
         IndexCommand.class);
   }
 }

@@ -129,6 +129,14 @@ class DataCommandsTest {
   }
 
   @Test
+  void waitPropagationAcceptsOnlyCommittedRevisions() {
+    runForJson("put key value");
+    assertThat(runForJson("wait-propagation 2")).hasToString("{\"revision\":2}");
+    assertThat(runForError(1, "wait-propagation 0")).contains("INVALID_REQUEST", "at least 1");
+    assertThat(runForError(1, "wait-propagation 1000000000")).startsWith("FUTURE_REVISION");
+  }
+
+  @Test
   void invalidInputNamesItsCauseAndChangesNothing() throws IOException {
     assertThat(runForError(2, "put key -hello")).contains("INVALID_REQUEST", "-hello");
     assertThat(runForError(2, "put key \uFFFD")).contains("argument 3 is not UTF-8");

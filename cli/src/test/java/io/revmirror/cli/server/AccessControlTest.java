@@ -60,6 +60,7 @@ import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.protocol.commit.Write;
+import io.revmirror.protocol.propagation.FloorReport;
 import io.revmirror.protocol.read.CountRequest;
 import io.revmirror.protocol.read.MultiGetRequest;
 import io.revmirror.protocol.read.Probe;
@@ -226,6 +227,8 @@ class AccessControlTest {
                   INVOICES, "1", "count " + transaction.count(INVOICES.getIndex("invoices"), "1")));
       assertThat(billing.read(view -> view.get(INVOICES, "1")).value()).contains("count 0");
 
+      billing.waitForPropagation(billing.read(View::getRevision).revision());
+
       assertDenied(() -> billing.put(SECRETS, "key", "changed"));
       assertDenied(() -> billing.delete(SECRETS, "key"));
       assertDenied(() -> billing.dropIndex("invoices"));
@@ -252,6 +255,7 @@ class AccessControlTest {
         List.of(
             new Subscribe(1, 0),
             new Probe(0, "", 0, 0),
+            new FloorReport(1, 1),
             new ManifestRequest(0, 0),
             new StatusRequest(),
             new ScanRequest(1, secretIndexId, KeyRange.ALL, false, 1),

@@ -109,16 +109,18 @@ public final class AdminClient implements AutoCloseable {
   /** Waits until there is a leader and every member has caught up. */
   public CompletableFuture<ClusterStatus> waitUntilReady(Duration timeout) {
     long deadlineNanos = caller.getDeadlineNanos(timeout);
-    return calls.trackCall(waitForLeader(timeout)
-        .thenApply(StatusChecks::getRevision)
-        .thenCompose(
-            revision ->
-                caller.retryUntil(
-                    deadlineNanos,
-                    () ->
-                        statusQuery
-                            .querySelectedCluster()
-                            .thenApply(status -> StatusChecks.requireReady(status, revision)))));
+    return calls.trackCall(
+        waitForLeader(timeout)
+            .thenApply(StatusChecks::getRevision)
+            .thenCompose(
+                revision ->
+                    caller.retryUntil(
+                        deadlineNanos,
+                        () ->
+                            statusQuery
+                                .querySelectedCluster()
+                                .thenApply(
+                                    status -> StatusChecks.requireReady(status, revision)))));
   }
 
   /**
@@ -126,11 +128,13 @@ public final class AdminClient implements AutoCloseable {
    * node has done so. The other nodes do so when they catch up.
    */
   public CompletableFuture<Long> compact(Duration timeout) {
-    return calls.trackCall(runAfterCheckpoint(
-        new CheckpointRequest(true),
-        timeout,
-        (status, revision) ->
-            CompletableFuture.completedFuture(StatusChecks.requireCompacted(status, revision))));
+    return calls.trackCall(
+        runAfterCheckpoint(
+            new CheckpointRequest(true),
+            timeout,
+            (status, revision) ->
+                CompletableFuture.completedFuture(
+                    StatusChecks.requireCompacted(status, revision))));
   }
 
   /**
@@ -148,44 +152,49 @@ public final class AdminClient implements AutoCloseable {
             Success.class,
             timeout);
     long deadlineNanos = caller.getDeadlineNanos(timeout);
-    return calls.trackCall(member.voter()
-        ? added.thenCompose(
-            _ -> promoteLearner(member, Duration.ofNanos(deadlineNanos - environment.nanoTime())))
-        : added);
+    return calls.trackCall(
+        member.voter()
+            ? added.thenCompose(
+                _ ->
+                    promoteLearner(
+                        member, Duration.ofNanos(deadlineNanos - environment.nanoTime())))
+            : added);
   }
 
   /**
    * Removes a member for good, provided that a caught-up majority remains. Stop the node afterward.
    */
   public CompletableFuture<Success> removeMember(int nodeId, Duration timeout) {
-    return calls.trackCall(callLeader(
-        (status, revision) -> {
-          StatusChecks.requireMajorityWithout(status, nodeId, /* isRemoved= */ true, revision);
-          return new RemoveMemberRequest(nodeId);
-        },
-        Success.class,
-        timeout));
+    return calls.trackCall(
+        callLeader(
+            (status, revision) -> {
+              StatusChecks.requireMajorityWithout(status, nodeId, /* isRemoved= */ true, revision);
+              return new RemoveMemberRequest(nodeId);
+            },
+            Success.class,
+            timeout));
   }
 
   /** Adds {@code newMember}, then removes the current member {@code oldNodeId}. */
   public CompletableFuture<Success> replaceMember(
       int oldNodeId, Member newMember, Duration timeout) {
-    return calls.trackCall(statusQuery
-        .querySelectedCluster()
-        .thenCompose(
-            status -> {
-              if (oldNodeId == newMember.id()
-                  || status.nodes().stream().noneMatch(node -> node.id() == oldNodeId)) {
-                throw Failures.fromCode(
-                    ErrorCode.PRECONDITION_FAILED,
-                    "the replaced node "
-                        + oldNodeId
-                        + " must be a member other than the new node "
-                        + newMember.id());
-              }
-              return addMember(newMember, timeout);
-            })
-        .thenCompose(_ -> removeMember(oldNodeId, timeout)));
+    return calls.trackCall(
+        statusQuery
+            .querySelectedCluster()
+            .thenCompose(
+                status -> {
+                  if (oldNodeId == newMember.id()
+                      || status.nodes().stream().noneMatch(node -> node.id() == oldNodeId)) {
+                    throw Failures.fromCode(
+                        ErrorCode.PRECONDITION_FAILED,
+                        "the replaced node "
+                            + oldNodeId
+                            + " must be a member other than the new node "
+                            + newMember.id());
+                  }
+                  return addMember(newMember, timeout);
+                })
+            .thenCompose(_ -> removeMember(oldNodeId, timeout)));
   }
 
   /**
@@ -194,31 +203,35 @@ public final class AdminClient implements AutoCloseable {
    * member's.
    */
   public CompletableFuture<Success> revokeIdentity(String identityName, Duration timeout) {
-    return calls.trackCall(callLeader((_, _) -> new RevocationRequest(identityName, true), Success.class, timeout));
+    return calls.trackCall(
+        callLeader((_, _) -> new RevocationRequest(identityName, true), Success.class, timeout));
   }
 
   /** Reverses {@link #revokeIdentity}, for every unexpired certificate with that name. */
   public CompletableFuture<Success> reinstateIdentity(String identityName, Duration timeout) {
-    return calls.trackCall(callLeader((_, _) -> new RevocationRequest(identityName, false), Success.class, timeout));
+    return calls.trackCall(
+        callLeader((_, _) -> new RevocationRequest(identityName, false), Success.class, timeout));
   }
 
   /** Makes {@code nodeId} the leader, or for 0 the most current follower, and yields its id. */
   public CompletableFuture<Integer> transferLeadership(int nodeId, Duration timeout) {
     if (nodeId == 0) {
-      return calls.trackCall(caller
-          .retryUntil(
-              caller.getDeadlineNanos(timeout),
-              () -> statusQuery.querySelectedCluster().thenApply(StatusChecks::selectSuccessor))
-          .thenCompose(successorId -> transferLeadership(successorId, timeout)));
+      return calls.trackCall(
+          caller
+              .retryUntil(
+                  caller.getDeadlineNanos(timeout),
+                  () -> statusQuery.querySelectedCluster().thenApply(StatusChecks::selectSuccessor))
+              .thenCompose(successorId -> transferLeadership(successorId, timeout)));
     }
-    return calls.trackCall(callLeader(
-            (status, revision) -> {
-              StatusChecks.requireNodeCaughtUp(status, nodeId, revision);
-              return new TransferLeadershipRequest(nodeId);
-            },
-            Success.class,
-            timeout)
-        .thenApply(_ -> nodeId));
+    return calls.trackCall(
+        callLeader(
+                (status, revision) -> {
+                  StatusChecks.requireNodeCaughtUp(status, nodeId, revision);
+                  return new TransferLeadershipRequest(nodeId);
+                },
+                Success.class,
+                timeout)
+            .thenApply(_ -> nodeId));
   }
 
   /**
@@ -226,13 +239,14 @@ public final class AdminClient implements AutoCloseable {
    * nodeId}.
    */
   public CompletableFuture<Success> waitUntilSafeToStop(int nodeId, Duration timeout) {
-    return calls.trackCall(callLeader(
-        (status, revision) -> {
-          StatusChecks.requireMajorityWithout(status, nodeId, /* isRemoved= */ false, revision);
-          return new SafeToStopRequest(nodeId);
-        },
-        Success.class,
-        timeout));
+    return calls.trackCall(
+        callLeader(
+            (status, revision) -> {
+              StatusChecks.requireMajorityWithout(status, nodeId, /* isRemoved= */ false, revision);
+              return new SafeToStopRequest(nodeId);
+            },
+            Success.class,
+            timeout));
   }
 
   /**
@@ -241,41 +255,43 @@ public final class AdminClient implements AutoCloseable {
    * every commit; if they do not, commits are lost.
    */
   public CompletableFuture<List<Integer>> vouch(List<Integer> absentIds) {
-    return calls.trackCall(statusQuery
-        .querySelectedCluster()
-        .thenCompose(
-            status -> {
-              List<Integer> reachableIds =
-                  status.getReachableNodes().stream().map(NodeReport::id).toList();
-              if (reachableIds.isEmpty()) {
-                throw Failures.fromCode(ErrorCode.UNAVAILABLE, status.describeUnreadyNodes());
-              }
-              if (!Collections.disjoint(reachableIds, absentIds)) {
-                throw Failures.fromCode(
-                    ErrorCode.PRECONDITION_FAILED,
-                    "absent nodes "
-                        + absentIds
-                        + " include one of the reachable nodes "
-                        + reachableIds);
-              }
-              return callNodes(
-                      status.getReachableNodes(),
-                      new VouchRequest(absentIds),
-                      Success.class,
-                      CALL_TIMEOUT_NANOS)
-                  .thenApply(_ -> reachableIds);
-            }));
+    return calls.trackCall(
+        statusQuery
+            .querySelectedCluster()
+            .thenCompose(
+                status -> {
+                  List<Integer> reachableIds =
+                      status.getReachableNodes().stream().map(NodeReport::id).toList();
+                  if (reachableIds.isEmpty()) {
+                    throw Failures.fromCode(ErrorCode.UNAVAILABLE, status.describeUnreadyNodes());
+                  }
+                  if (!Collections.disjoint(reachableIds, absentIds)) {
+                    throw Failures.fromCode(
+                        ErrorCode.PRECONDITION_FAILED,
+                        "absent nodes "
+                            + absentIds
+                            + " include one of the reachable nodes "
+                            + reachableIds);
+                  }
+                  return callNodes(
+                          status.getReachableNodes(),
+                          new VouchRequest(absentIds),
+                          Success.class,
+                          CALL_TIMEOUT_NANOS)
+                      .thenApply(_ -> reachableIds);
+                }));
   }
 
   /** Makes every member recompute its digest and indexes. It fails unless all members do. */
   public CompletableFuture<List<VerifyReply>> verify(Duration timeout) {
-    return calls.trackCall(statusQuery
-        .querySelectedCluster()
-        .thenCompose(
-            status ->
-                callNodes(
-                    status.nodes(), new VerifyRequest(), VerifyReply.class, timeout.toNanos()))
-        .thenApply(StatusChecks::compareDigests));
+    return calls.trackCall(
+        statusQuery
+            .querySelectedCluster()
+            .thenCompose(
+                status ->
+                    callNodes(
+                        status.nodes(), new VerifyRequest(), VerifyReply.class, timeout.toNanos()))
+            .thenApply(StatusChecks::compareDigests));
   }
 
   /**
@@ -284,10 +300,11 @@ public final class AdminClient implements AutoCloseable {
    */
   public CompletableFuture<SnapshotManifest> backup(Path backupFile, Duration timeout) {
     ZstdLibrary.requireLoaded();
-    return calls.trackCall(runAfterCheckpoint(
-        new CheckpointRequest(false),
-        timeout,
-        (status, revision) -> downloadSnapshot(status, revision, backupFile)));
+    return calls.trackCall(
+        runAfterCheckpoint(
+            new CheckpointRequest(false),
+            timeout,
+            (status, revision) -> downloadSnapshot(status, revision, backupFile)));
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.revmirror.protocol.MessageType;
 import io.revmirror.protocol.admin.AdminMessages;
 import io.revmirror.protocol.cluster.ClusterMessages;
 import io.revmirror.protocol.commit.CommitMessages;
+import io.revmirror.protocol.propagation.PropagationMessages;
 import io.revmirror.protocol.read.ReadMessages;
 import io.revmirror.protocol.snapshot.SnapshotMessages;
 import io.revmirror.protocol.stream.StreamMessages;
@@ -28,7 +29,8 @@ final class MessageRegistry {
               StreamMessages.TYPES,
               SnapshotMessages.TYPES,
               AdminMessages.TYPES,
-              TraceMessages.TYPES)
+              TraceMessages.TYPES,
+              PropagationMessages.TYPES)
           .flatMap(List::stream)
           .toList();
 

@@ -17,6 +17,9 @@ import io.revmirror.protocol.commit.OpenSession;
 import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.protocol.commit.ResolveRequest;
 import io.revmirror.protocol.commit.Write;
+import io.revmirror.protocol.propagation.FloorReport;
+import io.revmirror.protocol.propagation.IssuersRequest;
+import io.revmirror.protocol.propagation.PropagationRequest;
 import io.revmirror.protocol.read.CloseView;
 import io.revmirror.protocol.read.DelayProbe;
 import io.revmirror.protocol.read.Probe;
@@ -69,6 +72,7 @@ final class AccessPolicy {
   /** Returns the denial, or null if the request is allowed. */
   @Nullable Failure checkRequest(Message request) {
     return switch (request) {
+      case IssuersRequest _, PropagationRequest _ -> checkRole(identity, Role.WRITER);
       case CommitRequest commit -> checkCommit(commit);
       case OpenSession _, ResolveRequest _, TraceRequest _ -> checkRole(identity, Role.WRITER);
       case ViewRequest _, CloseView _, DelayProbe _, ClientPing _ -> null;
@@ -77,6 +81,7 @@ final class AccessPolicy {
           Subscribe _,
           StreamDemand _,
           FetchRequest _,
+          FloorReport _,
           SnapshotRequest _,
           StatusRequest _ ->
           identity.canReadAll() ? null : createPrefixDenial(identity);

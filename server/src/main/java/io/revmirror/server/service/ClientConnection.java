@@ -13,6 +13,9 @@ import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.MirrorProgress;
 import io.revmirror.protocol.commit.OpenSession;
 import io.revmirror.protocol.commit.ResolveRequest;
+import io.revmirror.protocol.propagation.FloorReport;
+import io.revmirror.protocol.propagation.IssuersRequest;
+import io.revmirror.protocol.propagation.PropagationRequest;
 import io.revmirror.protocol.read.CloseView;
 import io.revmirror.protocol.read.DelayProbe;
 import io.revmirror.protocol.read.Probe;
@@ -67,7 +70,7 @@ final class ClientConnection {
     this.requester = Requester.of(clientId, connection.getIdentity());
     this.inFlight = inFlight;
     raft = store.getRaft();
-    probes = new ProbeTracker(raft, clientName, connection.getRemoteEndpoint());
+    probes = new ProbeTracker(store, connection, clientName, this::addStreamDemand);
     dispatcher = store.getCommitDispatcher();
     accessPolicy = new AccessPolicy(connection.getIdentity(), store::getCatalog);
     views = new ConnectionViews(store, connection, clientId);
@@ -94,6 +97,11 @@ final class ClientConnection {
       case TraceRequest trace ->
           new TraceResponder(raft, connection.getEventLoop(), timeline)
               .answerRequest(trace, inFlight.beginRequest(requestId, 0, true));
+      case IssuersRequest(long revision) ->
+          store.getPropagation().listIssuers(revision, inFlight.beginRequest(requestId, 0));
+      case PropagationRequest(long revision) ->
+          store.getPropagation().confirmPropagation(revision, inFlight.beginRequest(requestId, 0));
+      case FloorReport report -> probes.recordReport(report);
       case Probe probe -> answerProbe(probe, inFlight.beginRequest(requestId, 0));
       case DelayProbe _ -> answerDelayProbe(inFlight.beginRequest(requestId, 0));
       case ViewRequest read ->
@@ -137,6 +145,7 @@ final class ClientConnection {
 
   void releaseResources() {
     connection.getEventLoop().checkThread();
+    probes.recordDisconnection();
     store.getClients().removeClient(requester.clientId());
     views.closeAllViews();
     getPinger().removeClient(connection);

@@ -4,28 +4,71 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.admin.MirrorStatus;
+import io.revmirror.protocol.propagation.FloorReport;
+import io.revmirror.protocol.propagation.FloorRequest;
 import io.revmirror.protocol.read.Probe;
+import io.revmirror.protocol.runtime.Connection;
+import io.revmirror.protocol.stream.StreamDemand;
 import io.revmirror.server.consensus.RaftHandle;
+import io.revmirror.server.propagation.FloorChannel;
+import io.revmirror.server.propagation.ProbeLeases;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Describes a client to operators, from its last probe. Thread-safe. */
-final class ProbeTracker {
+/**
+ * Records the leases of one connection's probes, and describes the client to operators.
+ * Thread-safe.
+ */
+final class ProbeTracker implements FloorChannel {
   private static final int MAX_LABEL_LENGTH = 100;
 
   private record ReceivedProbe(Probe probe, long nodeRevision, long timeNanos) {}
 
   private final RaftHandle raft;
+  private final ProbeLeases leases;
+  private final Connection connection;
+  private final Consumer<StreamDemand> demandHandler;
   private final String clientName;
   private final Endpoint address;
   private volatile @Nullable ReceivedProbe lastProbe;
 
-  ProbeTracker(RaftHandle raft, String clientName, Endpoint address) {
-    this.raft = raft;
+  /** {@code demandHandler} runs on the loop of {@code connection}, and flushes its stream. */
+  ProbeTracker(
+      StoreService store,
+      Connection connection,
+      String clientName,
+      Consumer<StreamDemand> demandHandler) {
+    this.raft = store.getRaft();
+    this.leases = store.getPropagation().getLeases();
+    this.connection = connection;
+    this.demandHandler = demandHandler;
     this.clientName = truncateLabel(clientName);
-    this.address = address;
+    this.address = connection.getRemoteEndpoint();
+  }
+
+  @Override
+  public void requestFloor(long revision) {
+    connection
+        .getEventLoop()
+        .execute(
+            () -> {
+              demandHandler.accept(new StreamDemand(revision, 0));
+              connection.send(Connection.PUSH_REQUEST_ID, new FloorRequest(revision));
+            });
+  }
+
+  void recordReport(FloorReport report) {
+    leases.recordReport(this, connection.getIdentity().name(), report);
+  }
+
+  void recordDisconnection() {
+    leases.removeChannel(this);
   }
 
   void recordProbe(Probe probe) {
+    if (!probe.state().equals(Probe.WATCHING)) {
+      leases.recordProbe(this);
+    }
     Probe boundedProbe =
         new Probe(
             probe.appliedRevision(),

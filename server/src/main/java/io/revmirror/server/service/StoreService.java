@@ -18,6 +18,7 @@ import io.revmirror.server.commit.Procedure;
 import io.revmirror.server.commit.ProcedureResult;
 import io.revmirror.server.consensus.Leadership;
 import io.revmirror.server.consensus.RaftHandle;
+import io.revmirror.server.propagation.PropagationService;
 import io.revmirror.server.scheduler.FairExecutor;
 import io.revmirror.server.stream.ChangeFeed;
 import io.revmirror.server.validation.CommitException;
@@ -45,6 +46,7 @@ public final class StoreService {
   private final LeaderForwarder forwarder;
   private final FairExecutor readers;
   private final AuditLog auditLog;
+  private final PropagationService propagation;
   private volatile CommitObserver commitObserver = (_, _) -> {};
 
   public StoreService(
@@ -57,6 +59,7 @@ public final class StoreService {
     this.raft = raft;
     this.admin = admin;
     this.clients = clients;
+    propagation = new PropagationService(raft);
     commitDispatcher = new CommitDispatcher(raft);
     forwarder = new LeaderForwarder(raft, forwardingLoop);
     auditLog = new AuditLog(forwardingLoop);
@@ -251,6 +254,10 @@ public final class StoreService {
 
   CommitDispatcher getCommitDispatcher() {
     return commitDispatcher;
+  }
+
+  PropagationService getPropagation() {
+    return propagation;
   }
 
   AdminService getAdmin() {

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * One test for each of P1-P9, and a short run of overlapping faults, on five store processes and
+ * One test for each of P1-P10, and a short run of overlapping faults, on five store processes and
  * the recording client processes. Each test injects the faults that threaten its promise under
  * load, and then checks the whole history.
  */
@@ -139,6 +139,18 @@ final class PromiseTest {
   void p9WritesRefusedWithoutMajorityNeverTakeEffect() throws Exception {
     injector.injectFault(FaultType.OLD_DISK_JOINS_MINORITY, SEED);
     assertPromiseHeld(Promise.P9_NO_QUEUEING, "transactions without a majority: NOT_COMMITTED");
+  }
+
+  @Test
+  void p10BarriersWaitForIsolatedMirror() throws Exception {
+    Set<String> nodes =
+        cluster.getNodes().stream().map(ServerProcess::getName).collect(Collectors.toSet());
+    ProxyNetwork.Partition partition =
+        new ProxyNetwork.Partition(nodes, Set.of(fleet.getWorkers().getFirst().getName()), true);
+    cluster.getNetwork().addPartition(partition);
+    Thread.sleep(Duration.ofSeconds(3));
+    cluster.getNetwork().removePartition(partition);
+    assertPromiseHeld(Promise.P10_REVOCATION_BARRIER, "barriers");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.revmirror.systemtests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.protocol.ErrorCode;
@@ -32,8 +33,13 @@ class AdminClientCloseTest {
   }
 
   private static List<CompletableFuture<?>> startCalls(AdminClient admin) {
-    return List.of(admin.getStatus(), admin.waitUntilReady(TIMEOUT), admin.compact(TIMEOUT),
-        admin.transferLeadership(0, TIMEOUT), admin.removeMember(1, TIMEOUT), admin.verify(TIMEOUT));
+    return List.of(
+        admin.getStatus(),
+        admin.waitUntilReady(TIMEOUT),
+        admin.compact(TIMEOUT),
+        admin.transferLeadership(0, TIMEOUT),
+        admin.removeMember(1, TIMEOUT),
+        admin.verify(TIMEOUT));
   }
 
   private static void assertClosed(CompletableFuture<?> call) {

@@ -8,6 +8,7 @@ import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.Topology;
@@ -16,7 +17,6 @@ import io.revmirror.protocol.read.CloseView;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.security.Identity;
-import io.revmirror.protocol.stream.StreamDemand;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -26,7 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +62,7 @@ public final class ClusterConnections {
   private final List<NodeLink> configuredLinks;
   private final Map<Endpoint, NodeLink> discoveredLinks = new LinkedHashMap<>();
   private final List<Runnable> changeHandlers = new ArrayList<>();
-  private Consumer<StreamDemand> demandHandler = _ -> {};
+  private BiConsumer<RpcConnection, Message> pushHandler = (_, _) -> {};
 
   private List<NodeLink> connectedLinks = List.of();
   private volatile @Nullable UUID clusterId;
@@ -110,9 +110,9 @@ public final class ClusterConnections {
     changeHandlers.add(handler);
   }
 
-  /** Passes on the leader's announcements of revisions that a retry will wait for. */
-  public void setDemandHandler(Consumer<StreamDemand> handler) {
-    demandHandler = handler;
+  /** Sets the handler of the pushes that do not describe the cluster. */
+  public void setPushHandler(BiConsumer<RpcConnection, Message> handler) {
+    pushHandler = handler;
   }
 
   /** Thread-safe. */
@@ -427,7 +427,10 @@ public final class ClusterConnections {
 
   private NodeLink createLink(Endpoint endpoint) {
     return new NodeLink(
-        context, endpoint, this::onLinkChanged, demand -> demandHandler.accept(demand));
+        context,
+        endpoint,
+        this::onLinkChanged,
+        (source, message) -> pushHandler.accept(source, message));
   }
 
   private Stream<NodeLink> streamLinks() {

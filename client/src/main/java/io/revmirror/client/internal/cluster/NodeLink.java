@@ -19,14 +19,13 @@ import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.rpc.RpcListener;
 import io.revmirror.protocol.security.CertificateStatus;
 import io.revmirror.protocol.snapshot.ClientPing;
-import io.revmirror.protocol.stream.StreamDemand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,7 +47,7 @@ public final class NodeLink implements RpcListener {
   private final ClientContext context;
   private final Endpoint endpoint;
   private final Runnable changeHandler;
-  private final Consumer<StreamDemand> demandHandler;
+  private final BiConsumer<RpcConnection, Message> pushHandler;
   private final DelayScore delayScore = new DelayScore();
 
   private @Nullable RpcConnection connection;
@@ -72,11 +71,11 @@ public final class NodeLink implements RpcListener {
       ClientContext context,
       Endpoint endpoint,
       Runnable changeHandler,
-      Consumer<StreamDemand> demandHandler) {
+      BiConsumer<RpcConnection, Message> pushHandler) {
     this.context = context;
     this.endpoint = endpoint;
     this.changeHandler = changeHandler;
-    this.demandHandler = demandHandler;
+    this.pushHandler = pushHandler;
     this.nextDialNanos = context.getNanoTime();
   }
 
@@ -127,8 +126,8 @@ public final class NodeLink implements RpcListener {
     } else if (message instanceof Topology pushed) {
       topology = pushed;
       changeHandler.run();
-    } else if (message instanceof StreamDemand demand) {
-      demandHandler.accept(demand);
+    } else {
+      pushHandler.accept(source, message);
     }
   }
 

@@ -111,7 +111,10 @@ public final class ReplicaWaiters {
         && confirmation.isFreshAt(context.getNanoTime());
   }
 
-  CompletableFuture<?> waitForRevision(StreamDemand demand, boolean isPending) {
+  /**
+   * Completes at the revision of {@code demand}, at the read timeout, or once reads are refused.
+   */
+  public CompletableFuture<?> waitForRevision(StreamDemand demand, boolean isPending) {
     long revision = demand.revision();
     if (!isBehind(revision)) {
       return CompletableFuture.allOf();

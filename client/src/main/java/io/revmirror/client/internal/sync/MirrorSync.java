@@ -17,8 +17,11 @@ import io.revmirror.client.internal.replica.ReplicaWaiters;
 import io.revmirror.client.internal.trace.TransactionTracer;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.propagation.FloorRequest;
 import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.read.ProbeReply;
+import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.runtime.RuntimeThreadGroup;
 import io.revmirror.protocol.stream.StreamDemand;
@@ -51,6 +54,7 @@ public final class MirrorSync
   private final StreamFollower follower;
   private final StreamHedger hedger;
   private final Prober prober;
+  private final FloorReporter floorReporter;
   private final ProgressReporter progressReporter;
   private final ReplicaWaiters waiters;
   private final EngineLoader loader;
@@ -70,7 +74,10 @@ public final class MirrorSync
     loader = new EngineLoader(context, cluster, state);
     follower = new StreamFollower(context, cluster, replica, this);
     hedger = new StreamHedger(context.getLoop(), context::getNanoTime, follower::fetchBatches);
-    prober = new Prober(context, cluster, follower, this::createProbe, this::onProbeAnswered);
+    floorReporter = new FloorReporter(context, cluster, follower.getSeed());
+    prober =
+        new Prober(
+            context, cluster, follower, floorReporter, this::createProbe, this::onProbeAnswered);
     this.progressReporter = new ProgressReporter(context, cluster);
     waiters =
         new ReplicaWaiters(
@@ -80,7 +87,7 @@ public final class MirrorSync
             context, state.traceListeners, cluster::getLeader, follower::getConnection);
     context.addComponent(this::onTick, this::onClose);
     cluster.addChangeHandler(this::reconcileCopy);
-    cluster.setDemandHandler(streamedOutcomes::addDemand);
+    cluster.setPushHandler(this::onPush);
   }
 
   public StreamedOutcomes getStreamedOutcomes() {
@@ -144,6 +151,11 @@ public final class MirrorSync
   @Override
   public void onSubscribed() {
     prober.requestProbe();
+  }
+
+  @Override
+  public void onFloorRequested(RpcConnection connection, long revision) {
+    floorReporter.answerRequest(connection, revision, waiters);
   }
 
   @Override
@@ -214,6 +226,14 @@ public final class MirrorSync
     discardCopy();
   }
 
+  private void onPush(RpcConnection connection, Message message) {
+    switch (message) {
+      case StreamDemand demand -> streamedOutcomes.addDemand(demand);
+      case FloorRequest(long revision) -> onFloorRequested(connection, revision);
+      default -> {}
+    }
+  }
+
   private void onRevisionAwaited(StreamDemand demand, CompletableFuture<?> arrival) {
     streamedOutcomes.addDemand(demand);
     hedger.watchRevision(arrival);
@@ -261,6 +281,7 @@ public final class MirrorSync
 
   private void onClose() {
     replica.stopServing();
+    floorReporter.releaseLeases();
     Engine intact = state.intactEngine;
     if (intact == null && replica.getEngine() != null) {
       discardCopy();

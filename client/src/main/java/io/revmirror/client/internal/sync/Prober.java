@@ -28,6 +28,7 @@ final class Prober {
   private final ClientContext context;
   private final ClusterConnections cluster;
   private final StreamFollower follower;
+  private final FloorReporter floorReporter;
   private final Supplier<Probe> probeFactory;
   private final Consumer<AnsweredProbe> answerHandler;
   private long lastSentSequence;
@@ -40,11 +41,13 @@ final class Prober {
       ClientContext context,
       ClusterConnections cluster,
       StreamFollower follower,
+      FloorReporter floorReporter,
       Supplier<Probe> probeFactory,
       Consumer<AnsweredProbe> answerHandler) {
     this.context = context;
     this.cluster = cluster;
     this.follower = follower;
+    this.floorReporter = floorReporter;
     this.probeFactory = probeFactory;
     this.answerHandler = answerHandler;
     context.addComponent(this::onTick, () -> {});
@@ -88,6 +91,7 @@ final class Prober {
   }
 
   private void sendProbeTo(RpcConnection connection) {
+    floorReporter.registerConnection(connection);
     long sequence = lastSentSequence;
     long sentNanos = context.getNanoTime();
     Probe probe = probeFactory.get();

@@ -16,6 +16,7 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.propagation.FloorRequest;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.rpc.RpcListener;
@@ -62,6 +63,8 @@ final class StreamFollower implements RpcListener {
     StreamDemand getDemand();
 
     void onSubscribed();
+
+    void onFloorRequested(RpcConnection connection, long revision);
 
     /** Receives consecutive batches that arrived together. */
     void onBatches(List<ChangeBatch> batches);
@@ -201,6 +204,7 @@ final class StreamFollower implements RpcListener {
       case BatchFrame frame -> receiveBatch(connection, frame.batch());
       case CompressedBatchFrame frame ->
           frame.batches().forEach(batch -> receiveBatch(connection, batch));
+      case FloorRequest(long revision) -> observer.onFloorRequested(connection, revision);
       case Failure failure ->
           onStreamFailed(
               connection,

@@ -1,5 +1,6 @@
 package io.revmirror.systemtests.faults.check;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.systemtests.faults.history.Event;
@@ -29,6 +30,7 @@ final class RealTimeChecker {
     checkMonotonicReads();
     checkOwnCommits();
     checkFreshness();
+    checkBarriers();
     history.getEvents(Event.QuorumLoss.class).forEach(this::checkQuorumLoss);
     history.getEvents(Event.IdlePeriod.class).forEach(this::checkIdlePeriod);
   }
@@ -86,6 +88,20 @@ final class RealTimeChecker {
         highestRevision);
   }
 
+  private void checkBarriers() {
+    List<Event.Barrier> barriers = history.getEvents(Event.Barrier.class);
+    for (Event.Barrier barrier : barriers) {
+      boolean isSlow = barrier.endNanos() - barrier.startNanos() > MILLISECONDS.toNanos(200);
+      verdict.addStatistic("barriers", 1);
+      verdict.addStatistic("barriers over 200 ms", isSlow ? 1 : 0);
+    }
+    RevisionTimeline propagated = new RevisionTimeline(barriers);
+    for (Event.Read read : reads) {
+      checkMinRevision(
+          Promise.P10_REVOCATION_BARRIER, read, propagated.getRevisionBefore(read.startNanos()));
+    }
+  }
+
   private void checkBackup(Event.Backup backup, RevisionTimeline committed) {
     long minRevision = committed.getRevisionBefore(backup.startNanos());
     verdict.recordCheck(
@@ -113,6 +129,13 @@ final class RealTimeChecker {
             write.outcome() != Outcome.COMMITTED,
             "a write succeeded without a majority",
             write,
+            loss);
+      } else if (call instanceof Event.Barrier barrier && barrier.endNanos() > loss.startNanos()) {
+        verdict.recordCheck(
+            Promise.P10_REVOCATION_BARRIER,
+            barrier.startNanos() <= loss.startNanos(),
+            "a barrier succeeded without a majority",
+            barrier,
             loss);
       } else if (call instanceof Event.Read read
           && read.mode() == ReadMode.FRESH

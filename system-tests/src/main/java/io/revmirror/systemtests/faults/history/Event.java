@@ -79,6 +79,9 @@ public sealed interface Event {
       List<Observation> observations)
       implements Call {}
 
+  /** A successful {@code waitForPropagation}. */
+  record Barrier(String process, long startNanos, long endNanos, long revision) implements Call {}
+
   /** The chained checksum of what a listener received after one revision and up to another. */
   record Notifications(String process, long afterRevision, long lastRevision, long checksum)
       implements Event {}

@@ -24,6 +24,9 @@ final class JavaWorkload implements Workload {
   /** Keeps several views open at all times, so that every pause and reload hits one. */
   private static final Duration SLOW_READ_DELAY = Duration.ofMillis(100);
 
+  /** Low, because a barrier raises the floors of all mirrors, which could hide a stale read. */
+  private static final double BARRIERS_PER_SECOND = 2;
+
   private final Environment environment;
   private final HistoryFile history;
   private final Client client;
@@ -49,12 +52,14 @@ final class JavaWorkload implements Workload {
   public List<LoadGenerator> createWriteLoad(RandomGenerator seeds, double transactionsPerSecond) {
     LoadGenerator transactions =
         new LoadGenerator(transactionsPerSecond, seeds.nextLong(), this::runTransaction);
-    return client instanceof Mirror
-        ? List.of(transactions)
-        : List.of(
-            transactions,
-            new LoadGenerator(
-                transactionsPerSecond / 1000, seeds.nextLong(), _ -> writes.runBulkJob()));
+    List<LoadGenerator> load = new ArrayList<>(List.of(transactions));
+    if (!(client instanceof Mirror)) {
+      load.add(
+          new LoadGenerator(
+              transactionsPerSecond / 1000, seeds.nextLong(), _ -> writes.runBulkJob()));
+    }
+    load.add(new LoadGenerator(BARRIERS_PER_SECOND, seeds.nextLong(), writes::runRevocation));
+    return load;
   }
 
   @Override

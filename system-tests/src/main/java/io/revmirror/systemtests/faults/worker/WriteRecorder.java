@@ -5,6 +5,7 @@ import io.revmirror.client.Client;
 import io.revmirror.client.OutcomeUnknownException;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.Transaction;
+import io.revmirror.client.UnavailableException;
 import io.revmirror.systemtests.faults.history.CountGuard;
 import io.revmirror.systemtests.faults.history.Event;
 import io.revmirror.systemtests.faults.history.HistoryFile;
@@ -50,6 +51,27 @@ final class WriteRecorder {
 
   /** Runs a random transaction, and returns whether it committed. */
   boolean runTransaction(RandomGenerator random) {
+    return commitRandomPlan(random) != 0;
+  }
+
+  /** Runs a random transaction, and waits for the propagation of its revision. */
+  void runRevocation(RandomGenerator random) {
+    long revision = commitRandomPlan(random);
+    if (revision == 0) {
+      return;
+    }
+    long startNanos = System.nanoTime();
+    try {
+      client.waitForPropagation(revision);
+      history.appendEvent(
+          new Event.Barrier(history.getProcess(), startNanos, System.nanoTime(), revision));
+    } catch (UnavailableException e) {
+      history.appendFailure("BARRIER", e.getCode().name());
+    }
+  }
+
+  /** Returns the revision, or 0 unless the transaction is known to have committed. */
+  private long commitRandomPlan(RandomGenerator random) {
     List<String> receiptKeys = new CopyOnWriteArrayList<>();
     long startNanos = System.nanoTime();
     Outcome outcome = Outcome.COMMITTED;
@@ -64,7 +86,7 @@ final class WriteRecorder {
     history.appendEvent(
         new Event.Write(
             history.getProcess(), startNanos, System.nanoTime(), outcome, revision, receiptKeys));
-    return outcome == Outcome.COMMITTED;
+    return revision;
   }
 
   /** Inserts rows that are never changed, so that each is its own receipt. */

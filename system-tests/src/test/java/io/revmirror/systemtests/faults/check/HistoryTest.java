@@ -228,6 +228,22 @@ final class HistoryTest {
   }
 
   @Test
+  void detectsReadBelowBarrier() {
+    events.add(new Event.Barrier(WRITER, SECOND, 3 * SECOND / 2, 2));
+    addRead(MIRROR, ReadMode.DEFAULT, 1, 1);
+    assertViolations();
+    addRead(MIRROR, ReadMode.DEFAULT, 2, 1);
+    assertViolations(Promise.P10_REVOCATION_BARRIER);
+  }
+
+  @Test
+  void detectsBarrierWithoutMajority() {
+    events.add(new Event.QuorumLoss(2 * SECOND, 5 * SECOND));
+    events.add(new Event.Barrier(WRITER, 3 * SECOND, 4 * SECOND, 2));
+    assertViolations(Promise.P10_REVOCATION_BARRIER);
+  }
+
+  @Test
   void detectsMissedNotification() {
     addCommit("second", 3);
     long checksum = Checksums.chainValue(0, Checksums.hashCommit(List.of(finalRows.getLast())));

@@ -23,6 +23,7 @@ public abstract class Invariant {
             new P6OwnCommits(),
             new P7FreshReads(),
             new P8BoundedStaleness(),
+            new P10RevocationBarrier(),
             new CompleteNotifications())
         .forEach(invariant -> invariant.checkHistory(history, model));
   }

@@ -13,7 +13,8 @@ public final class ClientHistory {
     READ,
     FRESH_READ,
     COMMIT,
-    RESOLUTION
+    RESOLUTION,
+    BARRIER
   }
 
   /**

@@ -1,0 +1,75 @@
+package io.revmirror.server.propagation;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** One mirror, as the holder of this node's leases. Confined to the core loop. */
+final class LeaseHolder {
+  private static final long RESEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** The last one is preferred: it carried the latest probe, and usually the stream. */
+  private final List<FloorChannel> channels = new ArrayList<>();
+
+  private long expiryNanos;
+  private long resendNanos;
+  private long floor;
+
+  /** False for a 0.2.0 mirror, which cannot decode a request. */
+  private boolean hasReported;
+
+  private long requestedFloor;
+
+  LeaseHolder(long nowNanos) {
+    expiryNanos = nowNanos;
+  }
+
+  void addChannel(FloorChannel channel) {
+    channels.addFirst(channel);
+  }
+
+  void removeChannel(FloorChannel channel) {
+    channels.remove(channel);
+    requestedFloor = floor;
+  }
+
+  void extendLease(FloorChannel channel, long newExpiryNanos) {
+    channels.remove(channel);
+    channels.addLast(channel);
+    expiryNanos = newExpiryNanos;
+  }
+
+  void raiseFloor(long revision) {
+    hasReported = true;
+    floor = Math.max(floor, revision);
+  }
+
+  /** Returns the lowest revision at which a lease of this node may let the mirror begin a read. */
+  long getMinReadableRevision(long nowNanos) {
+    return hasLease(nowNanos) ? floor : Long.MAX_VALUE;
+  }
+
+  boolean isUnused(long nowNanos) {
+    return channels.isEmpty() && !hasLease(nowNanos);
+  }
+
+  /** Keeps at most one request outstanding. An overdue one is repeated on another channel. */
+  void requestFloor(long revision, long nowNanos) {
+    if (!hasReported || getMinReadableRevision(nowNanos) >= revision || channels.isEmpty()) {
+      return;
+    }
+    if (requestedFloor > floor) {
+      if (nowNanos - resendNanos < 0) {
+        return;
+      }
+      channels.addFirst(channels.removeLast());
+    }
+    requestedFloor = revision;
+    resendNanos = nowNanos + RESEND_INTERVAL_NANOS;
+    channels.getLast().requestFloor(revision);
+  }
+
+  private boolean hasLease(long nowNanos) {
+    return nowNanos - expiryNanos < 0;
+  }
+}

@@ -1,0 +1,138 @@
+package io.revmirror.server.propagation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.revmirror.protocol.propagation.FloorReport;
+import io.revmirror.protocol.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+
+/**
+ * The leases that this process has issued: the answer to a probe lets a mirror read until 2 s after
+ * it sent the probe. A lease outlives its connection, because the mirror may still be running.
+ *
+ * <p>The state belongs to the core loop. The public methods are thread-safe and take effect in the
+ * order of each thread's calls.
+ */
+public final class ProbeLeases {
+  /** The staleness bound, plus 2.5% for clocks that run at different rates. */
+  static final long LEASE_NANOS = MILLISECONDS.toNanos(2050);
+
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
+
+  private record HolderKey(String identityName, long holderId) {}
+
+  private record Waiter(long revision, long expiryNanos, Runnable callback) {}
+
+  private final EventLoop loop;
+  private final LongSupplier nanoClock;
+
+  /** The key is a {@link HolderKey}, or the channel of a mirror that sends no reports. */
+  private final Map<Object, LeaseHolder> holdersByKey = new LinkedHashMap<>();
+
+  private final Map<FloorChannel, LeaseHolder> holdersByChannel = new HashMap<>();
+  private final List<Waiter> waiters = new ArrayList<>();
+  private boolean isUpdateQueued;
+  private boolean isPollScheduled;
+
+  ProbeLeases(EventLoop loop, LongSupplier nanoClock) {
+    this.loop = loop;
+    this.nanoClock = nanoClock;
+  }
+
+  /** Records a lease. Call it before starting the read that answers the probe. */
+  public void recordProbe(FloorChannel channel) {
+    loop.execute(
+        () ->
+            bindChannel(channel, channel)
+                .extendLease(channel, nanoClock.getAsLong() + LEASE_NANOS));
+  }
+
+  public void recordReport(FloorChannel channel, String identityName, FloorReport report) {
+    loop.execute(
+        () -> {
+          bindChannel(channel, new HolderKey(identityName, report.holderId()))
+              .raiseFloor(report.revision());
+          queueUpdate();
+        });
+  }
+
+  public void removeChannel(FloorChannel channel) {
+    loop.execute(
+        () -> {
+          LeaseHolder holder = holdersByChannel.remove(channel);
+          if (holder != null) {
+            holder.removeChannel(channel);
+            loop.schedule(LEASE_NANOS + POLL_INTERVAL_NANOS, this::removeUnusedHolders);
+            queueUpdate();
+          }
+        });
+  }
+
+  /**
+   * Runs {@code callback} once each current lease has expired or its holder has a floor of at least
+   * {@code revision}, which this node must have published.
+   */
+  void waitForHolders(long revision, Runnable callback) {
+    loop.checkThread();
+    waiters.add(new Waiter(revision, nanoClock.getAsLong() + LEASE_NANOS, callback));
+    queueUpdate();
+  }
+
+  /** Only the first call for {@code channel} uses {@code key}. */
+  private LeaseHolder bindChannel(FloorChannel channel, Object key) {
+    LeaseHolder holder = holdersByChannel.get(channel);
+    if (holder == null) {
+      holder = holdersByKey.computeIfAbsent(key, _ -> new LeaseHolder(nanoClock.getAsLong()));
+      holder.addChannel(channel);
+      holdersByChannel.put(channel, holder);
+    }
+    return holder;
+  }
+
+  private void removeUnusedHolders() {
+    long nowNanos = nanoClock.getAsLong();
+    holdersByKey.values().removeIf(holder -> holder.isUnused(nowNanos));
+  }
+
+  private void queueUpdate() {
+    if (!isUpdateQueued && !waiters.isEmpty()) {
+      isUpdateQueued = true;
+      loop.execute(this::updateWaiters);
+    }
+  }
+
+  private void updateWaiters() {
+    isUpdateQueued = false;
+    long nowNanos = nanoClock.getAsLong();
+    long maxAwaitedRevision = waiters.stream().mapToLong(Waiter::revision).max().orElse(0);
+    long minReadableRevision = Long.MAX_VALUE;
+    for (LeaseHolder holder : holdersByKey.values()) {
+      holder.requestFloor(maxAwaitedRevision, nowNanos);
+      minReadableRevision = Math.min(minReadableRevision, holder.getMinReadableRevision(nowNanos));
+    }
+    releaseWaiters(minReadableRevision, nowNanos);
+    if (!isPollScheduled && !waiters.isEmpty()) {
+      isPollScheduled = true;
+      loop.schedule(
+          POLL_INTERVAL_NANOS,
+          () -> {
+            isPollScheduled = false;
+            queueUpdate();
+          });
+    }
+  }
+
+  private void releaseWaiters(long minReadableRevision, long nowNanos) {
+    List<Waiter> released = new ArrayList<>();
+    waiters.removeIf(
+        waiter ->
+            (waiter.revision() <= minReadableRevision || nowNanos - waiter.expiryNanos() >= 0)
+                && released.add(waiter));
+    released.forEach(waiter -> waiter.callback().run());
+  }
+}

@@ -1,0 +1,2 @@
+/** The node's side of the revocation barrier; docs/revocation.md has its safety argument. */
+package io.revmirror.server.propagation;

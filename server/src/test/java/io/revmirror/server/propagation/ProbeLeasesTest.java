@@ -1,0 +1,81 @@
+package io.revmirror.server.propagation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.protocol.propagation.FloorReport;
+import io.revmirror.server.commit.ManualRuntime;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ProbeLeasesTest {
+  private static final long HOLDER_ID = 7;
+
+  private final ManualRuntime runtime = new ManualRuntime();
+  private final ProbeLeases leases = new ProbeLeases(runtime, runtime::nanoTime);
+  private final List<String> requests = new ArrayList<>();
+  private final List<Long> confirmedRevisions = new ArrayList<>();
+  private final FloorChannel stream = revision -> requests.add("stream " + revision);
+  private final FloorChannel control = revision -> requests.add("control " + revision);
+
+  @Test
+  void mirrorWithoutReportsIsWaitedForDespiteLaterProbes() {
+    leases.recordProbe(stream);
+    startWaiter(5);
+    for (int count = 0; count < 20; count++) {
+      leases.recordProbe(stream);
+      runtime.advanceTime(Duration.ofMillis(100));
+    }
+    assertThat(confirmedRevisions).isEmpty();
+    runtime.advanceTime(Duration.ofMillis(60));
+    assertThat(confirmedRevisions).containsExactly(5L);
+    assertThat(requests).as("messages that a 0.2.0 mirror cannot decode").isEmpty();
+  }
+
+  @Test
+  void concurrentWaitersShareRequests() {
+    connectMirror();
+    List.of(5L, 6L, 7L).forEach(this::startWaiter);
+    reportFloor(stream, "mirror", 5);
+    assertThat(confirmedRevisions).containsExactly(5L);
+    reportFloor(stream, "mirror", 9);
+    startWaiter(8);
+    assertThat(confirmedRevisions).containsExactly(5L, 6L, 7L, 8L);
+    assertThat(requests).containsExactly("stream 5", "stream 7");
+  }
+
+  @Test
+  void requestMovesToAnotherChannelWhenOverdueOrClosed() {
+    connectMirror();
+    startWaiter(5);
+    runtime.advanceTime(Duration.ofMillis(300));
+    leases.removeChannel(control);
+    runtime.advanceTime(Duration.ZERO);
+    assertThat(requests).containsExactly("stream 5", "control 5", "stream 5");
+  }
+
+  @Test
+  void anotherIdentityCannotReportForTheHolder() {
+    connectMirror();
+    startWaiter(5);
+    reportFloor(_ -> {}, "other", 5);
+    assertThat(confirmedRevisions).isEmpty();
+  }
+
+  private void connectMirror() {
+    reportFloor(control, "mirror", 0);
+    reportFloor(stream, "mirror", 0);
+    leases.recordProbe(stream);
+  }
+
+  private void reportFloor(FloorChannel channel, String identityName, long revision) {
+    leases.recordReport(channel, identityName, new FloorReport(HOLDER_ID, revision));
+    runtime.advanceTime(Duration.ZERO);
+  }
+
+  private void startWaiter(long revision) {
+    runtime.execute(() -> leases.waitForHolders(revision, () -> confirmedRevisions.add(revision)));
+    runtime.advanceTime(Duration.ZERO);
+  }
+}
