@@ -6,6 +6,7 @@ import io.revmirror.bench.degraded.DegradedCommand;
 import io.revmirror.bench.degraded.IntervalsCommand;
 import io.revmirror.bench.echo.EchoCommand;
 import io.revmirror.bench.failover.FailoverCommand;
+import io.revmirror.bench.fleet.BarrierCommand;
 import io.revmirror.bench.fleet.FleetCommand;
 import io.revmirror.bench.heavy.HeavyCommand;
 import io.revmirror.bench.hot.HotCommand;
@@ -36,6 +37,7 @@ import picocli.CommandLine.Option;
     scope = CommandLine.ScopeType.INHERIT,
     subcommands = {
       FleetCommand.class,
+      BarrierCommand.class,
       ReadsCommand.class,
       FailoverCommand.class,
       DegradedCommand.class,

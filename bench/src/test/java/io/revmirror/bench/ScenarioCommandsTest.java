@@ -39,6 +39,14 @@ class ScenarioCommandsTest {
   }
 
   @Test
+  void barrierTimesSuccessfulBarriers() throws IOException {
+    JsonNode result = runScenario("barrier --rate 50 --seconds 3 --suspend-mirror");
+
+    assertThat(result.get("barrier_count").asInt())
+        .isGreaterThan(result.get("barrier_failures").asInt());
+  }
+
+  @Test
   void separateWorkersJoinAndALaterRunReusesTheLoadedStore() throws Exception {
     try (EmbeddedCluster cluster = EmbeddedCluster.start(directory.resolve("store"), 1)) {
       cluster.waitUntilReady();

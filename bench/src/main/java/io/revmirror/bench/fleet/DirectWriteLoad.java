@@ -28,7 +28,6 @@ final class DirectWriteLoad {
 
   /** Puts uniformly chosen rows back into their initial entry; some also delete the spare row. */
   void submitWrites() throws InterruptedException {
-    Dataset dataset = worker.getDataset();
     RandomGenerator random = recorder.createRandom("direct writes");
     double rate =
         fleetRate
@@ -36,19 +35,26 @@ final class DirectWriteLoad {
             / worker.getSetup().roleCount();
     PoissonArrivals arrivals = burst.createArrivals(random, rate, recorder.getPhase());
     while (arrivals.moveToNext()) {
-      int rowId = 2 * random.nextInt(dataset.getRecordCount());
-      int entryId = dataset.getTableOfRow(rowId).getInitialEntryId(rowId);
-      long valueSeed = random.nextLong();
-      boolean deletesSpareRow = random.nextDouble() < DELETE_PROBABILITY;
-      series.submitAt(
-          arrivals.getOffsetNanos(),
-          transaction -> {
-            transaction.putRow(rowId, entryId, valueSeed);
-            if (deletesSpareRow) {
-              transaction.deleteRow(rowId + 1);
-            }
-          });
+      submitWrite(arrivals.getOffsetNanos(), random, () -> {});
     }
+  }
+
+  void submitWrite(long offsetNanos, RandomGenerator random, Runnable onFinished)
+      throws InterruptedException {
+    Dataset dataset = worker.getDataset();
+    int rowId = 2 * random.nextInt(dataset.getRecordCount());
+    int entryId = dataset.getTableOfRow(rowId).getInitialEntryId(rowId);
+    long valueSeed = random.nextLong();
+    boolean deletesSpareRow = random.nextDouble() < DELETE_PROBABILITY;
+    series.submitAt(
+        offsetNanos,
+        transaction -> {
+          transaction.putRow(rowId, entryId, valueSeed);
+          if (deletesSpareRow) {
+            transaction.deleteRow(rowId + 1);
+          }
+        },
+        onFinished);
   }
 
   /** Puts a spare row into the entry that each raced transaction reads. */

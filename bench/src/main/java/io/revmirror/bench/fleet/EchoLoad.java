@@ -50,14 +50,7 @@ final class EchoLoad {
   }
 
   static Latencies collectLatencies(PhaseResult result) {
-    Latencies latencies = new Latencies();
-    for (long nanos : result.getValues(WorkerRole.MIRROR, ROUND_TRIP_NANOS).toArray()) {
-      if (nanos == EchoClient.FAILED) {
-        latencies.recordFailure();
-      } else {
-        latencies.recordNanos(nanos);
-      }
-    }
-    return latencies;
+    return Latencies.fromSamples(
+        result.getValues(WorkerRole.MIRROR, ROUND_TRIP_NANOS), EchoClient.FAILED);
   }
 }

@@ -6,6 +6,7 @@ import io.revmirror.bench.system.Timing;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.PackedHistogram;
@@ -15,6 +16,14 @@ public final class Latencies {
   private static final long FAILURE_NANOS = Duration.ofDays(1).toNanos();
 
   private final Histogram histogram = new PackedHistogram(FAILURE_NANOS, 3);
+
+  /** Collects {@code sampleNanos}, in which {@code failureValue} stands for a failure. */
+  public static Latencies fromSamples(LongStream sampleNanos, long failureValue) {
+    Latencies latencies = new Latencies();
+    sampleNanos.forEach(
+        nanos -> latencies.recordNanos(nanos == failureValue ? FAILURE_NANOS : nanos));
+    return latencies;
+  }
 
   @JsonCreator
   static Latencies decodeHistogram(byte[] encoded) throws DataFormatException {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.revmirror.bench.bulk.BulkTable;
 import io.revmirror.bench.failover.SourceNodeSampling;
+import io.revmirror.bench.fleet.BarrierWorkload;
 import io.revmirror.bench.fleet.FleetWorkload;
 import io.revmirror.bench.heavy.HeavyWorkload;
 import io.revmirror.bench.hot.HotCalibration;
@@ -19,6 +20,7 @@ import java.util.List;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 @JsonSubTypes({
   @JsonSubTypes.Type(FleetWorkload.class),
+  @JsonSubTypes.Type(BarrierWorkload.class),
   @JsonSubTypes.Type(HotWorkload.class),
   @JsonSubTypes.Type(HotCalibration.class),
   @JsonSubTypes.Type(BulkTable.class),
