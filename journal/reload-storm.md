@@ -64,9 +64,10 @@ four cold mirrors on 8 loaded vCPUs, one run each. The nodes sent 130 MB against
 Chunks have connections of their own and are read on other threads. Moving those connections to a separate loop was not built: by
 estimate, encrypting and writing a chunk of 210 KB takes 0.35 ms, or 4% of each of four client loops at the full budget.
 
-## Still open
+## Slow peers
 
-A peer that is slow but inside the 3 s timeout holds the fleet to about its own upload rate (15 s against 4.6 s).
+A peer that was slow but inside the 3 s timeout held the fleet to about its own upload rate (15 s against 4.6 s). That, and the fixed
+budget, were replaced in [snapshot-congestion-control.md](snapshot-congestion-control.md).
 
 ## One mirror with 20 million rows (T7)
 

@@ -66,3 +66,15 @@ afterward was 7.6-8.2 ms against 7.8-8.1 before, and 8.8-9.7 under loss. The sim
 - A move used to close the old stream before subscribing, and forgot which commits the mirror was waiting for, so that the new source coalesced them.
 
 Hedges are not free on a starved machine: at that load average there was a fetch for 5-25% of the transactions, and fewer than half of the fetches ended a wait.
+
+## Three causes that other seeds showed
+
+An unrelated change of the random draws made `SlowFollowerTest` fail. Its cases then ran on seeds 0 to 23:
+
+| Case | Failed seeds | Change |
+|---|---|---|
+| Mirrors return within 20 s | 4 | Recovery took about 18 s by design. Slow nodes are now probed every 400 ms instead of 500. |
+| Suspended mirrors keep their source | 1 | A pause between the two answers counted against the second node. Such a round is dropped. |
+| Mirrors on 125 KB/s keep their source | 3 | Hedged fetches added 47 to 77 KB/s to a stream of 87. A slow fetch now delays the next. |
+
+With the three changes, none of the 72 runs failed.

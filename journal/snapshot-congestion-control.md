@@ -1,0 +1,61 @@
+# Snapshots yield to commits
+
+## Problem
+
+With a fixed 100 MB/s for each follower, 60 mirrors took 140 s to start, and with peers commit p99 was 219 to 1,592 ms. No fixed
+rate suits both a fast link and a narrow or shared one, and transfers between mirrors had no limit at all.
+
+## Roofline
+
+Twenty million rows are 0.68 to 0.76 GB of chunks, and the history is estimated at 0.1 GB compressed. Sixty copies from four links of
+215 MB/s take 60 s, so T8's 75 s need 80% of each link. Sixty serving mirrors would take another 14%. With peers the links allow 4 s,
+and each mirror's 25 s of CPU time is the limit.
+
+A smaller snapshot must stay one zstd frame of the same rows, for 0.2.0 mirrors. `ChunkCompressionTable` on 20 million rows, one run:
+
+| Level | 1 (kept) | 3 | 6 | 9 | 16 |
+|---|---|---|---|---|---|
+| Ratio | 4.53 | 3.98 | 4.17 | 4.38 | 5.05 |
+| With matches of at least 7 bytes | 4.53 | 4.08 | 4.30 | 4.56 | 5.04 |
+
+Level 16 saves 10% for 50 times the CPU time. A second, columnar format was not tried: nodes would have to keep both.
+
+## The controller
+
+`SIMULATION_MAIN_CLASS=ReloadStormTable bin/simulate 215` runs the production code in simulated time: five nodes, 12 mirrors with
+1,200 transactions a second, a round trip of 2 ms, 60 downloads, and FIFO links of 215 MB/s. It has no CPU cost and no packet loss.
+Healthy p99 is 8.2 to 9.0 ms. Cells are p99 in ms after the first second for three seeds, and the share of the link that chunks got.
+Rows 1 to 3 were made by disabling the calls of `BandwidthBudget` that the later rows add.
+
+| Variant | Each node's uplink | One link from the store to all mirrors | Four hosts, each with 15 loading and 3 serving mirrors |
+|---|---|---|---|
+| 1. Fixed 100 MB/s | 9.2, 9.1, 8.9 (46%) | 4,133, 4,169, 4,101 (98%) | 37, 41, 9.7 (47%) |
+| 2. Pings between nodes | 10.0, 10.3, 10.2 (91%) | 4,692, 4,567, 4,903 (98%) | 716, 797, 718 (92-96%) |
+| 3. And pings to the node's own mirrors | 10.4, 9.9, 9.9 (90%) | 12.2, 849, 12.5 (90-97%) | 25, 89, 26 (79-96%) |
+| 4. And paced downloads | 10.0, 9.4, 9.8 (90%) | 12.3, 546, 12.2 (92-96%) | 13, 36, 21 (83-98%) |
+| **5. Pings to all reading clients** | 10.1, 10.2, 10.1 (90%) | 12.6, 12.5, 13.3 (97%) | 12.3, 13.6, 12.1 (76-82%) |
+
+- Variant 2 alone is worse than the fixed rate wherever the queue is not at the node.
+- In its first second, variant 5 has a p99 of up to 10, 17 and 34 ms.
+- In the second seed one follower has no mirror, and so had no signal before variant 5.
+- A start at 100 MB/s on a link of 60 MB/s gave the first second a p99 of 50 to 61 ms; a start at 20 MB/s gave 13 to 15 ms.
+- The first target was 1.5 times the baseline plus 0.5 ms. It took a chunk in transit for congestion: it used 57% of a link of
+  60 MB/s, and with peers the fleet needed 20 s and 11 copies from the store. Allowing one chunk's transfer time gave 92% and 4.9 s.
+- Sampling only answered pings **failed**: the longer the queue, the fewer samples. An unanswered ping now counts with its age.
+- Pings to mirrors at first lowered the rate of a one-node store for good, because only pings between nodes raise it.
+- A window, as in LEDBAT, needs acknowledgements that 0.2.0 mirrors do not send, and history has none. It was not built.
+- `ChunkQueue` shared one timer between its budget and a 20 ms poll, so it could sleep through 20 ms of budget. That is a likely
+  reason for the 1.36 times bytes over budget of 0.2.0. It was found by reading, and not measured alone.
+
+## Slow peers
+
+`ReloadStormTest`, as in [reload-storm.md](reload-storm.md), but a mirror's requests now share its uplink. Seconds / store copies, one seed:
+
+| Variant | Healthy | Dead | Uplink 1/4 | Uplink 1/100 | Corrupting |
+|---|---|---|---|---|---|
+| 0.2.0 | 4.6 / 1.0 | 11.7 / 1.9 | 15.4 / 1.0 | 17.3 / 3.3 | 8.6 / 1.8 |
+| A peer refuses what it cannot send in 250 ms | 4.6 / 1.0 | 8.0 / 1.1 | 5.6 / 1.0 | 18.8 / 1.1 | 5.6 / 1.1 |
+| **And requests are hedged after 400 ms** | 4.7 / 1.0 | 5.4 / 1.1 | 6.1 / 1.4 | 19.6 / 1.5; healthy mirrors 5.9 | 5.6 / 1.2 |
+
+A requester cannot tell a slow peer from one that waits for its source, but the peer can. The stricter model also showed a mirror
+turning to the leader after timeouts that its own link had caused. It now waits for two of the leader's lease replies first.
