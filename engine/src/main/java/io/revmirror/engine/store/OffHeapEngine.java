@@ -46,7 +46,10 @@ public final class OffHeapEngine implements Engine {
   private volatile EngineState publishedState;
   private volatile MemoryUsage memoryUsage = new MemoryUsage(0, 0, 0);
   private volatile boolean isClosed;
-  private boolean hasPartialBatch;
+
+  /** Stays set if an invalid change or a failed allocation interrupts the writer. */
+  private boolean hasPartialWrite;
+
   private volatile long maxRetainedBytes = Long.MAX_VALUE;
 
   OffHeapEngine(EngineMemory memory, StateWriter writer) {
@@ -72,10 +75,10 @@ public final class OffHeapEngine implements Engine {
   public synchronized long[] applyBatches(List<ChangeBatch> batches) {
     requireWritable();
     writer.requireContinuation(batches);
-    hasPartialBatch = true;
+    hasPartialWrite = true;
     long[] digests = writer.applyBatches(batches);
     writerView.setState(writer.captureState());
-    hasPartialBatch = false;
+    hasPartialWrite = false;
     return digests;
   }
 
@@ -88,7 +91,7 @@ public final class OffHeapEngine implements Engine {
   @Override
   public synchronized boolean reclaimMemory() {
     // Reclamation needs new epochs, which must not expose a batch that is only applied.
-    boolean hasWork = !isClosed && !hasPartialBatch && writerView.getRevision() == getRevision();
+    boolean hasWork = !isClosed && !hasPartialWrite && writerView.getRevision() == getRevision();
     for (int step = 0; hasWork && step < IDLE_STEP_COUNT; step++) {
       hasWork = publishEpoch(true);
     }
@@ -171,10 +174,10 @@ public final class OffHeapEngine implements Engine {
     }
   }
 
-  void requireWholeBatches() {
-    if (hasPartialBatch) {
+  void requireCompleteWrites() {
+    if (hasPartialWrite) {
       throw new IllegalStateException(
-          "the engine failed to apply a batch after revision " + writerView.getRevision());
+          "the engine failed to complete a write after revision " + writerView.getRevision());
     }
   }
 
@@ -182,7 +185,7 @@ public final class OffHeapEngine implements Engine {
     if (isClosed) {
       throw new IllegalStateException("the engine is closed");
     }
-    requireWholeBatches();
+    requireCompleteWrites();
   }
 
   /** Returns whether the engine was open. */
@@ -202,10 +205,12 @@ public final class OffHeapEngine implements Engine {
     long retainedBytes = memoryUsage.retainedBytes();
     if (forceReclamation || memory.reclaimer().isStepDue()) {
       long compactionSteps = forceReclamation ? IDLE_COMPACTION_STEPS : countDueCompactionSteps();
+      hasPartialWrite = true;
       hasWork |= writer.reclaimGarbage(maxBytes);
       if (memory.reclaimer().computeRetiredBytes() <= maxBytes / COMPACTION_RETENTION_DIVISOR) {
         hasWork |= compactor.runSteps(compactionSteps);
       }
+      hasPartialWrite = false;
       retainedBytes = memory.reclaimer().computeRetiredBytes() + memory.history().getTotalBytes();
     }
     writerView.setState(state);

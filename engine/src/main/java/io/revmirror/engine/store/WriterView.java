@@ -27,7 +27,7 @@ final class WriterView extends AbstractView {
   @Override
   @SuppressWarnings("ReferenceEquality")
   void requireReadable(EngineState state) {
-    engine.requireWholeBatches();
+    engine.requireCompleteWrites();
     if (state != currentState) {
       throw new ConcurrentModificationException(
           "the engine changed during a read of the writer view at revision " + state.revision());
