@@ -77,6 +77,7 @@ happened. Reserved MiB, with 2 million rows in two tables:
 
 The second allocator left reads unchanged and made apply 1-8% slower in one comparison, close to the noise. Scattered
 deletes return nothing, because rows are not compacted, and the two tables never shrink. A reload or restart returns the rest.
+[Compaction](memory-compaction.md) later changed that.
 
 ## Faults found
 
