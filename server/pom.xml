@@ -31,6 +31,13 @@
     </dependency>
     <dependency>
       <groupId>io.revmirror</groupId>
+      <artifactId>revmirror-test-kit</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.revmirror</groupId>
       <artifactId>revmirror-client-core</artifactId>
       <scope>test</scope>
     </dependency>

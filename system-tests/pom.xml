@@ -31,6 +31,13 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>io.revmirror</groupId>
+      <artifactId>revmirror-test-kit</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
       <scope>test</scope>
@@ -50,7 +57,7 @@
           <!-- The simulation schedules virtual threads itself, and abandons those of killed processes. -->
           <argLine>--enable-native-access=ALL-UNNAMED -Xmx3g -XX:+UseParallelGC --add-opens java.base/java.lang=ALL-UNNAMED -Djdk.trackAllThreads=false</argLine>
           <systemPropertyVariables>
-            <slf4j.provider>io.revmirror.systemtests.simulation.runtime.SimulationLogProvider</slf4j.provider>
+            <slf4j.provider>io.revmirror.testkit.SimulationLogProvider</slf4j.provider>
             <slf4j.internal.verbosity>WARN</slf4j.internal.verbosity>
           </systemPropertyVariables>
         </configuration>

@@ -13,6 +13,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangeFeedTest extends StorageTestBase {
+  // A batch waits for up to 1.5 coalescing intervals, which grow with the subscriber count.
+  private static final long MIN_DELIVERY_BOUND_MILLIS = 3;
+  private static final long MAX_DELIVERY_BOUND_MILLIS = 18;
+
   ChangeFeedTest() {
     super(600);
   }
@@ -29,7 +33,7 @@ class ChangeFeedTest extends StorageTestBase {
     }
 
     node.commitThrough(40);
-    scheduler.runForMillis(10); // Longer than the coalescing interval.
+    scheduler.runForMillis(MAX_DELIVERY_BOUND_MILLIS);
 
     connectionsByRevision.forEach(
         (revision, connection) ->
@@ -58,6 +62,11 @@ class ChangeFeedTest extends StorageTestBase {
     TestConnection connection = node.createConnection();
     connection.setMaxSentCount(3);
     Subscription subscription = node.subscribe(connection, 2);
+    for (int revision = 3; revision <= 4; revision++) {
+      // Each batch must come from memory, because a log read would lease the history.
+      node.commitThrough(revision);
+      scheduler.runForMillis(MIN_DELIVERY_BOUND_MILLIS);
+    }
     node.commitThrough(60);
     node.writeCheckpoint(false);
 
@@ -87,14 +96,14 @@ class ChangeFeedTest extends StorageTestBase {
     TestNode node = startNode(9);
     node.writeEntry(history.createUncommittedEntry(10));
     scheduler.runForMillis(1);
-    node.environment.getQueue("log-writer").setPaused(true);
+    node.environment.setPoolPaused("log-writer", true);
     node.commitThrough(15);
     TestConnection connection = node.createConnection();
 
     node.subscribe(connection, 7);
     assertThat(connection.getSentBatches()).isEqualTo(history.getBatches(7, 9));
 
-    node.environment.getQueue("log-writer").setPaused(false);
+    node.environment.setPoolPaused("log-writer", false);
     scheduler.runForMillis(100);
     assertThat(connection.getSentBatches()).isEqualTo(history.getBatches(7, 15));
   }
@@ -110,6 +119,7 @@ class ChangeFeedTest extends StorageTestBase {
     node.subscribe(before, 4);
     node.subscribe(atCompaction, 5);
     node.commitThrough(7);
+    scheduler.runForMillis(MIN_DELIVERY_BOUND_MILLIS);
 
     assertLastFailure(before, ErrorCode.COMPACTED);
     assertThat(atCompaction.getSentBatches()).isEqualTo(history.getBatches(5, 7));

@@ -8,6 +8,9 @@ import io.revmirror.raft.model.LogEntry;
 import io.revmirror.raft.model.LogPosition;
 import io.revmirror.raft.model.LogRead;
 import io.revmirror.raft.model.Marker;
+import io.revmirror.testkit.Scheduler;
+import io.revmirror.testkit.Scheduler.TaskDelays;
+import io.revmirror.testkit.SimulatedNetwork;
 import java.io.IOException;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,8 +44,8 @@ class CrashRecoveryTest {
 
   /** Returns false if the workload ended before the crash. */
   private boolean runWithCrash(Crash crash, int operationCount) throws IOException {
-    TestScheduler scheduler = new TestScheduler(operationCount);
-    TestNetwork network = new TestNetwork(scheduler);
+    Scheduler scheduler = new Scheduler(operationCount, TaskDelays.NEGLIGIBLE);
+    SimulatedNetwork network = new SimulatedNetwork(scheduler, TestNode.ROUND_TRIP_NANOS);
     try (TestNode source = new TestNode(2, scheduler, network, history, TestNode.SMALL_CONFIG);
         TestNode node = new TestNode(1, scheduler, network, history, TestNode.SMALL_CONFIG)) {
       source.commitThrough(SOURCE_REVISION);
@@ -82,7 +85,7 @@ class CrashRecoveryTest {
     node.writeCheckpoint(true);
   }
 
-  private void verifyRecovery(TestNode node, Crash crash, TestScheduler scheduler) {
+  private void verifyRecovery(TestNode node, Crash crash, Scheduler scheduler) {
     HardState hardState = node.recovered.hardState();
     LogPosition lastPosition = node.recovered.log().getLastPosition();
     assertThat(node.acknowledged.isReachedBy(hardState, lastPosition))

@@ -41,12 +41,12 @@ class DiskFailureTest extends StorageTestBase {
   @Test
   void writesDuringAStalledSyncShareOneWriteAndOneSync() throws IOException {
     TestNode node = startNode(2);
-    node.environment.getQueue("log-writer").setPaused(true);
+    node.environment.setPoolPaused("log-writer", true);
     node.commitThrough(5);
     assertThat(node.acknowledged.lastPosition().index()).isEqualTo(2);
 
     node.disk.failAfterOperations(3); // The write, the sync and the marker.
-    node.environment.getQueue("log-writer").setPaused(false);
+    node.environment.setPoolPaused("log-writer", false);
     scheduler.runForMillis(1);
 
     assertThat(node.acknowledged.lastPosition().index()).isEqualTo(5);

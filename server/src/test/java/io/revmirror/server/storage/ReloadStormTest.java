@@ -1,14 +1,17 @@
 package io.revmirror.server.storage;
 
+import static java.util.concurrent.TimeUnit.DAYS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.client.internal.peer.PeerServer;
 import io.revmirror.engine.disk.SimulatedDisk;
 import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.snapshot.BandwidthBudget;
+import io.revmirror.protocol.snapshot.ChunkReply;
 import io.revmirror.protocol.snapshot.DownloadOptions;
 import io.revmirror.protocol.snapshot.FileSink;
 import io.revmirror.protocol.snapshot.SnapshotDownload;
@@ -18,6 +21,11 @@ import io.revmirror.server.snapshot.CheckpointStore;
 import io.revmirror.server.snapshot.SnapshotService;
 import io.revmirror.server.snapshot.SyntheticCheckpoint;
 import io.revmirror.server.stream.Leases;
+import io.revmirror.testkit.Machine;
+import io.revmirror.testkit.Scheduler;
+import io.revmirror.testkit.Scheduler.TaskDelays;
+import io.revmirror.testkit.SimulatedNetwork;
+import io.revmirror.testkit.SimulatedProcess;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -53,20 +61,21 @@ class ReloadStormTest {
     FULL_SPOOL_DISK
   }
 
-  private record TestMirror(
-      TestEnvironment process,
-      SimulatedDisk spoolDisk,
-      TestUplink uplink,
-      CompletableFuture<SnapshotManifest> result) {}
+  private record TestMirror(Machine machine, CompletableFuture<SnapshotManifest> result) {}
 
-  private final TestScheduler scheduler = new TestScheduler(1);
-  private final TestNetwork network = new TestNetwork(scheduler);
+  private final Scheduler scheduler = new Scheduler(1, TaskDelays.NEGLIGIBLE);
+  private final SimulatedNetwork network =
+      new SimulatedNetwork(scheduler, TestNode.ROUND_TRIP_NANOS);
   private final Map<Endpoint, SnapshotService> services = new LinkedHashMap<>();
+  private final List<Machine> machines = new ArrayList<>();
   private final List<TestMirror> mirrors = new ArrayList<>();
   private SnapshotService leader;
 
   @BeforeEach
   void startNodes() throws Exception {
+    // Other messages are not scaled down, so they must not count.
+    network.setSizeModel(
+        (message, _) -> message instanceof ChunkReply chunk ? chunk.bytes().length : 0);
     for (int nodeId = 1; nodeId <= FOLLOWER_COUNT; nodeId++) {
       startService(nodeId);
     }
@@ -117,14 +126,30 @@ class ReloadStormTest {
     switch (fault) {
       case NONE -> {}
       case DEAD -> {
-        mirror.process().close();
+        mirror.machine().getProcess().pauseForever();
         mirrors.remove(mirror);
       }
-      case SLOW -> mirror.uplink().setBytesPerSecond(LINK_BYTES_PER_SECOND / 4);
-      case VERY_SLOW -> mirror.uplink().setBytesPerSecond(LINK_BYTES_PER_SECOND / 100);
-      case CORRUPTING -> mirror.uplink().corruptChunks();
-      case FULL_SPOOL_DISK -> mirror.spoolDisk().setCapacityBytes(0);
+      case SLOW -> limitUplink(mirror.machine(), LINK_BYTES_PER_SECOND / 4);
+      case VERY_SLOW -> limitUplink(mirror.machine(), LINK_BYTES_PER_SECOND / 100);
+      case CORRUPTING -> mirror.machine().getProcess().setSendInterceptor(this::corruptChunk);
+      case FULL_SPOOL_DISK -> mirror.machine().getDisk().setCapacityBytes(0);
     }
+  }
+
+  private Message corruptChunk(Message message) {
+    return message instanceof ChunkReply ? new ChunkReply(new byte[CHUNK_BYTES]) : message;
+  }
+
+  private void limitUplink(Machine machine, long bytesPerSecond) {
+    network.limitBandwidth(
+        List.of(machine), machines, (double) Byte.SIZE * bytesPerSecond, DAYS.toNanos(1));
+  }
+
+  private Machine createMachine(String host) {
+    Machine machine = new Machine(host, scheduler, network);
+    machines.add(machine);
+    limitUplink(machine, LINK_BYTES_PER_SECOND);
+    return machine;
   }
 
   /** Returns the simulated seconds until the last mirror has verified all chunks. */
@@ -140,7 +165,7 @@ class ReloadStormTest {
   }
 
   private SnapshotService startService(int nodeId) throws Exception {
-    TestEnvironment process = new TestEnvironment(scheduler, network, new SimulatedDisk(0));
+    SimulatedProcess process = createMachine("store" + nodeId).startProcess();
     CheckpointStore store =
         new CheckpointStore(
             DataDirectory.open(
@@ -148,34 +173,31 @@ class ReloadStormTest {
                 Path.of("/data"),
                 new NodeIdentity(TestNode.CLUSTER_ID, nodeId)));
     SyntheticCheckpoint.writeCheckpoint(store, CHUNK_COUNT, CHUNK_BYTES);
-    EventLoop loop = process.getQueue("loop");
+    EventLoop loop = process.createEventLoop("loop");
     SnapshotService service =
         new SnapshotService(
             process,
             store,
             new Leases(process::nanoTime),
             loop,
-            loop,
+            process.createWorkerPool("worker", 1),
             new BandwidthBudget(
                 process::nanoTime, BUDGET_BYTES_PER_SECOND, BUDGET_BYTES_PER_SECOND),
             () -> {});
     Endpoint endpoint = new Endpoint("store" + nodeId, 7400);
-    network.listen(endpoint, List.of(loop), _ -> TestNode.createHandler(service));
-    network.getUplink(endpoint).setBytesPerSecond(LINK_BYTES_PER_SECOND);
+    process.getNetwork().listen(endpoint, List.of(loop), _ -> TestNode.createHandler(service));
     services.put(endpoint, service);
     return service;
   }
 
   private void startMirrors(boolean usesPeers, long intervalMillis) {
     for (int port = 1; port <= MIRROR_COUNT; port++) {
-      SimulatedDisk spoolDisk = new SimulatedDisk(0);
+      Machine machine = createMachine("mirror" + port);
       SimulatedDisk outputDisk = new SimulatedDisk(0);
       outputDisk.createDirectories(Path.of("/"));
-      Endpoint endpoint = new Endpoint("mirror", port);
-      TestEnvironment process =
-          new TestEnvironment(scheduler, network.createViewFrom(endpoint), spoolDisk);
+      Endpoint endpoint = new Endpoint(machine.getHost(), port);
+      SimulatedProcess process = machine.startProcess();
       PeerServer server = PeerServer.start(process, endpoint, Path.of("/spool"), _ -> false);
-      network.getUplink(endpoint).setBytesPerSecond(LINK_BYTES_PER_SECOND);
       DownloadOptions options =
           new DownloadOptions(
               List.copyOf(services.keySet()),
@@ -183,17 +205,16 @@ class ReloadStormTest {
               0,
               0,
               usesPeers ? port : 0);
-      EventLoop loop = process.getQueue("loop");
+      EventLoop loop = process.createEventLoop("loop");
       SnapshotDownload<SnapshotManifest> download =
           SnapshotDownload.start(
               process,
               loop,
-              loop,
+              process.createWorkerPool("worker", 1),
               options,
               server.shareChunks(
                   manifest -> new FileSink(outputDisk, Path.of("/snapshot"), manifest)));
-      mirrors.add(
-          new TestMirror(process, spoolDisk, network.getUplink(endpoint), download.getResult()));
+      mirrors.add(new TestMirror(machine, download.getResult()));
       scheduler.runForMillis(intervalMillis);
     }
   }

@@ -82,14 +82,14 @@ class RetentionTest extends StorageTestBase {
   @Test
   void overlappingCheckpointRequestsEndWithTheLatest() throws IOException {
     TestNode node = startNode(5);
-    node.environment.getQueue("storage-background").setPaused(true);
+    node.environment.setPoolPaused("storage-background", true);
     List<CompletableFuture<Void>> results = new ArrayList<>();
     for (int revision = 6; revision <= 9; revision++) {
       node.commitThrough(revision);
       results.add(node.startCheckpoint(false));
     }
 
-    node.environment.getQueue("storage-background").setPaused(false);
+    node.environment.setPoolPaused("storage-background", false);
     scheduler.runForMillis(2000);
 
     results.forEach(result -> assertThat(result).isCompleted());

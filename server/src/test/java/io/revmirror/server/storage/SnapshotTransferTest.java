@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.revmirror.engine.Engine;
-import io.revmirror.engine.disk.SimulatedDisk;
 import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
@@ -17,6 +16,7 @@ import io.revmirror.protocol.snapshot.EngineSink;
 import io.revmirror.protocol.snapshot.ManifestReply;
 import io.revmirror.protocol.snapshot.ManifestRequest;
 import io.revmirror.protocol.snapshot.SnapshotDownload;
+import io.revmirror.testkit.SimulatedProcess;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -134,12 +134,16 @@ class SnapshotTransferTest extends StorageTestBase {
   }
 
   private CompletableFuture<Engine> startDownload() {
-    TestEnvironment mirror = new TestEnvironment(scheduler, network, new SimulatedDisk(0));
+    SimulatedProcess mirror = startClientProcess();
     List<Endpoint> endpoints = nodes.stream().map(node -> node.endpoint).toList();
     DownloadOptions options =
         new DownloadOptions(endpoints, Hello.forClient(null, "mirror"), 0, 0, 0);
     return SnapshotDownload.start(
-            mirror, mirror.getQueue("loop"), mirror.getQueue("worker"), options, EngineSink::new)
+            mirror,
+            mirror.createEventLoop("loop"),
+            mirror.createWorkerPool("worker", 1),
+            options,
+            EngineSink::new)
         .getResult();
   }
 

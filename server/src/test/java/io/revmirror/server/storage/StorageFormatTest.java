@@ -11,6 +11,7 @@ import io.revmirror.protocol.snapshot.FileSink;
 import io.revmirror.protocol.snapshot.SnapshotDownload;
 import io.revmirror.server.disk.DataDirectory;
 import io.revmirror.server.disk.NodeIdentity;
+import io.revmirror.testkit.SimulatedProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -87,14 +88,14 @@ class StorageFormatTest extends StorageTestBase {
     TestNode node = startNode(1);
     node.close();
     node.disk.wipeFiles();
-    TestEnvironment client = new TestEnvironment(scheduler, network, node.disk);
+    SimulatedProcess client = startClientProcess();
     DownloadOptions options =
         new DownloadOptions(List.of(source.endpoint), Hello.forClient(null, "backup"), 20, 0, 0);
     scheduler.runUntilDone(
         SnapshotDownload.start(
                 client,
-                client.getQueue("loop"),
-                client.getQueue("worker"),
+                client.createEventLoop("loop"),
+                client.createWorkerPool("worker", 1),
                 options,
                 manifest -> new FileSink(node.disk, BACKUP_FILE, manifest))
             .getResult());

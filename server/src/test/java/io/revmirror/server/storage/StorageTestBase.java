@@ -4,6 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
+import io.revmirror.testkit.Machine;
+import io.revmirror.testkit.Scheduler;
+import io.revmirror.testkit.Scheduler.TaskDelays;
+import io.revmirror.testkit.SimulatedNetwork;
+import io.revmirror.testkit.SimulatedProcess;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,8 +16,8 @@ import org.junit.jupiter.api.AfterEach;
 
 /** Creates nodes on one scheduler and network, and frees their engines after each test. */
 abstract class StorageTestBase {
-  final TestScheduler scheduler = new TestScheduler(1);
-  final TestNetwork network = new TestNetwork(scheduler);
+  final Scheduler scheduler = new Scheduler(1, TaskDelays.NEGLIGIBLE);
+  final SimulatedNetwork network = new SimulatedNetwork(scheduler, TestNode.ROUND_TRIP_NANOS);
   final TestHistory history;
   private final List<TestNode> nodes = new ArrayList<>();
 
@@ -30,6 +35,10 @@ abstract class StorageTestBase {
 
   TestNode startNode(long revision) throws IOException {
     return startNode(TestNode.SMALL_CONFIG, revision);
+  }
+
+  SimulatedProcess startClientProcess() {
+    return new Machine("client" + network.getMachines().size(), scheduler, network).startProcess();
   }
 
   static void assertLastFailure(TestConnection connection, ErrorCode expectedCode) {

@@ -10,37 +10,18 @@ import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.stream.BatchFrame;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 
-/** One end of a connection. Until it is connected to another, it records what is sent. */
+/** Records the messages that a service sends. */
 final class TestConnection implements Connection {
   private final EventLoop loop;
-  private final int remotePort;
   private final List<Message> sentMessages = new ArrayList<>();
-  private BiConsumer<Long, Message> receiver = (_, message) -> sentMessages.add(message);
-  private Runnable closeAction = () -> {};
   private Identity identity = Identity.LOOPBACK;
   private int maxSentCount = Integer.MAX_VALUE;
   private boolean closed;
   private boolean usesPreviousVersion;
 
-  TestConnection(EventLoop loop, int remotePort) {
-    this.remotePort = remotePort;
+  TestConnection(EventLoop loop) {
     this.loop = loop;
-  }
-
-  void connectTo(TestConnection other, ConnectionHandler otherHandler, TestUplink uplink) {
-    receiver =
-        (requestId, message) ->
-            uplink.transmitMessage(
-                message,
-                other.loop,
-                delivered -> otherHandler.onMessage(other, requestId, delivered));
-    closeAction =
-        () -> {
-          other.close();
-          other.loop.execute(() -> otherHandler.onClose(other, null));
-        };
   }
 
   List<Message> getSentMessages() {
@@ -66,7 +47,7 @@ final class TestConnection implements Connection {
   @Override
   public void send(long requestId, Message message) {
     if (!closed) {
-      receiver.accept(requestId, message);
+      sentMessages.add(message);
     }
   }
 
@@ -102,7 +83,7 @@ final class TestConnection implements Connection {
 
   @Override
   public Endpoint getRemoteEndpoint() {
-    return new Endpoint("mirror", remotePort);
+    return new Endpoint("mirror", 0);
   }
 
   @Override
@@ -112,9 +93,6 @@ final class TestConnection implements Connection {
 
   @Override
   public void close() {
-    if (!closed) {
-      closed = true;
-      closeAction.run();
-    }
+    closed = true;
   }
 }

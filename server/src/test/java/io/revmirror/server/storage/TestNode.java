@@ -9,7 +9,7 @@ import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.cluster.Welcome;
 import io.revmirror.protocol.runtime.ConnectionHandler;
-import io.revmirror.protocol.runtime.Network;
+import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.snapshot.SnapshotRequest;
 import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.raft.model.HardState;
@@ -25,6 +25,10 @@ import io.revmirror.server.disk.NodeIdentity;
 import io.revmirror.server.snapshot.LoadedCheckpoint;
 import io.revmirror.server.snapshot.SnapshotService;
 import io.revmirror.server.stream.Subscription;
+import io.revmirror.testkit.Machine;
+import io.revmirror.testkit.Scheduler;
+import io.revmirror.testkit.SimulatedNetwork;
+import io.revmirror.testkit.SimulatedProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -34,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Drives a {@link NodeStorage} as the consensus core and the state machine would. */
 final class TestNode implements StorageListener, AutoCloseable {
+  static final long ROUND_TRIP_NANOS = 1000;
   static final UUID CLUSTER_ID = new UUID(1, 2);
   static final Membership MEMBERSHIP = Membership.of(List.of(new Member(1, "store1:7400", true)));
   static final StorageConfig SMALL_CONFIG =
@@ -45,11 +50,11 @@ final class TestNode implements StorageListener, AutoCloseable {
   final SimulatedDisk disk;
   final NodeIdentity identity;
   final Endpoint endpoint;
-  private final TestScheduler scheduler;
-  private final Network network;
+  private final Scheduler scheduler;
+  private final Machine machine;
   private final TestHistory history;
   StorageConfig config;
-  TestEnvironment environment;
+  SimulatedProcess environment;
   NodeStorage storage;
   RecoveredState recovered;
   Throwable failure;
@@ -58,47 +63,50 @@ final class TestNode implements StorageListener, AutoCloseable {
   Marker acknowledged = new Marker(1, 1, 0, TestHistory.getPosition(1));
 
   private final List<Marker> markersBySequence = new ArrayList<>();
+  private EventLoop clientLoop;
   private Engine engine;
   private long term;
 
   TestNode(
       int nodeId,
-      TestScheduler scheduler,
-      Network network,
+      Scheduler scheduler,
+      SimulatedNetwork network,
       TestHistory history,
       StorageConfig config)
       throws IOException {
     this.scheduler = scheduler;
-    this.network = network;
     this.history = history;
     this.config = config;
-    disk = new SimulatedDisk(scheduler.getRandom().nextLong());
+    machine = new Machine("store" + nodeId, scheduler, network);
+    disk = machine.getDisk();
     identity = new NodeIdentity(CLUSTER_ID, nodeId);
-    endpoint = new Endpoint("store" + nodeId, 7400);
+    endpoint = new Endpoint(machine.getHost(), 7400);
     NodeStorage.format(config, disk, identity, MEMBERSHIP);
     start();
   }
 
   void start() throws IOException {
-    environment = new TestEnvironment(scheduler, network, disk);
+    environment = machine.startProcess();
+    environment.allowDirectCalls();
+    clientLoop = environment.createEventLoop("client");
     failure = null;
     NodeStorage.Opened opened =
         scheduler.runUntilDone(
-            NodeStorage.open(config, environment, identity, environment.getQueue("core"), this));
+            NodeStorage.open(
+                config, environment, identity, environment.createEventLoop("core"), this));
     storage = opened.storage();
     recovered = opened.raftState();
     engine = opened.checkpoint().engine();
     term = recovered.hardState().term();
-    network.listen(
-        endpoint,
-        List.of(environment.getQueue("client")),
-        _ -> createHandler(storage.getSnapshotService()));
+    environment
+        .getNetwork()
+        .listen(endpoint, List.of(clientLoop), _ -> createHandler(storage.getSnapshotService()));
   }
 
-  /** Kills the process. */
+  /** Kills the process without closing its connections. */
   @Override
   public void close() {
-    environment.close();
+    environment.pauseForever();
     disk.crashProcess();
     engine.close();
   }
@@ -163,7 +171,7 @@ final class TestNode implements StorageListener, AutoCloseable {
   }
 
   TestConnection createConnection() {
-    return new TestConnection(environment.getQueue("client"), 0);
+    return new TestConnection(clientLoop);
   }
 
   Subscription subscribe(TestConnection connection, long revision) {

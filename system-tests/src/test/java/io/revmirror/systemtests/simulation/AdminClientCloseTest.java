@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.protocol.ErrorCode;
-import io.revmirror.systemtests.simulation.runtime.Machine;
+import io.revmirror.testkit.Machine;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.revmirror.systemtests.simulation;
 
-import io.revmirror.systemtests.simulation.runtime.Machine;
-import io.revmirror.systemtests.simulation.runtime.Scheduler;
-import io.revmirror.systemtests.simulation.runtime.SimulatedNetwork;
+import io.revmirror.testkit.Machine;
+import io.revmirror.testkit.Scheduler;
+import io.revmirror.testkit.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

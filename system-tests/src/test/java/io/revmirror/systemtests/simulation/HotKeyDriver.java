@@ -2,7 +2,7 @@ package io.revmirror.systemtests.simulation;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import io.revmirror.systemtests.simulation.runtime.ApplicationThread;
+import io.revmirror.testkit.ApplicationThread;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.revmirror.systemtests.simulation;
 
 import io.revmirror.engine.disk.SimulatedDisk;
-import io.revmirror.systemtests.simulation.runtime.Scheduler;
-import io.revmirror.systemtests.simulation.runtime.SimulationLog;
+import io.revmirror.testkit.Scheduler;
+import io.revmirror.testkit.SimulationLog;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.revmirror.systemtests.simulation;
 
-import io.revmirror.systemtests.simulation.runtime.SimulationLog.Verbosity;
+import io.revmirror.testkit.SimulationLog.Verbosity;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.Callable;

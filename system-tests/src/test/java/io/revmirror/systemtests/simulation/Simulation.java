@@ -4,10 +4,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.systemtests.simulation.invariants.Invariant;
 import io.revmirror.systemtests.simulation.model.ClientHistory;
-import io.revmirror.systemtests.simulation.runtime.Scheduler;
-import io.revmirror.systemtests.simulation.runtime.SimulatedNetwork;
-import io.revmirror.systemtests.simulation.runtime.SimulationLog;
 import io.revmirror.systemtests.simulation.workload.Workload;
+import io.revmirror.testkit.Scheduler;
+import io.revmirror.testkit.SimulatedNetwork;
+import io.revmirror.testkit.SimulationLog;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 

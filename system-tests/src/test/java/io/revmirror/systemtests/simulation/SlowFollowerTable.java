@@ -2,7 +2,7 @@ package io.revmirror.systemtests.simulation;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.revmirror.systemtests.simulation.runtime.Degradation;
+import io.revmirror.testkit.Degradation;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collections;

@@ -3,8 +3,8 @@ package io.revmirror.systemtests.simulation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.revmirror.systemtests.simulation.runtime.Degradation;
-import io.revmirror.systemtests.simulation.runtime.Machine;
+import io.revmirror.testkit.Degradation;
+import io.revmirror.testkit.Machine;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

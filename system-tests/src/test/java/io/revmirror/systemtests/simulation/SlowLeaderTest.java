@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.revmirror.systemtests.simulation.runtime.Degradation;
-import io.revmirror.systemtests.simulation.runtime.Machine;
+import io.revmirror.testkit.Degradation;
+import io.revmirror.testkit.Machine;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;

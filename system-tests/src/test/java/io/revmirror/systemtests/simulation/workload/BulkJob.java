@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.revmirror.client.BulkWriter;
 import io.revmirror.client.Client;
 import io.revmirror.client.Table;
-import io.revmirror.systemtests.simulation.runtime.SimulationLog;
+import io.revmirror.testkit.SimulationLog;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;

@@ -4,7 +4,7 @@ import io.revmirror.systemtests.simulation.model.Item;
 import io.revmirror.systemtests.simulation.model.ItemIndex;
 import io.revmirror.systemtests.simulation.model.ItemQuery;
 import io.revmirror.systemtests.simulation.model.ItemWrite;
-import io.revmirror.systemtests.simulation.runtime.Scheduler;
+import io.revmirror.testkit.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

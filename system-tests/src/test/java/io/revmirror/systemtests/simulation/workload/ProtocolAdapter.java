@@ -13,7 +13,7 @@ import io.revmirror.systemtests.simulation.model.Attempt;
 import io.revmirror.systemtests.simulation.model.ClientHistory;
 import io.revmirror.systemtests.simulation.model.ClientHistory.Outcome;
 import io.revmirror.systemtests.simulation.model.ItemWrite;
-import io.revmirror.systemtests.simulation.runtime.SimulationLog;
+import io.revmirror.testkit.SimulationLog;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -15,9 +15,9 @@ import io.revmirror.systemtests.simulation.model.ClientHistory.Call;
 import io.revmirror.systemtests.simulation.model.ClientHistory.CallKind;
 import io.revmirror.systemtests.simulation.model.ItemQuery;
 import io.revmirror.systemtests.simulation.model.ViewRecord;
-import io.revmirror.systemtests.simulation.runtime.ApplicationThread;
-import io.revmirror.systemtests.simulation.runtime.Scheduler;
-import io.revmirror.systemtests.simulation.runtime.SimulationLog;
+import io.revmirror.testkit.ApplicationThread;
+import io.revmirror.testkit.Scheduler;
+import io.revmirror.testkit.SimulationLog;
 import java.util.List;
 import java.util.function.Function;
 

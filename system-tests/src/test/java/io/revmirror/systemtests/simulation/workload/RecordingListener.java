@@ -5,7 +5,7 @@ import io.revmirror.client.CommitEvent;
 import io.revmirror.systemtests.simulation.model.ClientHistory;
 import io.revmirror.systemtests.simulation.model.ClientHistory.Notification;
 import io.revmirror.systemtests.simulation.model.RowImage;
-import io.revmirror.systemtests.simulation.runtime.SimulationLog;
+import io.revmirror.testkit.SimulationLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

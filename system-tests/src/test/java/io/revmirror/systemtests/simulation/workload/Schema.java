@@ -15,7 +15,7 @@ import io.revmirror.systemtests.simulation.model.ItemQuery;
 import io.revmirror.systemtests.simulation.model.ItemWrite;
 import io.revmirror.systemtests.simulation.model.RowImage;
 import io.revmirror.systemtests.simulation.model.ViewRecord;
-import io.revmirror.systemtests.simulation.runtime.SimulationLog;
+import io.revmirror.testkit.SimulationLog;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.revmirror.systemtests.simulation.runtime;
+package io.revmirror.testkit;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
@@ -56,7 +56,7 @@ final class SimulatedEventLoop implements EventLoop {
 
   @Override
   public boolean isInEventLoop() {
-    return running;
+    return running || (process.allowsDirectCalls && !scheduler.isRunningEvent);
   }
 
   @Override
@@ -79,7 +79,7 @@ final class SimulatedEventLoop implements EventLoop {
           scheduler.drawBoolean(PREEMPTION_PROBABILITY)
               ? scheduler.drawNanos(0.1, scheduler.taskDelays.preemptionMillis())
               : scheduler.getRandom().nextLong(MAX_TASK_DELAY_NANOS);
-      scheduler.schedule(delayNanos, this::runNextTask);
+      scheduler.scheduleTask(0, delayNanos, this::runNextTask);
     }
   }
 

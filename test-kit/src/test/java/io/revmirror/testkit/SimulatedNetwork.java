@@ -1,8 +1,10 @@
-package io.revmirror.systemtests.simulation.runtime;
+package io.revmirror.testkit;
 
 import static java.util.Objects.requireNonNull;
 
+import io.revmirror.protocol.Message;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,14 +13,20 @@ import java.util.Map;
 public final class SimulatedNetwork {
   private final Scheduler scheduler;
   private final Map<String, Machine> machines = new LinkedHashMap<>();
-  private final List<LinkFault> faults = new ArrayList<>();
+  private final Map<Machine, List<LinkFault>> faultsBySource = new HashMap<>();
   private final long maxLatencyNanos;
   private final int highWatermarkBytes;
   private final double duplicationProbability;
+  private SizeModel sizeModel = (_, frameBytes) -> frameBytes;
 
-  /** Affects what any of {@code sources} sends to any of {@code targets}. */
+  /** Gives the size with which a message counts against a bandwidth limit. */
+  @FunctionalInterface
+  public interface SizeModel {
+    int getSizeBytes(Message message, int frameBytes);
+  }
+
+  /** Affects what its sources send to any of {@code targets}. */
   private static final class LinkFault {
-    List<Machine> sources;
     List<Machine> targets;
     long endNanos;
     boolean blocks;
@@ -27,10 +35,6 @@ public final class SimulatedNetwork {
     double lossProbability;
     double nanosPerByte;
     long busyUntilNanos;
-
-    boolean affectsLink(Machine source, Machine target) {
-      return sources.contains(source) && targets.contains(target);
-    }
   }
 
   public SimulatedNetwork(Scheduler scheduler) {
@@ -79,6 +83,10 @@ public final class SimulatedNetwork {
     addFault(sources, targets, durationNanos).nanosPerByte = Byte.SIZE * 1e9 / bitsPerSecond;
   }
 
+  public void setSizeModel(SizeModel sizeModel) {
+    this.sizeModel = sizeModel;
+  }
+
   /** Breaks about half of the connections of a process, and loses their undelivered frames. */
   public void resetConnections(SimulatedProcess process) {
     for (SimulatedConnection connection : process.sockets.getConnections()) {
@@ -96,6 +104,10 @@ public final class SimulatedNetwork {
     return requireNonNull(machines.get(host), host);
   }
 
+  SizeModel getSizeModel() {
+    return sizeModel;
+  }
+
   int getHighWatermarkBytes() {
     return highWatermarkBytes;
   }
@@ -105,8 +117,8 @@ public final class SimulatedNetwork {
   }
 
   boolean canDeliver(Machine source, Machine target) {
-    for (LinkFault fault : faults) {
-      if (fault.blocks && fault.affectsLink(source, target)) {
+    for (LinkFault fault : getFaults(source)) {
+      if (fault.blocks && fault.targets.contains(target)) {
         return false;
       }
     }
@@ -116,8 +128,8 @@ public final class SimulatedNetwork {
   long drawLatencyNanos(Machine source, Machine target) {
     long boundNanos = maxLatencyNanos;
     long fixedDelayNanos = 0;
-    for (LinkFault fault : faults) {
-      if (fault.affectsLink(source, target)) {
+    for (LinkFault fault : getFaults(source)) {
+      if (fault.targets.contains(target)) {
         boundNanos += fault.maxDelayNanos;
         fixedDelayNanos += fault.fixedDelayNanos;
       }
@@ -126,19 +138,19 @@ public final class SimulatedNetwork {
   }
 
   boolean drawLoss(Machine source, Machine target) {
-    return faults.stream()
+    return getFaults(source).stream()
         .anyMatch(
             fault ->
                 fault.lossProbability > 0
-                    && fault.affectsLink(source, target)
+                    && fault.targets.contains(target)
                     && scheduler.drawBoolean(fault.lossProbability));
   }
 
   /** Returns the time at which {@code byteCount} further bytes have been transmitted. */
   long reserveBandwidth(Machine source, Machine target, int byteCount) {
     long transmittedNanos = scheduler.getNowNanos();
-    for (LinkFault fault : faults) {
-      if (fault.nanosPerByte > 0 && fault.affectsLink(source, target)) {
+    for (LinkFault fault : getFaults(source)) {
+      if (fault.nanosPerByte > 0 && fault.targets.contains(target)) {
         fault.busyUntilNanos =
             Math.max(fault.busyUntilNanos, scheduler.getNowNanos())
                 + (long) (fault.nanosPerByte * byteCount);
@@ -149,13 +161,17 @@ public final class SimulatedNetwork {
     return transmittedNanos;
   }
 
+  private List<LinkFault> getFaults(Machine source) {
+    return faultsBySource.computeIfAbsent(source, _ -> new ArrayList<>());
+  }
+
   private LinkFault addFault(List<Machine> sources, List<Machine> targets, long durationNanos) {
     LinkFault fault = new LinkFault();
-    fault.sources = sources;
     fault.targets = targets;
     fault.endNanos = scheduler.getNowNanos() + durationNanos;
-    faults.add(fault);
-    scheduler.schedule(durationNanos, () -> faults.remove(fault));
+    sources.stream().distinct().forEach(source -> getFaults(source).add(fault));
+    scheduler.schedule(
+        durationNanos, () -> sources.forEach(source -> getFaults(source).remove(fault)));
     return fault;
   }
 }

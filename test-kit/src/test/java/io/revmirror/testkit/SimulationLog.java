@@ -1,9 +1,10 @@
-package io.revmirror.systemtests.simulation.runtime;
+package io.revmirror.testkit;
 
 import io.revmirror.protocol.snapshot.ChunkReply;
 import io.revmirror.protocol.wire.Frame;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -40,6 +41,10 @@ public final class SimulationLog implements AutoCloseable {
   /** Returns the log of the current run, or null outside a run. */
   public static SimulationLog getCurrent() {
     return CURRENT.get();
+  }
+
+  static Optional<SimulationLog> findCurrent() {
+    return Optional.ofNullable(getCurrent());
   }
 
   /** Prints an event of the simulation itself, and counts it under {@code name}. */

@@ -1,4 +1,4 @@
-package io.revmirror.systemtests.simulation.runtime;
+package io.revmirror.testkit;
 
 import io.revmirror.protocol.runtime.WorkerPool;
 import java.util.ArrayDeque;
@@ -13,6 +13,7 @@ final class SimulatedWorkerPool implements WorkerPool {
   private final Scheduler scheduler;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private int idleThreadCount;
+  private boolean isPaused;
   private boolean closed;
 
   SimulatedWorkerPool(SimulatedProcess process, int threadCount) {
@@ -26,7 +27,7 @@ final class SimulatedWorkerPool implements WorkerPool {
   public void execute(Runnable task) {
     if (!closed) {
       tasks.add(task);
-      startNextTask();
+      startQueuedTasks();
     }
   }
 
@@ -35,8 +36,13 @@ final class SimulatedWorkerPool implements WorkerPool {
     closed = true;
   }
 
-  private void startNextTask() {
-    if (idleThreadCount > 0 && !tasks.isEmpty()) {
+  void setPaused(boolean isPaused) {
+    this.isPaused = isPaused;
+    startQueuedTasks();
+  }
+
+  private void startQueuedTasks() {
+    while (!isPaused && idleThreadCount > 0 && !tasks.isEmpty()) {
       idleThreadCount--;
       scheduleTask(0, tasks.remove());
     }
@@ -47,7 +53,8 @@ final class SimulatedWorkerPool implements WorkerPool {
         scheduler.drawBoolean(SLOW_TASK_PROBABILITY)
             ? scheduler.taskDelays.slowTaskMillis()
             : scheduler.taskDelays.taskMillis();
-    scheduler.schedule(stallNanos + scheduler.drawNanos(0.02, maxMillis), () -> finishTask(task));
+    scheduler.scheduleTask(
+        stallNanos, scheduler.drawNanos(0.02, maxMillis), () -> finishTask(task));
   }
 
   private void finishTask(Runnable task) {
@@ -60,6 +67,6 @@ final class SimulatedWorkerPool implements WorkerPool {
     }
     process.runTask(task);
     idleThreadCount++;
-    startNextTask();
+    startQueuedTasks();
   }
 }

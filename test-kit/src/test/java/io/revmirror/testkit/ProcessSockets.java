@@ -1,4 +1,4 @@
-package io.revmirror.systemtests.simulation.runtime;
+package io.revmirror.testkit;
 
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.runtime.Connection;

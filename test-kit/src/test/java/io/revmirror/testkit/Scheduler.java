@@ -1,9 +1,13 @@
-package io.revmirror.systemtests.simulation.runtime;
+package io.revmirror.testkit;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
@@ -22,16 +26,25 @@ public final class Scheduler {
     }
   }
 
-  /** The longest delays of threads without a fault, in milliseconds. */
-  public record TaskDelays(double preemptionMillis, double taskMillis, double slowTaskMillis) {
+  /**
+   * The longest delays of threads without a fault, in milliseconds.
+   *
+   * @param scale multiplies every delay
+   */
+  public record TaskDelays(
+      double preemptionMillis, double taskMillis, double slowTaskMillis, double scale) {
     /** Explores many interleavings. */
-    public static final TaskDelays ADVERSARIAL = new TaskDelays(30, 3, 100);
+    public static final TaskDelays ADVERSARIAL = new TaskDelays(30, 3, 100, 1);
 
     /** Resembles a machine with spare cores and a solid-state disk. */
-    public static final TaskDelays REALISTIC = new TaskDelays(5, 0.6, 3);
+    public static final TaskDelays REALISTIC = new TaskDelays(5, 0.6, 3, 1);
+
+    /** Varies the interleaving, but leaves the timing to the timers of the code under test. */
+    public static final TaskDelays NEGLIGIBLE = new TaskDelays(5, 0.6, 3, 0.001);
   }
 
   final TaskDelays taskDelays;
+  boolean isRunningEvent;
 
   private final Queue<Event> events = new PriorityQueue<>();
   private final RandomGenerator random;
@@ -80,13 +93,30 @@ public final class Scheduler {
       Event event = events.remove();
       nowNanos = Math.max(nowNanos + 1, event.timeNanos());
       addToFingerprint(nowNanos);
-      event.action().run();
+      isRunningEvent = true;
+      try {
+        event.action().run();
+      } finally {
+        isRunningEvent = false;
+      }
     }
     return true;
   }
 
   public void runFor(long durationNanos) {
     runUntil(() -> false, durationNanos);
+  }
+
+  public void runForMillis(long durationMillis) {
+    runFor(MILLISECONDS.toNanos(durationMillis));
+  }
+
+  /** Runs events until {@code future} is done, and returns its result. */
+  public <T> T runUntilDone(CompletableFuture<T> future) {
+    if (!runUntil(future::isDone, MINUTES.toNanos(10))) {
+      throw new AssertionError("future did not complete within 10 simulated minutes");
+    }
+    return future.join();
   }
 
   public boolean drawBoolean(double probability) {
@@ -100,6 +130,10 @@ public final class Scheduler {
   /** Returns a log-uniform duration, so that each order of magnitude is equally likely. */
   public long drawNanos(double minMillis, double maxMillis) {
     return (long) (1e6 * minMillis * StrictMath.pow(maxMillis / minMillis, random.nextDouble()));
+  }
+
+  void scheduleTask(long stallNanos, long delayNanos, Runnable action) {
+    schedule(stallNanos + (long) (delayNanos * taskDelays.scale()), action);
   }
 
   void addToFingerprint(long value) {

@@ -1,4 +1,4 @@
-package io.revmirror.systemtests.simulation.runtime;
+package io.revmirror.testkit;
 
 import org.slf4j.ILoggerFactory;
 import org.slf4j.Marker;

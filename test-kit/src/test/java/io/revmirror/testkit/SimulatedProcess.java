@@ -1,10 +1,14 @@
-package io.revmirror.systemtests.simulation.runtime;
+package io.revmirror.testkit;
 
 import io.revmirror.engine.disk.Disk;
+import io.revmirror.protocol.Message;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.runtime.Network;
 import io.revmirror.protocol.runtime.WorkerPool;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /** The environment of one process. Once it has terminated, none of its code runs again. */
@@ -12,6 +16,9 @@ public final class SimulatedProcess implements Environment {
   final Machine machine;
   final Scheduler scheduler;
   final ProcessSockets sockets = new ProcessSockets(this);
+  UnaryOperator<Message> sendInterceptor = UnaryOperator.identity();
+  boolean allowsDirectCalls;
+  private final Map<String, SimulatedWorkerPool> poolsByName = new HashMap<>();
   private boolean alive = true;
   private long pausedUntilNanos;
   private long workersStalledUntilNanos;
@@ -41,6 +48,26 @@ public final class SimulatedProcess implements Environment {
         Math.max(workersStalledUntilNanos, scheduler.getNowNanos() + durationNanos);
   }
 
+  /** Stops every thread permanently. The connections stay open. */
+  public void pauseForever() {
+    pauseFor(Long.MAX_VALUE / 4);
+  }
+
+  /** Sets whether the newest worker pool named {@code poolName} starts no further task. */
+  public void setPoolPaused(String poolName, boolean isPaused) {
+    poolsByName.get(poolName).setPaused(isPaused);
+  }
+
+  /** Replaces each message that this process sends with the result of {@code interceptor}. */
+  public void setSendInterceptor(UnaryOperator<Message> interceptor) {
+    sendInterceptor = interceptor;
+  }
+
+  /** Lets the test call loop-confined code of this process between two events. */
+  public void allowDirectCalls() {
+    allowsDirectCalls = true;
+  }
+
   public void setAfterEachTask(Runnable action) {
     afterEachTask = action;
   }
@@ -67,7 +94,9 @@ public final class SimulatedProcess implements Environment {
 
   @Override
   public WorkerPool createWorkerPool(String name, int threadCount) {
-    return new SimulatedWorkerPool(this, threadCount);
+    SimulatedWorkerPool pool = new SimulatedWorkerPool(this, threadCount);
+    poolsByName.put(name, pool);
+    return pool;
   }
 
   @Override
@@ -100,7 +129,7 @@ public final class SimulatedProcess implements Environment {
 
   /** Runs {@code task}. An exception from it, which production would only log, fails the run. */
   void runTask(Runnable task) {
-    SimulationLog.getCurrent().setHost(getHost());
+    SimulationLog.findCurrent().ifPresent(log -> log.setHost(getHost()));
     task.run();
     afterEachTask.run();
   }

@@ -1,4 +1,4 @@
-package io.revmirror.systemtests.simulation.runtime;
+package io.revmirror.testkit;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 

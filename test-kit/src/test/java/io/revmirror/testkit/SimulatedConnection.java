@@ -1,4 +1,4 @@
-package io.revmirror.systemtests.simulation.runtime;
+package io.revmirror.testkit;
 
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
@@ -97,13 +97,14 @@ final class SimulatedConnection implements Connection {
 
   private void sendMessage(long requestId, Message message) {
     ByteWriter writer = new ByteWriter();
-    FrameCodec.writeFrame(writer, requestId, message, !usesPreviousVersion);
+    FrameCodec.writeFrame(
+        writer, requestId, process.sendInterceptor.apply(message), !usesPreviousVersion);
     if (!closed) {
       byte[] frame = writer.toByteArray();
-      sendFrame(frame);
+      sendFrame(message, frame);
       if (message instanceof RaftPayload && network.drawDuplication()) {
         // TCP duplicates nothing, but consensus is meant to tolerate a replay of an old message.
-        sendFrame(duplicateFrame == null ? frame : duplicateFrame);
+        sendFrame(message, duplicateFrame == null ? frame : duplicateFrame);
         duplicateFrame = process.scheduler.drawBoolean(0.5) ? frame : null;
       }
     }
@@ -164,11 +165,11 @@ final class SimulatedConnection implements Connection {
     closeWithCause(new SocketException("Connection reset"));
   }
 
-  private void sendFrame(byte[] frame) {
+  private void sendFrame(Message message, byte[] frame) {
     process.scheduler.addToFingerprint(Arrays.hashCode(frame));
     unreadBytes += frame.length;
     writable &= unreadBytes <= network.getHighWatermarkBytes();
-    outbound.addBytes(frame.length);
+    outbound.addBytes(network.getSizeModel().getSizeBytes(message, frame.length));
     sendEvent(
         () -> {
           acknowledgeBytes(frame.length);
@@ -176,7 +177,7 @@ final class SimulatedConnection implements Connection {
               FrameCodec.readBody(
                   new ByteReader(
                       frame, FrameCodec.PREFIX_BYTES, frame.length - FrameCodec.PREFIX_BYTES));
-          SimulationLog.getCurrent().traceFrame(process.getHost(), decoded);
+          SimulationLog.findCurrent().ifPresent(log -> log.traceFrame(process.getHost(), decoded));
           peer.handler.onMessage(peer, decoded.requestId(), decoded.message());
         });
   }
