@@ -200,7 +200,7 @@ public final class ContinuousBackup implements AutoCloseable {
         BatchStream.Confirmation confirmation = stream.getConfirmation();
         writer.confirmRevision(confirmation.revision(), confirmation.timeMillis());
         advancePeriodicSnapshot();
-        writer.expireBefore(environment.currentTimeMillis() - schedule.retention().toMillis());
+        writer.expireHistory(environment.currentTimeMillis());
         writer.saveCatalog();
         waitUnlessClosed(SAVE_INTERVAL_MILLIS);
       }

@@ -1,5 +1,6 @@
 package io.revmirror.systemtests.client;
 
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -61,7 +62,7 @@ class ArchiveFilesTest {
         assertThat(writer.getRevision()).isGreaterThanOrEqualTo(savedRevision.get());
       }
       recordCommits(disk, savedRevision);
-      assertThat(readValues(disk, ChangeSelection.ALL))
+      assertThat(readValues(disk, ChangeSelection.ALL.withFirstRevision(1)))
           .isEqualTo(LongStream.rangeClosed(2, 13).boxed().toList());
       assertThat(loadValue(disk, 12)).isEqualTo(12);
     }
@@ -95,10 +96,14 @@ class ArchiveFilesTest {
     SimulatedDisk disk = new SimulatedDisk(1);
     recordCommits(disk, new AtomicLong());
     try (ArchiveWriter writer = openWriter(disk)) {
-      writer.expireBefore(6999);
+writer.expireHistory(Duration.ofDays(365).toMillis()); // Only the local clock has jumped.
+writer.saveCatalog();
+}
+BackupSchedule schedule = new BackupSchedule(Duration.ofHours(1), Duration.ofSeconds(5));
+try (ArchiveWriter writer = ArchiveWriter.open(disk, DIRECTORY, CLUSTER_ID, schedule)) { writer.expireHistory(11_999);
       writer.saveCatalog();
       assertThat(loadValue(disk, 2)).isEqualTo(2);
-      writer.expireBefore(7000);
+      writer.expireHistory(12_000);
       writer.confirmRevision(13, 20_000);
       writer.confirmRevision(14, 30_000);
       writer.saveCatalog();

@@ -39,7 +39,13 @@ public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
     return new ArchiveReader(disk, directory, catalog);
   }
 
-  /** Returns the newest snapshot up to {@code revision}, which the backup must hold. */
+  /** Returns the revision before the first commit that {@code selection} can include. */
+public long getBaseRevision(ChangeSelection selection) {
+long firstRevision = selection.getFirstRevision().orElse(catalog.getFirstRevision() + 1);
+return Math.max(Engine.INITIAL_REVISION, firstRevision - 1);
+}
+
+/** Returns the newest snapshot up to {@code revision}, which the backup must hold. */
   public SnapshotEntry findSnapshot(long revision) {
     catalog.requireRevisions(revision, revision);
     return catalog.snapshots().reversed().stream()
@@ -81,7 +87,7 @@ public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
       throws IOException {
     List<Segment> segments =
         selectSegments(
-            selection.getFirstRevision().orElse(catalog.getFirstRevision() + 1) - 1,
+            getBaseRevision(selection),
             selection.getLastRevision().orElse(catalog.getLastRevision()));
     ChangeFilter filter = new ChangeFilter(selection);
     try {

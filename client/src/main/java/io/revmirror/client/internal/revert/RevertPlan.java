@@ -64,7 +64,7 @@ public final class RevertPlan {
         .<Set<ByteBuffer>>scanChanges(
             selection, HashSet::new, (keys, cursor) -> keys.add(ByteBuffer.wrap(cursor.copyKey())))
         .forEach(keys -> keys.forEach(plan::addKey));
-    long baseRevision = selection.getFirstRevision().orElseThrow() - 1;
+    long baseRevision = archive.getBaseRevision(selection);
     SnapshotEntry snapshot = archive.findSnapshot(baseRevision);
     archive.forEachRow(snapshot, plan::loadSnapshotRow);
     long lastRevision =
@@ -114,7 +114,7 @@ public final class RevertPlan {
     historyHash = OptionalLong.of(batch.getHistoryHash());
   }
 
-  /** Moves to the revision of {@code view} by comparing rows, for want of the commits up to it. */
+  /** Moves to the revision of {@code view} by comparing rows, without the commits in between. */
   public synchronized void compareRows(View view) {
     List<RevertedRow> rows =
         rowsByKey.values().stream()
