@@ -1,6 +1,5 @@
 package io.revmirror.systemtests.client;
 
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -26,6 +25,7 @@ import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,11 +96,12 @@ class ArchiveFilesTest {
     SimulatedDisk disk = new SimulatedDisk(1);
     recordCommits(disk, new AtomicLong());
     try (ArchiveWriter writer = openWriter(disk)) {
-writer.expireHistory(Duration.ofDays(365).toMillis()); // Only the local clock has jumped.
-writer.saveCatalog();
-}
-BackupSchedule schedule = new BackupSchedule(Duration.ofHours(1), Duration.ofSeconds(5));
-try (ArchiveWriter writer = ArchiveWriter.open(disk, DIRECTORY, CLUSTER_ID, schedule)) { writer.expireHistory(11_999);
+      writer.expireHistory(Duration.ofDays(365).toMillis()); // Only the local clock has jumped.
+      writer.saveCatalog();
+    }
+    BackupSchedule schedule = new BackupSchedule(Duration.ofHours(1), Duration.ofSeconds(5));
+    try (ArchiveWriter writer = ArchiveWriter.open(disk, DIRECTORY, CLUSTER_ID, schedule)) {
+      writer.expireHistory(11_999);
       writer.saveCatalog();
       assertThat(loadValue(disk, 2)).isEqualTo(2);
       writer.expireHistory(12_000);

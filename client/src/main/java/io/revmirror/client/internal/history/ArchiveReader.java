@@ -40,12 +40,12 @@ public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
   }
 
   /** Returns the revision before the first commit that {@code selection} can include. */
-public long getBaseRevision(ChangeSelection selection) {
-long firstRevision = selection.getFirstRevision().orElse(catalog.getFirstRevision() + 1);
-return Math.max(Engine.INITIAL_REVISION, firstRevision - 1);
-}
+  public long getBaseRevision(ChangeSelection selection) {
+    long firstRevision = selection.getFirstRevision().orElse(catalog.getFirstRevision() + 1);
+    return Math.max(Engine.INITIAL_REVISION, firstRevision - 1);
+  }
 
-/** Returns the newest snapshot up to {@code revision}, which the backup must hold. */
+  /** Returns the newest snapshot up to {@code revision}, which the backup must hold. */
   public SnapshotEntry findSnapshot(long revision) {
     catalog.requireRevisions(revision, revision);
     return catalog.snapshots().reversed().stream()

@@ -166,12 +166,17 @@ public final class ArchiveWriter implements Closeable {
   }
 
   /**
- * Drops what is older than the retention by both the local clock and the last commit's, so that one
- * clock that jumps ahead deletes nothing.
- */
-public synchronized void expireHistory(long nowMillis) {
-long commitTimeMillis = segments.reversed().stream().mapToLong(Segment::maxTimeMillis).filter(millis -> millis != 0).findFirst().orElse(nowMillis);
-long timeMillis = Math.min(nowMillis, commitTimeMillis) - schedule.retention().toMillis();
+   * Drops what is older than the retention by both the local clock and the last commit's, so that
+   * one clock that jumps ahead deletes nothing.
+   */
+  public synchronized void expireHistory(long nowMillis) {
+    long commitTimeMillis =
+        segments.reversed().stream()
+            .mapToLong(Segment::maxTimeMillis)
+            .filter(millis -> millis != 0)
+            .findFirst()
+            .orElse(nowMillis);
+    long timeMillis = Math.min(nowMillis, commitTimeMillis) - schedule.retention().toMillis();
     while (snapshots.size() > 1 && snapshots.get(1).timeMillis() <= timeMillis) {
       snapshots.removeFirst();
     }
