@@ -45,6 +45,12 @@ public final class FleetCommand extends ScenarioCommand {
       description = "Skip the remaining rates after a phase with a p99 above 5 s.")
   private boolean stopsAtOverload;
 
+  @Option(
+      names = "--other-writers",
+      description =
+          "Accept revisions that other programs commit meanwhile, to keys outside the data set.")
+  private boolean hasOtherWriters;
+
   @Override
   protected void validateOptions() {
     rates.forEach(rate -> ScenarioOptions.requireAtLeast("--rate", rate, 1));
@@ -63,6 +69,9 @@ public final class FleetCommand extends ScenarioCommand {
 
   @Override
   protected Report runScenario(Coordinator coordinator) throws Exception {
+    if (hasOtherWriters) {
+      coordinator.getChecker().setUnrecordedRevisionsAllowed(true);
+    }
     List<Report> phases = new ArrayList<>();
     for (int rate : rates) {
       FleetWorkload workload = new FleetWorkload(rate, getOptions().getReadRate());

@@ -2,6 +2,7 @@ package io.revmirror.server.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.revmirror.engine.batch.OriginSection;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
@@ -9,6 +10,7 @@ import io.revmirror.protocol.commit.Committed;
 import io.revmirror.server.state.BatchMark;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -21,6 +23,17 @@ class CommitPipelineTest {
   @AfterEach
   void closeLeader() {
     leader.close();
+  }
+
+  @Test
+  void batchesHaveOriginsOnlyOnceEveryNodeCanDecodeThem() {
+    for (boolean isUpgraded : new boolean[] {false, true}) {
+      leader.getPipeline().setClusterUpgraded(isUpgraded);
+      session.beginTransaction().putRow("key", "value").expectCommit();
+      assertThat(OriginSection.readOrigins(leader.getLastBatch()))
+          .map(Optional::isPresent)
+          .containsExactly(isUpgraded);
+    }
   }
 
   @Test

@@ -69,6 +69,10 @@ final class TestLeader implements History, AutoCloseable {
   }
 
   /** Returns the mark of every committed batch, in order. */
+  ChangeBatch getLastBatch() {
+    return history.getLast();
+  }
+
   List<BatchMark> getMarks() {
     return marks;
   }
