@@ -20,7 +20,8 @@ import java.util.concurrent.locks.LockSupport;
  *   <li>{@code write}: N transactions a second, each of which puts one value at two keys.
  *   <li>{@code serve}: reads, remote reads and transactions.
  *   <li>{@code busy}: 64 threads that compute for N microseconds between reads.
- *   <li>{@code spin}: after a warm-up, one reader beside 64 threads of priority N that only compute.
+ *   <li>{@code spin}: one reader beside 64 threads of priority N that only compute. They start after
+ *       the system property {@code warmUpSeconds}.
  *   <li>{@code heap}: like {@code serve}, after exhausting the heap N times for 1.5 s.
  * </ul>
  */
@@ -55,7 +56,7 @@ public final class HostTrial {
     Runnable read = () -> countOutcome("read", () -> readPair(mirror));
     startLoop(1, read);
     if (name.equals("spin")) {
-      Thread.sleep(15_000);
+      Thread.sleep(1000L * Integer.getInteger("warmUpSeconds", 0));
     }
     for (int index = 0; index < BUSY_THREAD_COUNT; index++) {
       if (name.equals("busy")) {

@@ -44,9 +44,6 @@ public final class BarrierCommand extends FixedRateScenario {
     FleetWorkload fleet = createFleetWorkload();
     BarrierWorkload barriers = new BarrierWorkload(barrierRate);
     List<ProcessHandle> suspendedMirrors = coordinator.getLocalProcesses(WorkerRole.PAUSED_MIRROR);
-    if (suspendsMirror && suspendedMirrors.isEmpty()) {
-      throw new IllegalArgumentException("--suspend-mirror needs the workers on this machine");
-    }
     PhaseResult result =
         coordinator.runPhase(
             List.of(fleet, barriers), phase -> suspendMirrors(suspendedMirrors, phase));

@@ -146,7 +146,7 @@ final class PromiseTest {
     Set<String> nodes =
         cluster.getNodes().stream().map(ServerProcess::getName).collect(Collectors.toSet());
     ProxyNetwork.Partition partition =
-        new ProxyNetwork.Partition(nodes, Set.of(fleet.getWorkers().getFirst().getName()), true);
+        new ProxyNetwork.Partition(nodes, Set.of(fleet.getWorkers().getFirst().getName()), false);
     cluster.getNetwork().addPartition(partition);
     Thread.sleep(Duration.ofSeconds(3));
     cluster.getNetwork().removePartition(partition);

@@ -64,12 +64,9 @@ final class SimulatedFleet implements AutoCloseable {
     }
     for (int nodeId : endpoints.keySet()) {
       Machine machine = new Machine("store" + nodeId, scheduler, network);
-      NodeConfig config = NodeConfig.createDefault(nodeId, endpoints, Path.of("/data"));
-      config =
-          config.withClientLoopCount(2).withStorage(config.storage().withSegmentBytes(256 << 10));
-      StoreNode.format(config, machine.getDisk(), new UUID(1, seed));
+      StoreNode.format(createConfig(nodeId), machine.getDisk(), new UUID(1, seed));
       nodeMachines.put(nodeId, machine);
-      nodes.put(nodeId, StoreNode.start(config, machine.startProcess()));
+      startNode(nodeId);
     }
     scheduler.runUntil(
         () -> nodes.values().stream().allMatch(StoreNode::isReady), SECONDS.toNanos(30));
@@ -90,6 +87,15 @@ final class SimulatedFleet implements AutoCloseable {
         .clientName(process.getHost())
         .revisionFloor(new RevisionFloor())
         .executor(task -> ApplicationThread.start(process, task));
+  }
+
+  void startNode(int nodeId) throws IOException {
+    nodes.put(nodeId, StoreNode.start(createConfig(nodeId), getNodeMachine(nodeId).startProcess()));
+  }
+
+  private NodeConfig createConfig(int nodeId) {
+    NodeConfig config = NodeConfig.createDefault(nodeId, endpoints, Path.of("/data"));
+    return config.withClientLoopCount(2).withStorage(config.storage().withSegmentBytes(256 << 10));
   }
 
   List<Endpoint> getEndpoints() {

@@ -182,6 +182,8 @@ public final class Workload {
       BulkJob.runJob(client, scheduler.getRandom());
     } else if (scheduler.drawBoolean(0.015)) {
       writes.changeRandomIndex(client);
+    } else if (scheduler.drawBoolean(0.08)) {
+      runRevocation(application, client);
     } else {
       switch (scheduler.getRandom().nextInt(16)) {
         case 0 -> writes.resolveRandomId(application, client);
@@ -191,6 +193,17 @@ public final class Workload {
         case 5, 6 -> reads.readDefault(application, client);
         case 7 -> writes.commitWithoutChanges(application, client);
         default -> writes.runTransaction(application, client);
+      }
+    }
+  }
+
+  /** A read on every mirror directly after the barrier is the hardest case of P10. */
+  private void runRevocation(Application application, Client client) {
+    writes.runTransaction(application, client);
+    writes.waitForPropagation(application, client);
+    for (Application reader : applications.values()) {
+      if (reader.isRunning()) {
+        reader.startOperation(() -> reads.readDefault(reader, reader.mirror));
       }
     }
   }

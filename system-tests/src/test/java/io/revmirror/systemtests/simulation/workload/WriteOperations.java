@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -106,6 +107,14 @@ final class WriteOperations {
     unknownIds.forEach(id -> resolveId(application, client, id));
   }
 
+  /** Waits for the revision that the latest call of any process returned. */
+  void waitForPropagation(Application application, Client client) {
+    long startNanos = scheduler.getNowNanos();
+    long revision = Math.max(1, history.getLastRevision());
+    client.waitForPropagation(revision);
+    recordCall(CallKind.BARRIER, application, startNanos, revision);
+  }
+
   void changeRandomIndex(Client client) {
     ItemIndex index = generator.drawIndex();
     if (scheduler.drawBoolean(0.5)) {
@@ -179,7 +188,6 @@ final class WriteOperations {
             startNanos,
             scheduler.getNowNanos(),
             revision));
-    SimulationLog.recordEvent(
-        kind == CallKind.COMMIT ? "commit" : "resolution", history.calls.getLast());
+    SimulationLog.recordEvent(kind.name().toLowerCase(Locale.ROOT), history.calls.getLast());
   }
 }
