@@ -47,6 +47,7 @@ record MirrorTarget(Mirror mirror) implements ReadTarget {
         "permission_check",
         (keys, owner) -> mirror.read(view -> checkPermission(view, keys, owner)).value());
     if (HAS_PREFETCH) {
+      operations.addMultiGet(keys -> mirror.read(view -> view.getAll(keys)).value());
       operations.addPermissionCheck(
           "permission_check_prefetched",
           (keys, owner) ->

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -19,6 +20,7 @@ final class Operations {
   static final String POINT_READ = "get_uniform";
   static final String LOOKUP = "find_10";
 
+  private static final int MULTI_GET_KEY_COUNT = 16;
   private static final int GETS_PER_CHECK = 3;
   private static final int OWNER_OFFSET = "{\"owner\":\"".length();
 
@@ -67,6 +69,11 @@ final class Operations {
     addOperation(name, false, queries.uniformKeys(), action);
   }
 
+  /** Adds the read of {@link #MULTI_GET_KEY_COUNT} uniformly distributed keys in one call. */
+  void addMultiGet(Function<List<byte[]>, List<Optional<byte[]>>> getValues) {
+    operations.add(new Operation("get_all_16", false, index -> checkMultiGet(index, getValues)));
+  }
+
   void addTypedOperation(String name, Predicate<Queries.TypedQuery> action) {
     addOperation(name, false, queries.typedKeys(), action);
   }
@@ -92,6 +99,19 @@ final class Operations {
   private <Q> void addOperation(
       String name, boolean isMultiThreaded, Q[] inputs, Predicate<Q> action) {
     operations.add(new Operation(name, isMultiThreaded, index -> action.test(inputs[index])));
+  }
+
+  private boolean checkMultiGet(int index, Function<List<byte[]>, List<Optional<byte[]>>> getValues) {
+    int firstIndex = index * MULTI_GET_KEY_COUNT % Queries.QUERY_COUNT;
+    byte[][] keys = new byte[MULTI_GET_KEY_COUNT][];
+    Arrays.setAll(keys, offset -> queries.uniformKeys()[firstIndex + offset].key());
+    List<Optional<byte[]>> values = getValues.apply(List.of(keys));
+    boolean isCorrect = values.size() == keys.length;
+    for (int offset = 0; isCorrect && offset < keys.length; offset++) {
+      long expectedHash = queries.uniformKeys()[firstIndex + offset].valueHash();
+      isCorrect = Queries.hashBytes(values.get(offset).orElse(null)) == expectedHash;
+    }
+    return isCorrect;
   }
 
   static <T> boolean checkLookup(OwnerQuery query, Iterator<T> rows, Function<T, byte[]> getValue) {
