@@ -101,7 +101,8 @@ final class Operations {
     operations.add(new Operation(name, isMultiThreaded, index -> action.test(inputs[index])));
   }
 
-  private boolean checkMultiGet(int index, Function<List<byte[]>, List<Optional<byte[]>>> getValues) {
+  private boolean checkMultiGet(
+      int index, Function<List<byte[]>, List<Optional<byte[]>>> getValues) {
     int firstIndex = index * MULTI_GET_KEY_COUNT % Queries.QUERY_COUNT;
     byte[][] keys = new byte[MULTI_GET_KEY_COUNT][];
     Arrays.setAll(keys, offset -> queries.uniformKeys()[firstIndex + offset].key());
