@@ -9,7 +9,7 @@ CPU time. A commit thread that wakes on that core waits for the rest of the sche
 
 `ThreadPriorityTable` is a model: four threads wake about once a millisecond for a short task and allocate, beside one background
 thread that works in steps of about 5 ms. It ran under `taskset` on two cores of a **busy shared machine** (Linux 7.3, G1, `-Xmn64m`),
-so p99 was mostly noise, and only large differences count. The tasks' p90 in ms, three alternating rounds:
+so p99 was mostly noise, and only large differences count. The tasks' p90 in ms, three alternating rounds of a first draft of that driver, which set the policies by system calls:
 
 | Background thread | Cores mostly free | Beside two spinning processes | Its steps there |
 |---|---|---|---|
