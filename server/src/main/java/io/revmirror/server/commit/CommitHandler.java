@@ -23,7 +23,7 @@ import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.CommitPrefetcher;
 import io.revmirror.server.validation.CostMeter;
-import io.revmirror.server.validation.MemberScan;
+import io.revmirror.server.validation.ReadScan;
 import io.revmirror.server.validation.PendingState;
 import io.revmirror.server.validation.PreparedWrites;
 import io.revmirror.server.validation.ReadValidator;
@@ -154,8 +154,8 @@ final class CommitHandler {
     private boolean hasRedeemedLease;
     private boolean heldLease;
 
-    /** Written by the worker, and read after it has handed the operation back. */
-    private @Nullable MemberScan memberScan;
+    /** Serves one decision, because its cost grows with the changes since its creation. */
+    private @Nullable ReadScan readScan;
 
     /** False for a lease holder, and for a commit that has already waited for a lock. */
     private boolean mayDefer;
@@ -188,12 +188,20 @@ final class CommitHandler {
 
     @Override
     public void execute() {
+      readScan = null;
       decide(this::evaluateInline);
     }
 
     @Override
+    public void prepareEvaluation() {
+      readScan = readValidator.createScan(request);
+    }
+
+    @Override
     public ChangeSet evaluate(PendingState state) {
-      memberScan = MemberScan.scanIfNeeded(state, request);
+      if (readScan != null) {
+        readScan.searchInitialChanges(state);
+      }
       return validateWrites(state, null);
     }
 
@@ -213,7 +221,7 @@ final class CommitHandler {
       try {
         // The lease has ended, so its holder must not move to a worker. Its reads are recent.
         CostMeter searchMeter = heldLease ? new CostMeter(Long.MAX_VALUE) : pending.getMeter();
-        RecentChange conflict = readValidator.findConflict(request, memberScan, searchMeter);
+        RecentChange conflict = readValidator.findConflict(request, readScan, searchMeter);
         if (conflict != null) {
           handleConflict(
               request,

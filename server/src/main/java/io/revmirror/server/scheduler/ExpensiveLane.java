@@ -126,6 +126,7 @@ final class ExpensiveLane extends Lane<WriteOperation> {
     run.evaluationCount++;
     run.finishedEvaluation = null;
     long startNanos = environment.nanoTime();
+    run.operation.prepareEvaluation();
     Evaluation evaluation = new Evaluation(pending);
     DiskTasks.handleResult(
         DiskTasks.submitTask(worker, () -> evaluation.run(run.operation::evaluate)),

@@ -27,6 +27,9 @@ public interface WriteOperation extends Operation {
     return false;
   }
 
+  /** Runs on the core loop, in the step that takes the snapshot for a worker's evaluation. */
+  default void prepareEvaluation() {}
+
   /** Returns what the operation would change in {@code state}. It may run on any thread. */
   ChangeSet evaluate(PendingState state);
 

@@ -1,5 +1,6 @@
 package io.revmirror.server.state;
 
+import java.util.BitSet;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,9 @@ final class ChangeRing {
   private final ByteBuffer[] segments;
   private final long[] lastRevisionBySegment;
 
+  /** The segments that a snapshot may read, which are replaced instead of overwritten. */
+  private final BitSet sharedSegments = new BitSet();
+
   // Two elements for each chain: the address and the revision of its newest record.
   private final long[] hashChainHeads;
   private final long[] spaceChainHeads = new long[2 * SPACE_CHAIN_COUNT];
@@ -49,6 +53,28 @@ final class ChangeRing {
     this.lastRevisionBySegment = new long[segments.length];
     this.hashChainHeads = new long[2 * HASH_CHAINS_PER_SEGMENT * segments.length];
     this.floorRevision = floorRevision;
+  }
+
+  private ChangeRing(ChangeRing source, long tailAddress) {
+    this.segments = source.segments.clone();
+    this.lastRevisionBySegment = new long[0];
+    this.hashChainHeads = new long[0];
+    this.tailAddress = tailAddress;
+    System.arraycopy(source.spaceChainHeads, 0, spaceChainHeads, 0, spaceChainHeads.length);
+  }
+
+  /**
+   * Returns the records after {@code readRevision} without copying them. The result never changes,
+   * and supports only {@link #findInSpace}.
+   */
+  ChangeRing createSnapshot(long readRevision) {
+    long address = headAddress;
+    while (address > tailAddress
+        && lastRevisionBySegment[getSegmentIndex(address - 1)] > readRevision) {
+      address -= getOffset(address - 1) + 1;
+      sharedSegments.set(getSegmentIndex(address));
+    }
+    return new ChangeRing(this, address);
   }
 
   /** Returns the lowest revision after which the ring holds every change. */
@@ -109,11 +135,13 @@ final class ChangeRing {
     long address = recordBytes <= remainingBytes ? headAddress : headAddress + remainingBytes;
     if (getOffset(address) == 0) {
       int segmentIndex = getSegmentIndex(address);
-      if (segments[segmentIndex] == null) {
-        segments[segmentIndex] = ByteBuffer.allocate(SEGMENT_BYTES);
-      } else {
+      if (segments[segmentIndex] != null) {
         floorRevision = lastRevisionBySegment[segmentIndex];
         tailAddress += SEGMENT_BYTES;
+      }
+      if (segments[segmentIndex] == null || sharedSegments.get(segmentIndex)) {
+        segments[segmentIndex] = ByteBuffer.allocate(SEGMENT_BYTES);
+        sharedSegments.clear(segmentIndex);
       }
     }
     headAddress = address + recordBytes;

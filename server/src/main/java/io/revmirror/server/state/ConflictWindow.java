@@ -71,6 +71,10 @@ public final class ConflictWindow {
     ring.append(revision, index.id(), hash, position, 0, position.length);
   }
 
+  public WindowSnapshot createSnapshot(long readRevision) {
+    return new WindowSnapshot(ring, readRevision);
+  }
+
   public @Nullable RecentChange findKeyChange(byte[] key, long readRevision) {
     return ring.findByHash(
         Keys.ROW_SPACE,

@@ -16,19 +16,16 @@ import org.jspecify.annotations.Nullable;
  * <p>Safety: the scanned view is at or after the read revision. If its members differ from those
  * that were read, the request conflicts in the index's own space.
  */
-public final class MemberScan {
+final class MemberScan {
   /** A larger read is rerun instead, at a revision that the window covers. */
   private static final long MAX_MEMBER_COUNT = 1_000_000;
 
-  private final long revision;
   private @Nullable RecentChange newestUpdate;
 
-  private MemberScan(long revision) {
-    this.revision = revision;
-  }
+  private MemberScan() {}
 
   /** Returns null if {@code request} needs no scan, or if {@code snapshot} cannot validate it. */
-  public static @Nullable MemberScan scanIfNeeded(PendingState snapshot, CommitRequest request) {
+  static @Nullable MemberScan scanIfNeeded(PendingState snapshot, CommitRequest request) {
     long readRevision = request.readRevision();
     List<ReadRange> reads =
         request.readRanges().stream()
@@ -45,14 +42,9 @@ public final class MemberScan {
     if (isCovered || view.getRevision() < readRevision || memberCount > MAX_MEMBER_COUNT) {
       return null;
     }
-    MemberScan scan = new MemberScan(snapshot.getRevision());
+    MemberScan scan = new MemberScan();
     reads.forEach(read -> scan.scanRange(snapshot, read, readRevision));
     return scan;
-  }
-
-  /** Returns the last revision whose updates the scan has seen. */
-  long getRevision() {
-    return revision;
   }
 
   @Nullable RecentChange getNewestUpdate() {

@@ -1,5 +1,6 @@
 package io.revmirror.server.validation;
 
+import io.revmirror.server.state.WindowSnapshot;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.server.state.ConflictWindow;
@@ -45,6 +46,10 @@ final class MemberUpdateWindow {
   boolean coversRevision(int indexId, long readRevision) {
     return readRevision >= floorRevisionsByIndexId.getOrDefault(indexId, 0L)
         && readRevision >= floorRevision;
+  }
+
+  WindowSnapshot createSnapshot(long readRevision) {
+    return window.createSnapshot(readRevision);
   }
 
   /** Returns the newest update after {@code readRevision}, which the window must cover. */

@@ -23,10 +23,10 @@ import org.jspecify.annotations.Nullable;
  * they hold every revision up to the one that the commit would follow.
  */
 public final class ReadValidator {
-  /** Bounds the core-loop time that validating one request can take. */
   private static final int MAX_READ_COUNT = 100_000;
 
-  private record SpaceReads(int space, RangeSet ranges) {}
+  /** The core loop looks up this many keys in about 0.4 ms. */
+  private static final int MAX_INLINE_KEY_COUNT = 2048;
 
   private final ReplicatedState state;
   private final PendingState pending;
@@ -34,6 +34,16 @@ public final class ReadValidator {
   public ReadValidator(ReplicatedState state, PendingState pending) {
     this.state = state;
     this.pending = pending;
+  }
+
+  /** Returns the scan for a worker to run, or null if the core loop decides the reads quickly. */
+  public @Nullable ReadScan createScan(CommitRequest request) {
+    boolean needsScan =
+        !request.readRanges().isEmpty() || request.readKeys().size() > MAX_INLINE_KEY_COUNT;
+    // A rebuilt window may be attached later, and the scan would then lack its changes.
+    return needsScan && !state.findConflictWindows(request.readRevision()).isEmpty()
+        ? new ReadScan(state, pending, request)
+        : null;
   }
 
   /**
@@ -45,7 +55,7 @@ public final class ReadValidator {
    * @throws CostLimitException if they need such a scan, or exceed {@code searchMeter}
    */
   public @Nullable RecentChange findConflict(
-      CommitRequest request, @Nullable MemberScan scan, CostMeter searchMeter) {
+      CommitRequest request, @Nullable ReadScan scan, CostMeter searchMeter) {
     int readCount = request.readKeys().size() + request.readRanges().size();
     if (readCount == 0) {
       return null;
@@ -57,19 +67,23 @@ public final class ReadValidator {
     }
     long readRevision = request.readRevision();
     List<ConflictWindow> windows = requireWindows(readRevision);
+    if (scan != null) {
+      return completeScan(scan);
+    }
     RecentChange newest = findKeyChange(request.readKeys(), readRevision, windows);
     Runnable onComparison = () -> searchMeter.chargeChangeVisits(1);
-    for (SpaceReads reads : groupBySpace(request.readRanges())) {
-      RangeSet ranges = reads.ranges();
-      int space = reads.space();
+    for (Map.Entry<Integer, RangeSet> reads :
+        SortedReads.of(request.readRanges(), List.of()).rangesBySpace().entrySet()) {
+      int space = reads.getKey();
+      RangeSet ranges = reads.getValue();
       RecentChange change;
       if (space == Keys.ROW_SPACE) {
         change = findRowChange(ranges, readRevision, windows, onComparison);
       } else if (isDropped(ReadRange.getIndexId(space))) {
-        change = new RecentChange(space, new byte[0], pending.getRevision());
+        change = createDropChange(space);
       } else if (ReadRange.isUpdateSpace(space)) {
         change =
-            findMemberUpdate(ReadRange.getIndexId(space), ranges, readRevision, scan, onComparison);
+            pending.getUpdateWindow().findUpdate(requireUpdates(space, readRevision), ranges, readRevision, onComparison);
       } else {
         change = findMemberChange(space, ranges, readRevision, windows, onComparison);
       }
@@ -134,23 +148,36 @@ public final class ReadValidator {
     return indexId < catalog.nextIndexId() && catalog.findById(indexId) == null;
   }
 
-  private @Nullable RecentChange findMemberUpdate(
-      int indexId,
-      RangeSet positions,
-      long readRevision,
-      @Nullable MemberScan scan,
-      Runnable onComparison) {
-    IndexDefinition index = pending.requireReadyIndex(indexId);
-    MemberUpdateWindow window = pending.getUpdateWindow();
-    long validatedRevision = scan == null ? readRevision : scan.getRevision();
-    if (!window.coversRevision(indexId, validatedRevision)) {
+  private @Nullable RecentChange completeScan(ReadScan scan) {
+    RecentChange drop = null;
+    for (int space : scan.getSpaces()) {
+      if (space == Keys.ROW_SPACE) {
+        continue;
+      }
+      if (isDropped(ReadRange.getIndexId(space))) {
+        drop = createDropChange(space);
+      } else if (ReadRange.isUpdateSpace(space)) {
+        requireUpdates(space, scan.getUpdateRevision());
+      } else {
+        pending.requireReadyIndex(space);
+      }
+    }
+    return drop != null ? drop : scan.findNewestChange();
+  }
+
+  private RecentChange createDropChange(int space) {
+    return new RecentChange(space, new byte[0], pending.getRevision());
+  }
+
+  /** Returns the index of {@code space}, whose updates after {@code revision} must be known. */
+  private IndexDefinition requireUpdates(int space, long revision) {
+    IndexDefinition index = pending.requireReadyIndex(ReadRange.getIndexId(space));
+    if (!pending.getUpdateWindow().coversRevision(index.id(), revision)) {
       // This throws, and so moves the request to a worker, unless it has been there.
       pending.getMeter().markExpensive();
-      throw createTooOldFailure(readRevision);
+      throw createTooOldFailure(revision);
     }
-    return RecentChange.selectLater(
-        scan == null ? null : scan.getNewestUpdate(),
-        window.findUpdate(index, positions, validatedRevision, onComparison));
+    return index;
   }
 
   private static CommitException createTooOldFailure(long readRevision) {
@@ -183,20 +210,5 @@ public final class ReadValidator {
       newest = RecentChange.selectLater(newest, change);
     }
     return newest;
-  }
-
-  private static List<SpaceReads> groupBySpace(List<ReadRange> readRanges) {
-    if (readRanges.size() == 1) {
-      ReadRange read = readRanges.getFirst();
-      return List.of(new SpaceReads(read.space(), new RangeSet(List.of(read.range()))));
-    }
-    Map<Integer, List<KeyRange>> rangesBySpace = new TreeMap<>();
-    for (ReadRange read : readRanges) {
-      rangesBySpace.computeIfAbsent(read.space(), _ -> new ArrayList<>()).add(read.range());
-    }
-    List<SpaceReads> groups = new ArrayList<>();
-    rangesBySpace.forEach(
-        (space, ranges) -> groups.add(new SpaceReads(space, new RangeSet(ranges))));
-    return List.copyOf(groups);
   }
 }
