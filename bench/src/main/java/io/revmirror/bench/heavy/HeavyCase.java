@@ -35,6 +35,14 @@ public enum HeavyCase {
     this.data = data;
   }
 
+  /** Returns whether this case can run on the data that {@code previous} has left. */
+  boolean canReuseData(HeavyCase previous) {
+    return data == HeavyData.SMALL_ROWS
+        && previous.data == data
+        && previous != MANY_ROWS
+        && previous != INDEX_BUILDS;
+  }
+
   /** Returns the request that the thread at {@code threadIndex} repeats. */
   Tasks.Task createRequest(HeavyClient client, int threadIndex) {
     WriteRequests writes = new WriteRequests(client, threadIndex);

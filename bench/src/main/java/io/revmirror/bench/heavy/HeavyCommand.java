@@ -67,9 +67,13 @@ public final class HeavyCommand extends FixedRateScenario {
     ControlPhase control = ControlPhase.runPhase(coordinator, fleet);
     coordinator.getChecker().setUnrecordedRevisionsAllowed(true);
     List<Report> phases = new ArrayList<>();
+    HeavyCase previousCase = null;
     for (HeavyCase heavyCase : heavyCases) {
       for (int threadCount : threadCounts) {
-        heavyCase.data.replaceData(store, smallRowCount);
+        if (previousCase == null || !heavyCase.canReuseData(previousCase)) {
+          heavyCase.data.replaceData(store, smallRowCount);
+        }
+        previousCase = heavyCase;
         Report report =
             runCase(coordinator, fleet, new HeavyWorkload(heavyCase, threadCount, smallRowCount));
         control.addToReport(report);
@@ -77,7 +81,10 @@ public final class HeavyCommand extends FixedRateScenario {
             report.formatFields(
                 "case",
                 "threads",
+                "p50_ms",
                 "p99_ms",
+                "p99_ms_by_second",
+                "echo_p99_ms",
                 "p99_ratio",
                 "failures_by_code",
                 "refused_reads",

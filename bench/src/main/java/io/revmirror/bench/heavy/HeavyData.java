@@ -49,7 +49,7 @@ enum HeavyData {
   static final Duration TIMEOUT = Duration.ofMinutes(5);
 
   private static final int WIDE_INDEX_COUNT = 16;
-  private static final byte[] WIDE_VALUE =
+  static final byte[] WIDE_VALUE =
       createPaddedValue(
           150_000,
           IntStream.range(0, WIDE_INDEX_COUNT)

@@ -1,5 +1,6 @@
 package io.revmirror.bench.heavy;
 
+import io.revmirror.bench.worker.Phase;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.client.CommitOutcome;
@@ -51,7 +52,11 @@ final class WriteRequests {
   void deleteAndRewriteWideRows() {
     int setIndex = threadIndex % HeavyData.WIDE_SET_COUNT;
     store.write(transaction -> HeavyData.createWideKeys(setIndex).forEach(transaction::delete));
-    HeavyData.writeWideRows(store, setIndex);
+    // All threads together may have gigabytes left to write when the phase ends.
+    Phase phase = client.recorder.getPhase();
+    HeavyData.createWideKeys(setIndex).stream()
+        .takeWhile(_ -> phase.getElapsedNanos() < phase.durationNanos())
+        .forEach(key -> store.put(key, HeavyData.WIDE_VALUE));
   }
 
   /** A count guard is checked after the writes, so the leader derives all their index changes. */
