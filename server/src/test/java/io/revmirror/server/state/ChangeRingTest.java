@@ -1,0 +1,36 @@
+package io.revmirror.server.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ChangeRingTest {
+  /** With 42 bytes, records end exactly at the end of each segment. */
+  @ParameterizedTest
+  @ValueSource(ints = {42, 50})
+  void snapshotKeepsItsRecordsWhileTheRingWrapsAround(int positionBytes) {
+    ChangeRing ring = new ChangeRing(1 << 18, 0);
+    appendRevisions(ring, 1, 8192, positionBytes);
+    ChangeRing snapshot = ring.createSnapshot(6000);
+    appendRevisions(ring, 8193, 20_000, positionBytes);
+
+    List<Long> visited = new ArrayList<>();
+    var _ =
+        snapshot.findInSpace(
+            0, 6000, (buffer, start, _) -> !visited.add(ByteBuffer.wrap(buffer).getLong(start)));
+
+    assertThat(visited.reversed()).isEqualTo(LongStream.rangeClosed(6001, 8192).boxed().toList());
+  }
+
+  private static void appendRevisions(ChangeRing ring, long first, long last, int positionBytes) {
+    for (long revision = first; revision <= last; revision++) {
+      byte[] position = ByteBuffer.allocate(positionBytes).putLong(revision).array();
+      ring.append(revision, 0, 0, position, 0, positionBytes);
+    }
+  }
+}
