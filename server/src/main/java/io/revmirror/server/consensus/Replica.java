@@ -154,8 +154,9 @@ public final class Replica {
   }
 
   private void applyBatch(ChangeBatch batch, Consumer<ChangeBatch> onApplied) {
-    BatchMark mark = state.apply(batch);
+    // The client loops send a large batch while this one records its changes.
     storage.getFeed().appendBatch(batch);
+    BatchMark mark = state.apply(batch);
     engineWriter.addEntry(batch);
     onApplied.accept(batch);
     if (mark != BatchMark.NONE) {
