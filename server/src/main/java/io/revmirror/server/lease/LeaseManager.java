@@ -89,7 +89,7 @@ public final class LeaseManager {
       return;
     }
     RetryEstimate estimate = RetryEstimate.fromRequest(request, getElapsedNanos());
-    LockWaiter waiter = new LockWaiter(estimate, ranges, change, receiver, queue);
+    LockWaiter waiter = new LockWaiter(request.transactionId().sessionId(), estimate, ranges, change, receiver, queue);
     waiters.add(waiter);
     queue.addWaiter(waiter);
     // Only this waiter can begin a turn now, and nothing it read changed after that revision.
@@ -143,8 +143,7 @@ public final class LeaseManager {
   }
 
   private void promoteNextWaiter(LockQueue queue, long revision) {
-    LockWaiter parked = queue.pollParkedWaiter();
-    if (parked != null) {
+    for (var parked = queue.pollParkedWaiter(); parked != null; parked = queue.pollParkedWaiter()) {
       requestLocks(parked, revision);
     }
     for (var waiter = queue.pollPromotableWaiter();
@@ -184,6 +183,10 @@ public final class LeaseManager {
   }
 
   private void requestLocks(LockWaiter waiter, long revision) {
+    if (!policy.tryAddHolder(waiter, getElapsedNanos())) {
+      denyLease(waiter, /* isOverloaded= */ false);
+      return;
+    }
     waiter.queue.beginPromotion(getElapsedNanos());
     var lockRequest =
         new LockRequest(waiter, waiter.ranges.stream().map(locks::openQueue).toList());
@@ -226,6 +229,7 @@ public final class LeaseManager {
     if (holder == null) {
       return false;
     }
+    policy.removeHolder(holder.waiter());
     RetryEstimate estimate = holder.waiter().estimate;
     long endNanos = Math.min(getElapsedNanos(), token + estimate.getLeaseNanos());
     for (LockQueue queue : holder.queues()) {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A transaction whose conflict reply is withheld until it holds its locks. */
 final class LockWaiter {
+  final long sessionId;
   final RetryEstimate estimate;
 
   /** The keys and ranges that it locks. */
@@ -25,11 +26,13 @@ final class LockWaiter {
   private @Nullable Cancellable timeout;
 
   LockWaiter(
+      long sessionId,
       RetryEstimate estimate,
       NavigableSet<ReadRange> ranges,
       RecentChange change,
       ReplyReceiver receiver,
       LockQueue queue) {
+    this.sessionId = sessionId;
     this.estimate = estimate;
     this.ranges = ranges;
     this.change = change;

@@ -1,5 +1,9 @@
 package io.revmirror.server.lease;
 
+import java.util.Map;
+import java.util.Set;
+import java.util.HashMap;
+import java.util.HashSet;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
@@ -25,9 +29,16 @@ final class SlowHolderPolicy {
   /** Slow clients get one lease in this interval, however few commits there are. */
   private static final long GUARANTEED_LEASE_INTERVAL_NANOS = SECONDS.toNanos(1);
 
+  /** Applies for a while after a slow body has delayed a request. */
+  private static final int MAX_SLOW_HOLDERS_PER_SESSION = 2;
+
+  private static final long HOLDER_LIMIT_DURATION_NANOS = SECONDS.toNanos(10);
+
   private static final int MIN_STANDING_QUEUE_LENGTH = 8;
   private static final int MEDIAN_STEP_DIVISOR = 32;
 
+  private final Map<Long, Set<LockWaiter>> slowHoldersBySessionId = new HashMap<>();
+  private long holderLimitEndNanos;
   private long medianLeaseNanos = RetryEstimate.MIN_LEASE_NANOS;
 
   /** The revision at which the commits have made up for all requests that slow clients delayed. */
@@ -73,6 +84,27 @@ final class SlowHolderPolicy {
     return true;
   }
 
+  /**
+   * Returns false if the waiter must retry without a lease. Cooldowns alone would let one client
+   * block every busy key for a quarter of the time.
+   */
+  boolean tryAddHolder(LockWaiter waiter, long nowNanos) {
+    if (!hasSlowBody(waiter.estimate)) {
+      return true;
+    }
+    Set<LockWaiter> holders =
+        slowHoldersBySessionId.computeIfAbsent(waiter.sessionId, _ -> new HashSet<>());
+    return (holders.size() < MAX_SLOW_HOLDERS_PER_SESSION || nowNanos >= holderLimitEndNanos)
+        && holders.add(waiter);
+  }
+
+  void removeHolder(LockWaiter holder) {
+    Set<LockWaiter> holders = slowHoldersBySessionId.get(holder.sessionId);
+    if (holders != null && holders.remove(holder) && holders.isEmpty()) {
+      slowHoldersBySessionId.remove(holder.sessionId);
+    }
+  }
+
   /** Charges a lease for the {@code contenders} of one range, and returns the range's cooldown. */
   long chargeLease(
       RetryEstimate holder,
@@ -89,12 +121,19 @@ final class SlowHolderPolicy {
             Math.max(maxExcessNanos, endNanos - startNanos - contender.getLeaseNanos());
       }
     }
+    if (hasSlowBody(holder) && delayedCount > 0) {
+      holderLimitEndNanos = endNanos + HOLDER_LIMIT_DURATION_NANOS;
+    }
     if (hasSlowClient(holder)) {
       long debtCommits =
           Math.max(0, nextLeaseRevision - revision) + COMMITS_PER_DELAYED_REQUEST * delayedCount;
       nextLeaseRevision = revision + Math.min(debtCommits, MAX_DEBT_COMMITS);
     }
     return COOLDOWN_FACTOR * maxExcessNanos;
+  }
+
+  private boolean hasSlowBody(RetryEstimate estimate) {
+    return estimate.bodyNanos() > medianLeaseNanos;
   }
 
   private boolean hasSlowClient(RetryEstimate estimate) {

@@ -113,6 +113,24 @@ class SlowHolderTest {
   }
 
   @Test
+  void slowBodiesOfOneClientBlockFewKeysAtATime() {
+    List<Series> fast = new ArrayList<>();
+    List<Series> slow = new ArrayList<>();
+    for (int index = 0; index < 64; index++) {
+      fast.add(new Series(0, FAST_LATENCY_MILLIS, "hot" + index).startAtRate(10, 8000));
+      slow.add(new Series(300, FAST_LATENCY_MILLIS, "hot" + index).startAtRate(1, 8000));
+    }
+    runUntil(8500);
+
+    assertThat(fast.stream().flatMap(series -> series.latenciesMillis.stream()))
+        .hasSize(5120)
+        .filteredOn(latencyMillis -> latencyMillis > 20)
+        .hasSizeLessThan(5120 * 6 / 100);
+    assertThat(slow.stream().mapToInt(series -> series.latenciesMillis.size()).sum())
+        .isGreaterThan(50);
+  }
+
+  @Test
   void slightlySlowBodiesDoNotWaitForTheCooldownOfVerySlowOnes() {
     new Series(0, FAST_LATENCY_MILLIS, "other").startAtRate(100, 10_000);
     Series medium = new Series(10, FAST_LATENCY_MILLIS, "hot").startAtRate(20, 10_000);
