@@ -1,8 +1,8 @@
 package io.revmirror.bench.heavy;
 
-import io.revmirror.bench.worker.Phase;
 import static java.util.Objects.requireNonNull;
 
+import io.revmirror.bench.worker.Phase;
 import io.revmirror.client.CommitOutcome;
 import io.revmirror.client.CommitResult;
 import io.revmirror.client.RejectedException;

@@ -89,7 +89,9 @@ public final class LeaseManager {
       return;
     }
     RetryEstimate estimate = RetryEstimate.fromRequest(request, getElapsedNanos());
-    LockWaiter waiter = new LockWaiter(request.transactionId().sessionId(), estimate, ranges, change, receiver, queue);
+    LockWaiter waiter =
+        new LockWaiter(
+            request.transactionId().sessionId(), estimate, ranges, change, receiver, queue);
     waiters.add(waiter);
     queue.addWaiter(waiter);
     // Only this waiter can begin a turn now, and nothing it read changed after that revision.

@@ -1,12 +1,12 @@
 package io.revmirror.server.lease;
 
-import java.util.Map;
-import java.util.Set;
-import java.util.HashMap;
-import java.util.HashSet;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Bounds what slow lease holders cost the others (journal/slow-lease-holders.md).

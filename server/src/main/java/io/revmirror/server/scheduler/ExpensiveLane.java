@@ -35,6 +35,9 @@ final class ExpensiveLane extends Lane<WriteOperation> {
   /** A transaction needs the core loop to be validated, and again to be committed. */
   private static final int CORE_LOOP_PASS_COUNT = 2;
 
+  /** Long evaluations delay others too, by their decoding and by the collection of their data. */
+  private static final int WORKER_TO_STALL_RATIO = 3;
+
   private static final class Run {
     final Flow<WriteOperation> flow;
     final WriteOperation operation;
@@ -186,6 +189,9 @@ final class ExpensiveLane extends Lane<WriteOperation> {
     run.flow.markUsed(environment.nanoTime());
     pacer.chargeExpensiveOperation(pending.getRevision(), stallNanos, run.startNanos);
     queue.resumeFlow(run.flow);
-    pauseFlow(run.flow, pacer.computePauseNanos(stallNanos));
+    long workerStallNanos =
+        Math.min(run.workerNanos, run.flow.lastWorkerNanos) / WORKER_TO_STALL_RATIO;
+    run.flow.lastWorkerNanos = run.workerNanos;
+    pauseFlow(run.flow, pacer.computePauseNanos(Math.max(stallNanos, workerStallNanos)));
   }
 }

@@ -12,6 +12,9 @@ final class Flow<T> {
   /** The time that the core loop spent on the flow's last expensive operation. */
   long lastDecisionNanos;
 
+  /** The time that the worker spent on it. */
+  long lastWorkerNanos;
+
   boolean isInRotation;
   boolean isSuspended;
 

@@ -1,8 +1,8 @@
 package io.revmirror.server.state;
 
-import java.util.BitSet;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**

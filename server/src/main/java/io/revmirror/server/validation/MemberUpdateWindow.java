@@ -1,11 +1,11 @@
 package io.revmirror.server.validation;
 
-import io.revmirror.server.state.WindowSnapshot;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.server.state.ConflictWindow;
 import io.revmirror.server.state.RangeSet;
 import io.revmirror.server.state.RecentChange;
+import io.revmirror.server.state.WindowSnapshot;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;

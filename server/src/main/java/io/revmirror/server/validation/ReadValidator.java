@@ -11,10 +11,8 @@ import io.revmirror.server.state.ConflictWindow;
 import io.revmirror.server.state.RangeSet;
 import io.revmirror.server.state.RecentChange;
 import io.revmirror.server.state.ReplicatedState;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,7 +81,10 @@ public final class ReadValidator {
         change = createDropChange(space);
       } else if (ReadRange.isUpdateSpace(space)) {
         change =
-            pending.getUpdateWindow().findUpdate(requireUpdates(space, readRevision), ranges, readRevision, onComparison);
+            pending
+                .getUpdateWindow()
+                .findUpdate(
+                    requireUpdates(space, readRevision), ranges, readRevision, onComparison);
       } else {
         change = findMemberChange(space, ranges, readRevision, windows, onComparison);
       }

@@ -101,6 +101,20 @@ class FlowControlTest {
   }
 
   @Test
+  void longEvaluationsPauseWhileOtherClientsCommit() {
+    leader.setEvaluationTime(EVALUATION_TIME);
+    for (int index = 0; index < 10; index++) {
+      var _ = heavy.beginTransaction().putRow("heavy", "").makeExpensive().submit();
+    }
+    for (int millis = 0; millis < 500; millis++) {
+      var _ = light.beginTransaction().putRow("light", "").submit();
+      runFor(1);
+    }
+
+    assertThat(leader.getEvaluationCount()).isEqualTo(2);
+  }
+
+  @Test
   void floodOfCheapCommitsIsPacedWhileMirrorsLag() {
     String value = "v".repeat(10_000);
     for (int millis = 0; millis < 1000; millis++) {
