@@ -16,6 +16,7 @@ module io.revmirror.client {
   exports io.revmirror.client;
   exports io.revmirror.client.admin;
   exports io.revmirror.client.history;
+  exports io.revmirror.client.history;
   exports io.revmirror.client.metrics;
   exports io.revmirror.engine.model;
   exports io.revmirror.protocol;

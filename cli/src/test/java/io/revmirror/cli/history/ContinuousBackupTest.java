@@ -5,6 +5,8 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.revmirror.client.RejectedException;
+import io.revmirror.client.history.BackupArchive;
 import io.revmirror.client.history.BackupSchedule;
 import io.revmirror.client.history.ContinuousBackup;
 import io.revmirror.client.history.HistoryGap;
@@ -13,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -84,6 +87,18 @@ class ContinuousBackupTest extends BackupFixture {
     assertThat(getErrorCode(runCommand("backup", "--continuous", directory)))
         .isEqualTo("PRECONDITION_FAILED");
     assertThat(runCommand("export").waitForOutput()).isEqualTo(expectedExport);
+  }
+
+  @Test
+  void timeAfterTheLastCommitOfAnIdleStoreBecomesAvailable() {
+    long revision = commitWrites("", "a=1");
+    Instant time = Instant.now().plusMillis(100);
+    await()
+        .atMost(TIMEOUT)
+        .ignoreException(RejectedException.class)
+        .until(() -> BackupArchive.open(backupDirectory).findRevisionAt(time) == revision);
+    assertThat(getErrorCode(runOnBackup("export --time=" + time.plusSeconds(3600))))
+        .isEqualTo("FUTURE_REVISION");
   }
 
   @Test

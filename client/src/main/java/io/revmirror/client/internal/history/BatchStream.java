@@ -241,12 +241,14 @@ public final class BatchStream implements RpcListener, AutoCloseable {
 
   private ProbeReply sendProbe(RpcConnection connection) {
 
-    Probe probe = new Probe(revision, "WATCHING", 0, 0);
+    long sendMillis = environment.currentTimeMillis();
+    Probe probe = new Probe(revision, Probe.WATCHING, 0, 0);
     ProbeReply reply = connection.call(probe, ProbeReply.class, CALL_TIMEOUT_NANOS).join();
     if (hasStarted) {
       requireAtLeast("revision", reply.revision(), probe.appliedRevision());
     }
     lastReplyNanos = environment.nanoTime();
+    confirmation = new Confirmation(reply.revision(), sendMillis);
     return reply;
   }
 
