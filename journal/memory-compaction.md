@@ -54,9 +54,9 @@ cost apply up to 6%, and reads about 1%.
 | 21-30 | 452-461 / 865-870 | 568-652 / 1,992-2,067 | 457 / 803-807 | 885-952 / 2,319-2,425 |
 | 31-40 | 457-461 / 868-872 | 568-652 / 1,992-2,063 | 457 / 807-812 | 885-952 / 2,380-2,441 |
 | 41-50 | 457-465 / 869-873 | 568-652 / 2,009-2,077 | 457 / 808-812 | 902-952 / 2,423-2,486 |
-| 51-51 | 457 / 873 | 594 / 2,031 | 457 / 812 | 902 / 2,438 |
+| 51-60 | 457 / 873-874 | 568-652 / 2,004-2,078 | 457 / 812 | 902-952 / 2,438-2,507 |
 
-The mirror's engine grew by about 2% in the first half and then stayed. Its process grew by a few more percent, in steps, outside the engine. The node's figures vary,
+The mirror's engine grew by about 2% in the first half and then stayed. Its process grew by 3 to 4%, mostly in that half too. The node's figures vary,
 presumably as checkpoints pin views, and its heap of 1 GiB becomes resident only gradually. In the accelerated run its row history was at the bound of 256 MiB.
 
 After the deletion that ends the accelerated run, the node stayed at 147 MB against 50 for a reloaded one: its last 1,000 revisions were bulk deletions, which
