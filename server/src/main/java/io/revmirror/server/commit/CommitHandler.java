@@ -21,7 +21,6 @@ import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.state.Session;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.CommitException;
-import io.revmirror.server.validation.CommitPrefetcher;
 import io.revmirror.server.validation.CostMeter;
 import io.revmirror.server.validation.PendingState;
 import io.revmirror.server.validation.PreparedWrites;
@@ -47,7 +46,6 @@ final class CommitHandler {
   private final ReadValidator readValidator;
   private final LeaseManager leases;
   private final HotEntries hotEntries;
-  private final CommitPrefetcher prefetcher = new CommitPrefetcher();
   private final int maxCommitBytes;
 
   CommitHandler(
@@ -171,9 +169,6 @@ final class CommitHandler {
       this.estimatedNanos =
           prepared != null ? prepared.costNanos() : CostMeter.estimateCostNanos(request);
       this.prepared = estimatedNanos > CostMeter.MAX_INLINE_NANOS ? null : prepared;
-      if (this.prepared != null) {
-        prefetcher.prefetchCommit(request, this.prepared.changes());
-      }
     }
 
     @Override
