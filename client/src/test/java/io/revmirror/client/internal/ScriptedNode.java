@@ -1,0 +1,145 @@
+package io.revmirror.client.internal;
+import java.util.ArrayList;
+import io.revmirror.protocol.stream.BatchFrame;
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.batch.ChangeBatchBuilder;
+import io.revmirror.protocol.runtime.Connection;
+import io.revmirror.protocol.runtime.ConnectionHandler;
+import io.revmirror.protocol.read.DelayProbe;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.engine.Engine;
+import io.revmirror.engine.EngineView;
+import java.util.HashMap;
+import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.engine.model.Keys;
+import java.util.List;
+import io.revmirror.testkit.Machine;
+import java.util.Map;
+import io.revmirror.protocol.cluster.Member;
+import io.revmirror.protocol.Message;
+import org.jspecify.annotations.Nullable;
+import io.revmirror.protocol.read.Probe;
+import io.revmirror.protocol.read.ProbeReply;
+import io.revmirror.testkit.SimulatedProcess;
+import io.revmirror.protocol.stream.Subscribe;
+import io.revmirror.protocol.stream.Subscribed;
+import io.revmirror.protocol.cluster.Topology;
+import io.revmirror.engine.model.TransactionId;
+import java.util.UUID;
+import io.revmirror.protocol.cluster.Welcome;
+
+/**
+ * A simulated node that answers handshakes, probes and subscriptions from its own list of batches.
+ * The test answers the other requests.
+ */
+public final class ScriptedNode implements ConnectionHandler {
+  /** A received message. */
+  public record Request<M extends Message>(Connection connection, long requestId, M message) {
+    public void sendReply(Message reply) {
+      connection.send(requestId, reply);
+    }
+  }
+
+  private final Member member;
+  private final Machine machine;
+  private final List<Request<?>> requests = new ArrayList<>();
+  private final Map<Class<?>, Message> fixedReplies = new HashMap<>();
+  private final List<Connection> streams = new ArrayList<>();
+  private final List<ChangeBatch> batches = new ArrayList<>();
+  private Welcome welcome;
+  private ProbeReply state = computeState();
+
+  ScriptedNode(Member member, Machine machine, Welcome welcome) {
+    this.member = member;
+    this.machine = machine;
+    this.welcome = welcome;
+    restartInCluster(welcome.clusterId());
+  }
+
+  public int getId() {
+    return member.id();
+  }
+
+  public Endpoint getEndpoint() {
+    return member.endpoint();
+  }
+
+  public Machine getMachine() {
+    return machine;
+  }
+
+  public ProbeReply getState() {
+    return state;
+  }
+
+  public int getStreamCount() {
+    return streams.size();
+  }
+
+  public void restartInCluster(UUID clusterId) {
+    welcome = new Welcome(clusterId, member.id(), welcome.topology());
+    machine.killProcess();
+    streams.clear();
+    SimulatedProcess process = machine.startProcess();
+    process.getNetwork().listen(getEndpoint(), List.of(process.createEventLoop("node")), _ -> this);
+  }
+
+  public void announceLeader(long term, int leaderId) {
+    Topology topology = new Topology(term, leaderId, welcome.topology().members());
+    welcome = new Welcome(welcome.clusterId(), member.id(), topology);
+    getRequests(Hello.class).forEach(hello -> hello.connection().send(0, topology));
+  }
+
+  /** Appends and streams a batch of one commit. */
+  public void commitRow() {
+    long revision = state.revision() + 1;
+    ChangeBatch batch = new ChangeBatchBuilder(state.revision(), state.historyHash()).beginCommit(TransactionId.NONE).putRow(Keys.fromString("key" + revision), new byte[1], revision, 1).endCommit().build();
+    batches.add(batch);
+    state = computeState();
+    streams.forEach(stream -> stream.send(0, new BatchFrame(batch)));
+  }
+
+  /** Answers each later request of {@code type} with {@code reply}; null restores the default. */
+  public void setFixedReply(Class<? extends Message> type, @Nullable Message reply) {
+    fixedReplies.put(type, reply);
+  }
+
+  public <M extends Message> List<Request<M>> getRequests(Class<M> type) {
+    return requests.stream().filter(request -> type.isInstance(request.message())).map(request -> new Request<>(request.connection(), request.requestId(), type.cast(request.message()))).toList();
+  }
+
+  @Override
+  public void onMessage(Connection connection, long requestId, Message message) {
+    Request<?> request = new Request<>(connection, requestId, message);
+    requests.add(request);
+    Message fixedReply = fixedReplies.get(message.getClass());
+    if (fixedReply != null) {
+      request.sendReply(fixedReply);
+      return;
+    }
+    switch (message) {
+      case Hello _ -> request.sendReply(welcome);
+      case Probe _ -> request.sendReply(state);
+      case DelayProbe _ -> request.sendReply(new DelayProbe(state.revision()));
+      case Subscribe subscribe -> {
+        request.sendReply(new Subscribed());
+        streams.add(connection);
+        batches.stream().filter(batch -> batch.getRevision() > subscribe.revision()).forEach(batch -> connection.send(0, new BatchFrame(batch)));
+      }
+      default -> {}
+    }
+  }
+
+  @Override
+  public void onClose(Connection connection, @Nullable Throwable cause) {
+    streams.remove(connection);
+  }
+
+  private ProbeReply computeState() {
+    try (Engine engine = Engine.createEmpty(Engine.INITIAL_REVISION, 0)) {
+      batches.forEach(engine::apply);
+      EngineView view = engine.getWriterView();
+      return new ProbeReply(view.getRevision(), view.getHistoryHash(), view.getDigest());
+    }
+  }
+}

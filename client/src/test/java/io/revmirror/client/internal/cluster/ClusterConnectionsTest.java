@@ -1,0 +1,134 @@
+package io.revmirror.client.internal.cluster;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.rpc.RpcConnection;
+import io.revmirror.client.internal.ScriptedCluster;
+import io.revmirror.client.internal.ScriptedNode;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.revmirror.client.internal.ScriptedCluster.CLUSTER_ID;
+import static io.revmirror.client.internal.ScriptedCluster.OTHER_CLUSTER_ID;
+
+class ClusterConnectionsTest {
+  @AutoClose private final ScriptedCluster cluster = new ScriptedCluster(3);
+  private final ClusterConnections connections = cluster.connections;
+
+  @BeforeEach
+  void startClient() {
+    cluster.startClient();
+  }
+
+  @Test
+  void discoversTheLeaderThroughOneEndpoint() {
+    try (ScriptedCluster partial = new ScriptedCluster(1)) {
+      partial.announceLeader(2, 3);
+      partial.startClient();
+
+      assertThat(partial.connections.getLeader().getWelcome().nodeId()).isEqualTo(3);
+      assertThat(partial.connections.rankNodes(0)).map(NodeLink::getNodeId).hasSize(3).endsWith(3);
+    }
+  }
+
+  @Test
+  void followsAFailoverWithoutAHandshake() {
+    cluster.announceLeader(2, 2);
+
+    assertThat(getLeaderId()).isEqualTo(2);
+    assertThat(cluster.getMessages(Hello.class)).hasSize(3);
+  }
+
+  @Test
+  void reportsALossOfQuorumOnlyAfterTheFailoverTimeout() {
+    cluster.announceLeader(2, 0);
+    cluster.scheduler.runForMillis(1800);
+    assertThat(connections.isQuorumLost()).isFalse();
+
+    cluster.scheduler.runForMillis(300);
+    assertThat(connections.isQuorumLost()).isTrue();
+    assertThat(connections.getProblem()).contains("no leader", "3 reachable nodes");
+
+    cluster.announceLeader(3, 3);
+    assertThat(connections.isQuorumLost()).isFalse();
+    assertThat(connections.getProblem()).isEmpty();
+  }
+
+  @Test
+  void ignoresALeaderOfAnEarlierTerm() {
+    RpcConnection deposed = connections.getLeader();
+    cluster.getNode(2).announceLeader(2, 2);
+    cluster.runTwoTicks();
+
+    cluster.getNode(2).getMachine().killProcess();
+    cluster.runTwoTicks();
+
+    assertThat(connections.getLeader()).isNull();
+    assertThat(connections.isCurrent(deposed)).isFalse();
+    assertThat(connections.getProblem()).contains("store1:7400 in term 1 is ignored after term 2");
+  }
+
+  @Test
+  void ignoresANewLeaderUntilItHasTheRevisionFloor() {
+    connections.raiseRevisionFloor(2);
+
+    cluster.announceLeader(2, 2);
+    cluster.scheduler.runForMillis(2100);
+    assertThat(connections.getLeader()).isNull();
+    assertThat(connections.hasLostCommits()).isTrue();
+
+    cluster.commitRow();
+    assertThat(getLeaderId()).isEqualTo(2);
+  }
+
+  @Test
+  void followsAnotherClusterOnlyOnceNoNodeOfTheFirstAnswers() {
+    connections.raiseRevisionFloor(7);
+    cluster.nodes.subList(1, 3).forEach(node -> node.restartInCluster(OTHER_CLUSTER_ID));
+    cluster.scheduler.runForMillis(3000);
+    assertThat(connections.getClusterId()).isEqualTo(CLUSTER_ID);
+    assertThat(connections.getEndpoints()).containsExactly(cluster.getNode(1).getEndpoint());
+
+    cluster.getNode(1).getMachine().killProcess();
+    cluster.runTwoTicks();
+    assertThat(connections.getClusterId()).isEqualTo(OTHER_CLUSTER_ID);
+    assertThat(connections.getRevisionFloor()).isEqualTo(7);
+  }
+
+  @Test
+  void doesNotFollowAMinorityIntoAnotherCluster() {
+    cluster.nodes.forEach(node -> node.getMachine().killProcess());
+    cluster.getNode(1).restartInCluster(OTHER_CLUSTER_ID);
+    cluster.scheduler.runForMillis(3000);
+
+    assertThat(connections.getClusterId()).isEqualTo(CLUSTER_ID);
+    assertThat(connections.getProblem()).contains("the store was replaced");
+  }
+
+  @Test
+  void replacesAHalfOpenConnectionWhileThereIsNoLeader() {
+    cluster.announceLeader(2, 0);
+    cluster.getNode(2).getMachine().losePower();
+    cluster.getNode(2).announceLeader(3, 2);
+    cluster.getNode(2).restartInCluster(CLUSTER_ID);
+    cluster.scheduler.runForMillis(1000);
+
+    assertThat(getLeaderId()).isEqualTo(2);
+  }
+
+  @Test
+  void reportsRefusedHandshakesInsteadOfNoQuorum() {
+    for (ScriptedNode node : cluster.nodes) {
+      node.setFixedReply(Hello.class, new Failure(ErrorCode.PERMISSION_DENIED, "revoked"));
+      node.restartInCluster(CLUSTER_ID);
+    }
+    cluster.runTwoTicks();
+
+    assertThat(connections.createNoQuorumFailure().getCode()).isEqualTo(ErrorCode.PERMISSION_DENIED);
+  }
+
+  private int getLeaderId() {
+    return connections.getLeader().getWelcome().nodeId();
+  }
+}

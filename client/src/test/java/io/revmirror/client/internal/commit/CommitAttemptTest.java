@@ -1,0 +1,202 @@
+package io.revmirror.client.internal.commit;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import io.revmirror.client.internal.cluster.ClusterConnections;
+import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.commit.Committed;
+import java.util.concurrent.CompletableFuture;
+import io.revmirror.protocol.commit.Conflict;
+import org.junit.jupiter.params.provider.EnumSource;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import java.util.function.Function;
+import io.revmirror.engine.model.Keys;
+import java.util.List;
+import io.revmirror.protocol.Message;
+import org.jspecify.annotations.Nullable;
+import io.revmirror.protocol.commit.OpenSession;
+import io.revmirror.client.OutcomeUnknownException;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.revmirror.protocol.commit.ResolveRequest;
+import io.revmirror.protocol.commit.Resolved;
+import io.revmirror.protocol.commit.RetryTiming;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import io.revmirror.client.internal.ScriptedCluster;
+import io.revmirror.protocol.commit.SessionOpened;
+import org.junit.jupiter.api.Test;
+import io.revmirror.engine.model.TransactionId;
+import io.revmirror.client.UnavailableException;
+import io.revmirror.protocol.commit.Write;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class CommitAttemptTest {
+  private static final CommitPayload PAYLOAD = new CommitPayload(0, List.of(), List.of(), List.of(), List.of(new Write.Delete(Keys.fromString("key"))), 3, RetryTiming.UNKNOWN, "");
+
+  @AutoClose private final ScriptedCluster cluster = new ScriptedCluster(3);
+  private final CommitSender sender = new CommitSender(cluster.context, cluster.connections, new StreamedOutcomes(null));
+  private final TransactionFuture<Object> callResult = new TransactionFuture<>();
+  private CompletableFuture<AttemptResult> attempt;
+
+  @BeforeEach
+  void startClient() {
+    cluster.nodes.forEach(node -> node.setFixedReply(OpenSession.class, new SessionOpened(7)));
+    cluster.startClient();
+  }
+
+  @Test
+  void returnsTheCommittedRevision() {
+    submitAttempt(null);
+    sendReply(1, CommitRequest.class, new Committed(5));
+
+    assertThat(attempt).isCompletedWithValue(new AttemptResult.Saved(getSentId(), 5));
+  }
+
+  @Test
+  void canBeCancelledAgainAfterAConflict() {
+    submitAttempt(null);
+    assertThat(callResult.cancel(false)).isFalse();
+
+    sendReply(1, CommitRequest.class, new Conflict(0, new byte[1], 5, Conflict.NO_GRANT));
+
+    assertThat(attempt.resultNow()).isInstanceOf(AttemptResult.Conflicted.class);
+    assertThat(callResult.cancel(false)).isTrue();
+  }
+
+  @Test
+  void resendsARefusedRequestToTheNextLeaderUnderTheSameId() {
+    cluster.getNode(1).setFixedReply(CommitRequest.class, new Failure(ErrorCode.NOT_LEADER, ""));
+    submitAttempt(null);
+    // Each tick resends the request. Between two ticks, none is in flight.
+    cluster.scheduler.runFor(ClientContext.TICK_NANOS / 2);
+
+    cluster.announceLeader(2, 2);
+    sendReply(2, CommitRequest.class, new Committed(5));
+
+    assertThat(attempt).isCompletedWithValue(new AttemptResult.Saved(getSentId(), 5));
+    assertThat(cluster.getMessages(ResolveRequest.class)).isEmpty();
+  }
+
+  @Test
+  void resolvesAnUnansweredRequestWithTheNextLeader() {
+    submitAttempt(null);
+    cluster.announceLeader(2, 2);
+
+    sendReply(1, CommitRequest.class, new Failure(ErrorCode.OVERLOADED, "a late reply"));
+    assertThat(attempt).isNotDone();
+    sendReply(2, ResolveRequest.class, new Resolved(true, 5));
+
+    assertThat(attempt).isCompletedWithValue(new AttemptResult.Saved(getSentId(), 5));
+    assertThat(cluster.getMessages(CommitRequest.class)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"OUTCOME_UNKNOWN", "TIMEOUT", "UNAVAILABLE", "INTERNAL"})
+  void allowsARetryAfterAnAmbiguousFailureOnlyOnceResolved(ErrorCode code) {
+    submitAttempt(null);
+    sendReply(1, CommitRequest.class, new Failure(code, ""));
+    sendReply(1, ResolveRequest.class, new Failure(ErrorCode.OVERLOADED, ""));
+    assertThat(attempt).isNotDone();
+
+    sendReply(1, ResolveRequest.class, new Resolved(false, 0));
+
+    assertThat(attempt.resultNow()).isInstanceOf(AttemptResult.Aborted.class);
+    assertThat(cluster.getMessages(CommitRequest.class)).hasSize(1);
+  }
+
+  @Test
+  void waitsForALeaderUntilTheDeadlineOnceSent() {
+    submitAttempt(null);
+    cluster.getNode(1).getMachine().killProcess();
+    cluster.scheduler.runForMillis(9800);
+    assertThat(attempt).isNotDone();
+
+    cluster.scheduler.runForMillis(200);
+
+    assertOutcomeUnknown("NO_QUORUM");
+  }
+
+  @Test
+  void neverSendsAnAttemptThatFailedWithoutALeader() {
+    cluster.announceLeader(2, 0);
+    submitAttempt(null);
+    cluster.scheduler.runFor(ClusterConnections.MAX_FAILOVER_NANOS);
+    assertThat(attempt.exceptionNow()).isInstanceOf(UnavailableException.class);
+
+    cluster.announceLeader(3, 1);
+
+    assertThat(cluster.getMessages(CommitRequest.class)).isEmpty();
+  }
+
+  @Test
+  void doesNotResolveInAReplacedCluster() {
+    submitAttempt(null);
+
+    cluster.nodes.forEach(node -> node.restartInCluster(ScriptedCluster.OTHER_CLUSTER_ID));
+    cluster.runTwoTicks();
+
+    assertOutcomeUnknown("the cluster has been replaced");
+    assertThat(cluster.getMessages(ResolveRequest.class)).isEmpty();
+  }
+
+  @Test
+  void doesNotReportACommitBelowTheRevisionFloorAsSaved() {
+    cluster.connections.raiseRevisionFloor(9);
+    submitAttempt(null);
+
+    sendReply(1, CommitRequest.class, new Committed(5));
+
+    assertOutcomeUnknown("HISTORY_MISMATCH");
+  }
+
+  @Test
+  void sendsOnlyAfterTheIdIsAnnounced() {
+    CompletableFuture<Boolean> announcement = new CompletableFuture<>();
+    submitAttempt(_ -> announcement);
+    assertThat(cluster.getMessages(CommitRequest.class)).isEmpty();
+
+    announcement.complete(true);
+    cluster.runTwoTicks();
+
+    assertThat(cluster.getMessages(CommitRequest.class)).hasSize(1);
+  }
+
+  @Test
+  void sendsNothingForACancelledCall() {
+    callResult.cancel(false);
+
+    submitAttempt(null);
+
+    assertThat(attempt.exceptionNow()).hasMessageContaining("cancelled");
+    assertThat(cluster.getMessages(CommitRequest.class)).isEmpty();
+  }
+
+  @Test
+  void nextAttemptOpensANewSessionAfterAnExpiry() {
+    submitAttempt(null);
+    sendReply(1, CommitRequest.class, new Failure(ErrorCode.SESSION_EXPIRED, ""));
+    assertThat(attempt.resultNow()).isInstanceOf(AttemptResult.Aborted.class);
+
+    submitAttempt(null);
+
+    assertThat(cluster.getMessages(OpenSession.class)).hasSize(2);
+  }
+
+  private void submitAttempt(@Nullable Function<TransactionId, CompletableFuture<?>> idAnnouncer) {
+    long deadlineNanos = cluster.context.getNanoTime() + SECONDS.toNanos(10);
+    attempt = sender.submitAttempt(new CommitSubmission(PAYLOAD, Conflict.NO_GRANT, deadlineNanos, callResult, idAnnouncer));
+    cluster.runTwoTicks();
+  }
+
+  private void sendReply(int nodeId, Class<? extends Message> requestType, Message reply) {
+    cluster.getNode(nodeId).getRequests(requestType).getLast().sendReply(reply);
+    cluster.runTwoTicks();
+  }
+
+  private TransactionId getSentId() {
+    return cluster.getMessages(CommitRequest.class).getFirst().transactionId();
+  }
+
+  private void assertOutcomeUnknown(String expectedCause) {
+    assertThat(attempt.exceptionNow()).isInstanceOf(OutcomeUnknownException.class).hasMessageContainingAll(getSentId().toString(), expectedCause);
+  }
+}

@@ -1,0 +1,150 @@
+package io.revmirror.client.internal.sync;
+import java.util.ArrayList;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import io.revmirror.engine.batch.ChangeBatch;
+import java.util.concurrent.CompletableFuture;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import java.util.List;
+import io.revmirror.protocol.snapshot.ManifestRequest;
+import io.revmirror.protocol.Message;
+import io.revmirror.client.MirrorState;
+import org.jspecify.annotations.Nullable;
+import io.revmirror.protocol.read.Probe;
+import io.revmirror.protocol.read.ProbeReply;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import io.revmirror.client.internal.ScriptedCluster;
+import io.revmirror.client.internal.ScriptedNode;
+import io.revmirror.protocol.stream.Subscribe;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class MirrorSyncTest implements BatchSubscriber {
+  @AutoClose private final ScriptedCluster cluster = new ScriptedCluster(3);
+  private final RetainedState state = new RetainedState(new LoadOptions(null, null));
+  private final MirrorSync sync = new MirrorSync(cluster.context, cluster.connections, state);
+  private final List<String> events = new ArrayList<>();
+
+  @BeforeEach
+  void commitFirstRow() {
+    state.getSubscribers().add(this);
+    cluster.commitRow();
+  }
+
+  @Test
+  void servesAndNotifiesOnlyAfterAProbeConfirmsTheCopy() {
+    setProbeReply(new Failure(ErrorCode.NO_QUORUM, ""));
+    cluster.startClient();
+    assertState(MirrorState.STARTING, 2);
+    assertThat(events).isEmpty();
+
+    setProbeReply(null);
+    cluster.scheduler.runForMillis(500);
+    cluster.commitRow();
+
+    assertState(MirrorState.READY, 3);
+    assertThat(events).containsExactly("reload 2", "batch 3");
+  }
+
+  @Test
+  void isStaleFromTwoSecondsAfterTheLastProbeUntilTheNext() {
+    cluster.startClient();
+    setProbeReply(new Failure(ErrorCode.NO_QUORUM, ""));
+    cluster.scheduler.runForMillis(1500);
+    assertState(MirrorState.READY, 2);
+
+    cluster.scheduler.runForMillis(500);
+    assertState(MirrorState.STALE, 2);
+
+    setProbeReply(null);
+    cluster.scheduler.runForMillis(500);
+    assertState(MirrorState.READY, 2);
+    assertThat(sync.getStatistics().reloadCount()).isZero();
+  }
+
+  @Test
+  void probeOfAnUnappliedRevisionConfirmsNothing() {
+    cluster.startClient();
+
+    setProbeReply(new ProbeReply(3, 0, 0));
+    cluster.scheduler.runForMillis(2000);
+
+    assertState(MirrorState.STALE, 2);
+  }
+
+  @Test
+  void reloadsAfterADigestMismatch() {
+    cluster.startClient();
+    ProbeReply actual = cluster.getNode(1).getState();
+
+    setProbeReply(new ProbeReply(actual.revision(), actual.historyHash(), actual.digest() + 1));
+
+    assertReloadStarts();
+    assertThat(sync.getStatistics().digestMismatchCount()).isEqualTo(1);
+  }
+
+  @Test
+  void reloadsAfterItsHistoryIsCompacted() {
+    cluster.startClient();
+
+    for (ScriptedNode node : cluster.nodes) {
+      node.setFixedReply(Subscribe.class, new Failure(ErrorCode.COMPACTED, ""));
+      node.restartInCluster(ScriptedCluster.CLUSTER_ID);
+    }
+
+    assertReloadStarts();
+    assertThat(sync.getStatistics().digestMismatchCount()).isZero();
+  }
+
+  @Test
+  void reloadsAfterTheClusterIsReplaced() {
+    cluster.startClient();
+
+    cluster.nodes.forEach(node -> node.restartInCluster(ScriptedCluster.OTHER_CLUSTER_ID));
+
+    assertReloadStarts();
+  }
+
+  @Test
+  void closeFailsWaitersAndEndsTheStream() {
+    cluster.startClient();
+    CompletableFuture<?> freshness = sync.waitUntilFresh(SECONDS.toNanos(60));
+
+    cluster.close();
+    cluster.runTwoTicks();
+
+    assertState(MirrorState.CLOSED, 0);
+    assertThat(freshness.exceptionNow()).hasMessageContaining("closed");
+    assertThat(cluster.nodes).map(ScriptedNode::getStreamCount).containsOnly(0);
+  }
+
+  @Override
+  public void onBatch(ChangeBatch batch) {
+    events.add("batch " + batch.getRevision());
+  }
+
+  @Override
+  public void onReload(long revision) {
+    events.add("reload " + revision);
+  }
+
+  @Override
+  public void onTick() {}
+
+  private void setProbeReply(@Nullable Message reply) {
+    cluster.nodes.forEach(node -> node.setFixedReply(Probe.class, reply));
+  }
+
+  private void assertReloadStarts() {
+    cluster.scheduler.runForMillis(500);
+    assertState(MirrorState.RELOADING, 0);
+    assertThat(sync.getStatistics().reloadCount()).isEqualTo(1);
+    assertThat(cluster.getMessages(ManifestRequest.class)).isNotEmpty();
+  }
+
+  private void assertState(MirrorState expectedState, long expectedRevision) {
+    assertThat(sync.getStatistics().state()).isEqualTo(expectedState);
+    assertThat(sync.getStatistics().revision()).isEqualTo(expectedRevision);
+  }
+}

@@ -1,0 +1,154 @@
+package io.revmirror.client.internal.sync;
+import io.revmirror.protocol.rpc.RpcConnection;
+import java.util.ArrayList;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.Engine;
+import org.junit.jupiter.params.provider.EnumSource;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.revmirror.client.internal.replica.Replica;
+import io.revmirror.protocol.rpc.RpcException;
+import io.revmirror.client.internal.ScriptedCluster;
+import io.revmirror.client.internal.ScriptedNode;
+import io.revmirror.protocol.stream.StreamDemand;
+import io.revmirror.protocol.stream.Subscribe;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class StreamFollowerTest implements StreamFollower.Observer {
+  @AutoClose private final ScriptedCluster cluster = new ScriptedCluster(3);
+
+  /** Without probes, a replica never calls its observer. */
+  @AutoClose("closeEngine") private final Replica replica = new Replica(cluster.context, null);
+
+  private final StreamFollower follower = new StreamFollower(cluster.context, cluster.connections, replica, this);
+  private final List<Long> appliedRevisions = new ArrayList<>();
+  private final List<ErrorCode> historyRefusals = new ArrayList<>();
+  private final List<ErrorCode> accessDenials = new ArrayList<>();
+
+  @BeforeEach
+  void installEngine() {
+    replica.installEngine(Engine.createEmpty(Engine.INITIAL_REVISION, 0));
+  }
+
+  @Test
+  void subscribesToOneFollowerUntilDisconnected() {
+    cluster.startClient();
+    ScriptedNode source = getSource();
+    assertThat(source.getId()).isIn(2, 3);
+    assertThat(cluster.getMessages(Subscribe.class)).hasSize(1);
+
+    replica.closeEngine();
+    follower.disconnect();
+    cluster.commitRow();
+
+    assertThat(source.getStreamCount()).isZero();
+    assertThat(appliedRevisions).isEmpty();
+  }
+
+  @Test
+  void resumesWithoutAGapFromTheOtherFollowerAndThenTheLeader() {
+    cluster.startClient();
+    cluster.commitRow();
+
+    getSource().getMachine().killProcess();
+    cluster.commitRow();
+    assertThat(getSource().getId()).isIn(2, 3);
+    assertThat(getSource().getRequests(Subscribe.class).getFirst().message().revision()).isEqualTo(2);
+    getSource().getMachine().killProcess();
+    cluster.commitRow();
+
+    assertThat(getSource().getId()).isEqualTo(1);
+    assertThat(appliedRevisions).containsExactly(2L, 3L, 4L);
+  }
+
+  @Test
+  void leavesASourceThatWithholdsAProbedRevision() {
+    cluster.startClient();
+    getSource().getMachine().getProcess().pauseForever();
+    cluster.nodes.stream().filter(node -> !node.equals(getSource())).forEach(ScriptedNode::commitRow);
+
+    follower.onProbeAnswered(2, /* isFromSource= */ false);
+    cluster.scheduler.runForMillis(2500);
+
+    assertThat(appliedRevisions).containsExactly(2L);
+  }
+
+  @Test
+  void reportsCompactionAfterOneRefusalIfTheReplicaIsEmpty() {
+    refuseSubscriptions(ErrorCode.COMPACTED);
+
+    cluster.startClient();
+
+    assertThat(historyRefusals).containsExactly(ErrorCode.COMPACTED);
+    assertThat(cluster.getMessages(Subscribe.class)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"COMPACTED", "HISTORY_MISMATCH"})
+  void keepsDataWhileAnyNodeContinuesItsHistory(ErrorCode code) {
+    cluster.startClient();
+    cluster.commitRow();
+    refuseSubscriptions(code);
+    cluster.getNode(1).setFixedReply(Subscribe.class, null);
+
+    getSource().restartInCluster(ScriptedCluster.CLUSTER_ID);
+    cluster.commitRow();
+    assertThat(appliedRevisions).containsExactly(2L, 3L);
+    assertThat(historyRefusals).isEmpty();
+
+    cluster.getNode(1).getMachine().killProcess();
+    cluster.runTwoTicks();
+    assertThat(historyRefusals).containsExactly(code);
+  }
+
+  @Test
+  void reportsADenialWithoutDiscardingData() {
+    refuseSubscriptions(ErrorCode.PERMISSION_DENIED);
+
+    cluster.startClient();
+
+    assertThat(accessDenials).containsOnly(ErrorCode.PERMISSION_DENIED);
+    assertThat(historyRefusals).isEmpty();
+  }
+
+  @Override
+  public StreamDemand getDemand() {
+    return new StreamDemand(0, 0);
+  }
+
+  @Override
+  public void onSubscribed() {}
+
+  @Override
+  public void onFloorRequested(RpcConnection connection, long revision) {}
+
+  @Override
+  public void onBatches(List<ChangeBatch> batches) {
+    replica.applyBatches(batches);
+    batches.forEach(batch -> appliedRevisions.add(batch.getRevision()));
+  }
+
+  @Override
+  public void onHistoryUnavailable(RpcException cause) {
+    historyRefusals.add(cause.getCode());
+    replica.closeEngine();
+  }
+
+  @Override
+  public void onAccessDenied(RpcException cause) {
+    accessDenials.add(cause.getCode());
+  }
+
+  private ScriptedNode getSource() {
+    return cluster.getNode(follower.getSourceNodeId());
+  }
+
+  private void refuseSubscriptions(ErrorCode code) {
+    cluster.nodes.forEach(node -> node.setFixedReply(Subscribe.class, new Failure(code, "")));
+  }
+}
