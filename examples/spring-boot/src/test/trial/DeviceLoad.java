@@ -18,7 +18,8 @@ import java.util.concurrent.atomic.AtomicLong;
 final class DeviceLoad {
   private static final int THREAD_COUNT = 8;
 
-  private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final AtomicLong requestCount = new AtomicLong();
   private final AtomicLong failureCount = new AtomicLong();
 
@@ -40,8 +41,15 @@ final class DeviceLoad {
     for (int year = 0; Instant.now().isBefore(end); year++) {
       String expected = "{\"owner\":\"acme\",\"year\":" + year + "}";
       try {
-        String revision = sendRequest(writerUrl + path, HttpRequest.newBuilder().header("Content-Type", "application/json").PUT(BodyPublishers.ofString(expected)));
-        String actual = sendRequest(readerUrl + path, HttpRequest.newBuilder().header("Min-Revision", revision));
+        String revision =
+            sendRequest(
+                writerUrl + path,
+                HttpRequest.newBuilder()
+                    .header("Content-Type", "application/json")
+                    .PUT(BodyPublishers.ofString(expected)));
+        String actual =
+            sendRequest(
+                readerUrl + path, HttpRequest.newBuilder().header("Min-Revision", revision));
         if (!actual.equals(expected)) {
           throw new IOException("read " + actual + ", expected " + expected);
         }
@@ -54,9 +62,13 @@ final class DeviceLoad {
     }
   }
 
-  private String sendRequest(String url, HttpRequest.Builder request) throws IOException, InterruptedException {
+  private String sendRequest(String url, HttpRequest.Builder request)
+      throws IOException, InterruptedException {
     requestCount.incrementAndGet();
-    HttpResponse<String> response = http.send(request.uri(URI.create(url)).timeout(Duration.ofSeconds(15)).build(), BodyHandlers.ofString());
+    HttpResponse<String> response =
+        http.send(
+            request.uri(URI.create(url)).timeout(Duration.ofSeconds(15)).build(),
+            BodyHandlers.ofString());
     if (response.statusCode() != 200) {
       throw new IOException(response + ": " + response.body());
     }
