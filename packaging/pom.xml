@@ -54,7 +54,8 @@
                       <!-- These would configure the application's own copy of a library. -->
                       <exclude>META-INF/io.netty.versions.properties</exclude>
                       <exclude>META-INF/native-image/**</exclude>
-                      <exclude>META-INF/services/**</exclude>
+                      <exclude>META-INF/services/com.*</exclude>
+                      <exclude>META-INF/services/reactor.*</exclude>
                     </excludes>
                   </filter>
                   <filter>

@@ -3,25 +3,18 @@ package io.revmirror.client;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.revmirror.client.internal.BurstExecutor;
-import io.revmirror.client.internal.ClientConfig;
-import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.support.Timeouts;
 import io.revmirror.protocol.Endpoint;
-import io.revmirror.protocol.cluster.ClusterSelector;
-import io.revmirror.protocol.runtime.Environment;
-import io.revmirror.protocol.runtime.SystemEnvironment;
 import io.revmirror.protocol.security.TlsConfig;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The settings that {@link MirrorBuilder} and {@link StoreClientBuilder} share. */
 public abstract sealed class ClientBuilder<B extends ClientBuilder<B>>
     permits MirrorBuilder, StoreClientBuilder {
-  private static final Duration MAX_TIMEOUT = Duration.ofDays(3650);
 
   private List<Endpoint> endpoints = List.of();
   private String clientName = "pid-" + ProcessHandle.current().pid();
@@ -29,8 +22,8 @@ public abstract sealed class ClientBuilder<B extends ClientBuilder<B>>
   private @Nullable UUID expectedClusterId;
   private long commitTimeoutNanos = SECONDS.toNanos(10);
   private long readTimeoutNanos = SECONDS.toNanos(3);
-  private Executor executor = new BurstExecutor();
-  private @Nullable Environment environment;
+  private @Nullable Executor executor;
+  private ClientProvider provider = InstalledProvider.INSTANCE;
   private RevisionFloor revisionFloor = RevisionFloor.PROCESS;
 
   ClientBuilder() {}
@@ -73,13 +66,13 @@ public abstract sealed class ClientBuilder<B extends ClientBuilder<B>>
 
   /** Sets how long a transaction may take, retries included. Default: 10 s. */
   public B commitTimeout(Duration commitTimeout) {
-    commitTimeoutNanos = toTimeoutNanos("commitTimeout", commitTimeout);
+    commitTimeoutNanos = Timeouts.toTimeoutNanos("commitTimeout", commitTimeout);
     return getThis();
   }
 
   /** Sets how long a read may wait for a revision or for a node's reply. Default: 3 s. */
   public B readTimeout(Duration readTimeout) {
-    readTimeoutNanos = toTimeoutNanos("readTimeout", readTimeout);
+    readTimeoutNanos = Timeouts.toTimeoutNanos("readTimeout", readTimeout);
     return getThis();
   }
 
@@ -93,12 +86,9 @@ public abstract sealed class ClientBuilder<B extends ClientBuilder<B>>
     return getThis();
   }
 
-  /**
-   * Replaces the clock, threads, network and disk, as a simulator does. The caller closes {@code
-   * environment}, and its network replaces the {@link #tls} setting.
-   */
-  public B environment(Environment environment) {
-    this.environment = requireNonNull(environment, "environment");
+  /** Replaces the implementation, as the library's own tests do. */
+  public B provider(ClientProvider provider) {
+    this.provider = requireNonNull(provider, "provider");
     return getThis();
   }
 
@@ -110,30 +100,22 @@ public abstract sealed class ClientBuilder<B extends ClientBuilder<B>>
 
   abstract B getThis();
 
-  Supplier<ClientContext> createContextFactory() {
+  ClientProvider getProvider() {
+    return provider;
+  }
+
+  ClientProvider.Settings createSettings() {
     if (endpoints.isEmpty()) {
       throw new IllegalStateException("endpoints must be set, such as \"store1:7400,store2:7400\"");
     }
-    ClientConfig config =
-        new ClientConfig(
-            new ClusterSelector(endpoints, expectedClusterId),
-            clientName,
-            commitTimeoutNanos,
-            readTimeoutNanos,
-            executor,
-            revisionFloor::getClusterFloor);
-    TlsConfig files = tlsConfig;
-    Environment supplied = environment;
-    return () ->
-        supplied == null
-            ? new ClientContext(config, SystemEnvironment.create(files), true)
-            : new ClientContext(config, supplied, false);
-  }
-
-  static long toTimeoutNanos(String parameterName, Duration timeout) {
-    if (!timeout.isPositive()) {
-      throw new IllegalArgumentException(parameterName + " must be positive: " + timeout);
-    }
-    return (timeout.compareTo(MAX_TIMEOUT) < 0 ? timeout : MAX_TIMEOUT).toNanos();
+    return new ClientProvider.Settings(
+        endpoints,
+        expectedClusterId,
+        tlsConfig,
+        clientName,
+        commitTimeoutNanos,
+        readTimeoutNanos,
+        executor,
+        revisionFloor::getClusterFloor);
   }
 }

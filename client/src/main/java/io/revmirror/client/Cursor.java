@@ -1,10 +1,7 @@
 package io.revmirror.client;
 
-import io.revmirror.engine.codec.ByteWriter;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.UUID;
 
 /**
  * The position of the last row of a {@link Page}, for {@link Query#after}. It holds no revision and
@@ -22,16 +19,6 @@ public final class Cursor {
     this.bytes = bytes;
   }
 
-  static Cursor create(UUID clusterId, ResolvedQuery query, boolean isReverse, byte[] position) {
-    ByteWriter scope =
-        new ByteWriter().writeUuid(clusterId).writeVarInt(query.space()).writeBoolean(isReverse);
-    query.range().writeTo(scope);
-    long checksum =
-        UUID.nameUUIDFromBytes(scope.writeBytes(position).toByteArray()).getLeastSignificantBits();
-    return new Cursor(
-        ByteBuffer.allocate(Long.BYTES + position.length).putLong(checksum).put(position).array());
-  }
-
   /**
    * Parses the result of {@link #toString()}.
    *
@@ -44,16 +31,6 @@ public final class Cursor {
           "the cursor is too short: " + text.length() + " characters");
     }
     return new Cursor(bytes);
-  }
-
-  byte[] getPosition(UUID clusterId, ResolvedQuery query, boolean isReverse) {
-    byte[] position = Arrays.copyOfRange(bytes, Long.BYTES, bytes.length);
-    if (!query.range().contains(position)
-        || !equals(create(clusterId, query, isReverse, position))) {
-      throw new IllegalArgumentException(
-          "the cursor was modified, or belongs to another query or cluster; start at the first page");
-    }
-    return position;
   }
 
   @Override

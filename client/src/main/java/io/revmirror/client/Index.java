@@ -8,19 +8,12 @@ package io.revmirror.client;
  * each element that matches. A missing field after the first is null: it sorts last, and no value
  * or bound matches it.
  */
-public final class Index<T> {
-  private final Table<T> table;
-  private final String name;
-
-  Index(Table<T> table, String name) {
-    this.table = table;
-    this.name = name;
-  }
+public abstract class Index<T> {
+  /** Only the library extends this class. */
+  protected Index() {}
 
   /** Returns the name under which the index was created. */
-  public String getName() {
-    return name;
-  }
+  public abstract String getName();
 
   /**
    * Returns a query for the rows whose leading fields equal {@code values}.
@@ -30,12 +23,5 @@ public final class Index<T> {
    *     boolean field, an {@code Instant} for an instant field. The table's mapper converts an
    *     enum, a {@code UUID}, and an {@code Instant} for an integer field.
    */
-  public Query<T> select(Object... values) {
-    return Query.ofIndex(table, name, values.clone());
-  }
-
-  @Override
-  public String toString() {
-    return "index '" + name + "'";
-  }
+  public abstract Query<T> select(Object... values);
 }

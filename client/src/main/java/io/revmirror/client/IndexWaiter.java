@@ -2,6 +2,7 @@ package io.revmirror.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.revmirror.client.internal.support.Timeouts;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 
@@ -12,7 +13,7 @@ final class IndexWaiter {
   private IndexWaiter() {}
 
   static long waitForIndex(Client client, String indexName, Duration timeout) {
-    long deadlineNanos = System.nanoTime() + ClientBuilder.toTimeoutNanos("timeout", timeout);
+    long deadlineNanos = System.nanoTime() + Timeouts.toTimeoutNanos("timeout", timeout);
     Index<byte[]> index = Table.RAW.getIndex(indexName);
     long intervalMillis = 1;
     while (true) {

@@ -2,9 +2,7 @@ package io.revmirror.client;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.revmirror.client.internal.sync.LoadOptions;
-import io.revmirror.client.internal.sync.RetainedState;
-import io.revmirror.engine.snapshot.ZstdLibrary;
+import io.revmirror.client.internal.support.Timeouts;
 import io.revmirror.protocol.Endpoint;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,7 +18,7 @@ public final class MirrorBuilder extends ClientBuilder<MirrorBuilder> {
 
   /** Sets how long {@link #connect()} waits while the mirror makes no progress. Default: 30 s. */
   public MirrorBuilder connectTimeout(Duration connectTimeout) {
-    connectTimeoutNanos = toTimeoutNanos("connectTimeout", connectTimeout);
+    connectTimeoutNanos = Timeouts.toTimeoutNanos("connectTimeout", connectTimeout);
     return this;
   }
 
@@ -50,9 +48,9 @@ public final class MirrorBuilder extends ClientBuilder<MirrorBuilder> {
    * @throws RejectedException if the store denies access
    */
   public Mirror connect() {
-    DefaultMirror mirror = startMirror();
+    Mirror mirror = start();
     try {
-      mirror.waitForFirstLoad(connectTimeoutNanos);
+      getProvider().waitForFirstLoad(mirror, connectTimeoutNanos);
       return mirror;
     } catch (RuntimeException e) {
       mirror.close();
@@ -65,13 +63,7 @@ public final class MirrorBuilder extends ClientBuilder<MirrorBuilder> {
    * NOT_READY} until it has loaded.
    */
   public Mirror start() {
-    return startMirror();
-  }
-
-  private DefaultMirror startMirror() {
-    ZstdLibrary.requireLoaded();
-    return new DefaultMirror(
-        createContextFactory(), new RetainedState(new LoadOptions(cacheDirectory, peerEndpoint)));
+    return getProvider().startMirror(createSettings(), cacheDirectory, peerEndpoint);
   }
 
   @Override

@@ -7,7 +7,7 @@ public final class StoreClientBuilder extends ClientBuilder<StoreClientBuilder> 
 
   /** Returns a client at once, even while the store is down. It connects in the background. */
   public StoreClient connect() {
-    return new DefaultStoreClient(createContextFactory());
+    return getProvider().startStoreClient(createSettings());
   }
 
   @Override

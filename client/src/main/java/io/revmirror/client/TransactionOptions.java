@@ -1,5 +1,6 @@
 package io.revmirror.client;
 
+import io.revmirror.client.internal.support.Timeouts;
 import io.revmirror.engine.model.CommitOrigin;
 import java.time.Duration;
 import java.util.Optional;
@@ -23,7 +24,7 @@ public final class TransactionOptions {
   /** Replaces the {@linkplain ClientBuilder#commitTimeout commit timeout} of the client. */
   public TransactionOptions withTimeout(Duration timeout) {
     return new TransactionOptions(
-        Duration.ofNanos(ClientBuilder.toTimeoutNanos("timeout", timeout)), minRevision, reason);
+        Duration.ofNanos(Timeouts.toTimeoutNanos("timeout", timeout)), minRevision, reason);
   }
 
   /** Makes the body read at {@code minRevision} or later, like {@link Client#readAtLeast}. */

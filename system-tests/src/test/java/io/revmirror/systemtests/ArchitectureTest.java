@@ -1,12 +1,28 @@
 package io.revmirror.systemtests;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaCodeUnit;
+import com.tngtech.archunit.core.domain.JavaModifier;
+import com.tngtech.archunit.core.domain.JavaType;
+import com.tngtech.archunit.core.domain.properties.HasModifiers;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
 import java.io.ObjectInputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Checks the module boundaries that docs/architecture.md describes. */
@@ -48,6 +64,44 @@ final class ArchitectureTest {
         .whereLayer("etcd-api")
         .mayOnlyAccessLayers("engine", "protocol", "server")
         .check(CLASSES);
+  }
+
+  @Test
+  void clientPackagesAreAcyclic() {
+    slices()
+        .matching("io.revmirror.(**)")
+        .should()
+        .beFreeOfCycles()
+        .check(CLASSES.that(resideInAPackage("io.revmirror.client..")));
+  }
+
+  @Test
+  void clientApiMentionsOnlyExportedTypes() throws IOException {
+    String descriptor =
+        Files.readString(Path.of("../packaging/client/src/main/module/module-info.java"));
+    Predicate<JavaClass> isExported =
+        type -> descriptor.contains("exports " + type.getPackageName() + ";");
+    List<JavaClass> apiClasses =
+        CLASSES
+            .that(
+                resideInAPackage("io.revmirror.client..")
+                    .and(resideOutsideOfPackage("..internal..")))
+            .stream()
+            .filter(ArchitectureTest::isVisible)
+            .toList();
+
+    assertThat(apiClasses).isNotEmpty();
+    for (JavaClass apiClass : apiClasses) {
+      assertThat(
+              streamSignatureTypes(apiClass)
+                  .flatMap(type -> type.getAllInvolvedRawTypes().stream())
+                  .filter(
+                      type ->
+                          type.getName().matches("io[.](revmirror|netty).*")
+                              && !isExported.test(type)))
+          .as("unexported types in %s", apiClass.getName())
+          .isEmpty();
+    }
   }
 
   @Test
@@ -96,5 +150,24 @@ final class ArchitectureTest {
         .dependOnClassesThat()
         .resideInAPackage("io.grpc..")
         .check(CLASSES);
+  }
+
+  private static Stream<JavaType> streamSignatureTypes(JavaClass type) {
+    List<JavaType> types = new ArrayList<>(type.getAllClassesSelfIsAssignableTo());
+    type.getFields().stream()
+        .filter(ArchitectureTest::isVisible)
+        .forEach(field -> types.add(field.getType()));
+    for (JavaCodeUnit unit : type.getCodeUnits()) {
+      if (isVisible(unit)) {
+        types.add(unit.getReturnType());
+        types.addAll(unit.getParameterTypes());
+      }
+    }
+    return types.stream();
+  }
+
+  private static boolean isVisible(HasModifiers element) {
+    return element.getModifiers().contains(JavaModifier.PUBLIC)
+        || element.getModifiers().contains(JavaModifier.PROTECTED);
   }
 }

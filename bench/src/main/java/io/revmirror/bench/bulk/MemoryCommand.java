@@ -3,6 +3,7 @@ package io.revmirror.bench.bulk;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.bench.coordinator.ScenarioOptions;
+import io.revmirror.bench.driver.revmirror.NodeStatuses;
 import io.revmirror.bench.report.OutputOptions;
 import io.revmirror.bench.report.Progress;
 import io.revmirror.bench.report.Report;
@@ -129,7 +130,8 @@ public final class MemoryCommand implements Callable<Integer> {
     sample.putValue("phase", phase);
     putMemory(sample, "mirror", mirror.getStatistics().memoryBytes(), ProcessHandle.current());
     try (AdminClient admin = AdminClient.create(cluster.getEndpoints(), null)) {
-      var status = requireNonNull(admin.waitForLeader(Duration.ofMinutes(1)).join().status());
+      var status =
+          requireNonNull(NodeStatuses.getStatus(admin.waitForLeader(Duration.ofMinutes(1)).join()));
       putMemory(
           sample,
           "node",

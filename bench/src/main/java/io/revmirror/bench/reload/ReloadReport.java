@@ -3,6 +3,7 @@ package io.revmirror.bench.reload;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.bench.coordinator.PhaseResult;
+import io.revmirror.bench.driver.revmirror.NodeStatuses;
 import io.revmirror.bench.fleet.FleetWorkload;
 import io.revmirror.bench.report.Latencies;
 import io.revmirror.bench.report.Report;
@@ -78,6 +79,7 @@ final class ReloadReport {
   }
 
   private static Stream<NodeStatus> getNodeStatuses(ClusterStatus cluster) {
-    return cluster.nodes().stream().flatMap(node -> Stream.ofNullable(node.status()));
+    return cluster.nodes().stream()
+        .flatMap(node -> Stream.ofNullable(NodeStatuses.getStatus(node)));
   }
 }

@@ -2,6 +2,7 @@ package io.revmirror.cli.admin;
 
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.admin.NodeReport;
+import io.revmirror.client.internal.admin.DefaultNodeReport;
 import io.revmirror.protocol.admin.NodeStatus;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -18,7 +19,7 @@ final class CompactCommand extends AdminCommand {
   void runWithClient(AdminClient admin) {
     long revision = admin.compact(toTimeout(timeoutSeconds)).join();
     for (NodeReport node : admin.getStatus().join().nodes()) {
-      NodeStatus status = node.status();
+      NodeStatus status = DefaultNodeReport.getStatus(node);
       if (status == null || status.replica().oldestRevision() < revision) {
         getErrorOutput()
             .println(

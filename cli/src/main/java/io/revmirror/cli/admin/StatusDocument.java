@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.revmirror.client.admin.ClusterStatus;
 import io.revmirror.client.admin.NodeReport;
+import io.revmirror.client.internal.admin.DefaultNodeReport;
 import io.revmirror.protocol.admin.CommitLatency;
 import io.revmirror.protocol.admin.HotEntryStatus;
 import io.revmirror.protocol.admin.IndexStatus;
@@ -69,8 +70,10 @@ public record StatusDocument(
 
   public static StatusDocument fromCluster(ClusterStatus cluster) {
     List<NodeStatus> statuses =
-        cluster.nodes().stream().flatMap(node -> Stream.ofNullable(node.status())).toList();
-    Optional<NodeStatus> leader = cluster.findLeader().map(NodeReport::status);
+        cluster.nodes().stream()
+            .flatMap(node -> Stream.ofNullable(DefaultNodeReport.getStatus(node)))
+            .toList();
+    Optional<NodeStatus> leader = cluster.findLeader().map(DefaultNodeReport::getStatus);
     Optional<NodeStatus> newest =
         leader.or(
             () ->
@@ -147,7 +150,7 @@ public record StatusDocument(
   }
 
   private static Node toNode(NodeReport report) {
-    NodeStatus status = report.status();
+    NodeStatus status = DefaultNodeReport.getStatus(report);
     String endpoint = report.endpoint().toString();
     String role = report.role().getLabel();
     return status == null

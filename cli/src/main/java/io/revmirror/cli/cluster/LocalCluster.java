@@ -4,6 +4,7 @@ import io.revmirror.cli.command.CommandException;
 import io.revmirror.cli.command.Polling;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.admin.NodeReport;
+import io.revmirror.client.internal.admin.DefaultNodeReport;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
@@ -209,7 +210,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** A starting node may not know its cluster id yet. Any other must not be of another cluster. */
   private boolean isAnswerOf(int nodeId, NodeReport report) {
-    NodeStatus status = report.status();
+    NodeStatus status = DefaultNodeReport.getStatus(report);
     return report.endpoint().equals(getEndpoints().get(nodeId - 1))
         && (report.role() == NodeRole.STARTING
             || (status != null && status.clusterId().equals(layout.clusterId())));

@@ -1,7 +1,7 @@
 package io.revmirror.cli.history;
 
 import io.revmirror.client.history.BackupArchive;
-import io.revmirror.client.history.ChangeSelection;
+import io.revmirror.client.history.model.ChangeSelection;
 import io.revmirror.engine.model.Keys;
 import java.io.IOException;
 import java.nio.file.Path;

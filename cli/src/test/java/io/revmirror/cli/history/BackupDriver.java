@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.View;
-import io.revmirror.client.history.BackupSchedule;
 import io.revmirror.client.history.ContinuousBackup;
+import io.revmirror.client.history.model.BackupSchedule;
 import io.revmirror.client.internal.history.ArchiveWriter;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;

@@ -1,43 +1,17 @@
 package io.revmirror.client.admin;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
-import io.revmirror.client.internal.Failures;
+import io.revmirror.client.internal.support.Services;
 import io.revmirror.engine.snapshot.SnapshotManifest;
-import io.revmirror.engine.snapshot.ZstdLibrary;
 import io.revmirror.protocol.Endpoint;
-import io.revmirror.protocol.ErrorCode;
-import io.revmirror.protocol.Message;
 import io.revmirror.protocol.Success;
-import io.revmirror.protocol.admin.AddMemberRequest;
-import io.revmirror.protocol.admin.AdminRequest;
-import io.revmirror.protocol.admin.CheckpointRequest;
-import io.revmirror.protocol.admin.RemoveMemberRequest;
-import io.revmirror.protocol.admin.RevocationRequest;
-import io.revmirror.protocol.admin.SafeToStopRequest;
-import io.revmirror.protocol.admin.TransferLeadershipRequest;
 import io.revmirror.protocol.admin.VerifyReply;
-import io.revmirror.protocol.admin.VerifyRequest;
-import io.revmirror.protocol.admin.VouchRequest;
-import io.revmirror.protocol.cluster.ClusterSelector;
-import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.Member;
-import io.revmirror.protocol.commit.Committed;
-import io.revmirror.protocol.runtime.Environment;
-import io.revmirror.protocol.runtime.EventLoop;
-import io.revmirror.protocol.runtime.SystemEnvironment;
-import io.revmirror.protocol.runtime.WorkerPool;
 import io.revmirror.protocol.security.TlsConfig;
-import io.revmirror.protocol.snapshot.DownloadOptions;
-import io.revmirror.protocol.snapshot.FileSink;
-import io.revmirror.protocol.snapshot.SnapshotDownload;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,31 +26,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A node has <em>caught up</em> if it is ready and has applied every commit acknowledged before
  * the call.
  */
-public final class AdminClient implements AutoCloseable {
-  private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(5);
-  private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(5);
-
-  private final Environment environment;
-  private final boolean ownsEnvironment;
-  private final EventLoop loop;
-  private final WorkerPool backupWorker;
-  private final NodeCaller caller;
-  private final StatusQuery statusQuery;
-  private final AdminCalls calls = new AdminCalls();
-
-  /** Creates a client in {@code environment}, which the caller closes. */
-  public AdminClient(List<Endpoint> endpoints, Environment environment) {
-    this(new ClusterSelector(endpoints, null), environment, false);
-  }
-
-  private AdminClient(ClusterSelector selector, Environment environment, boolean ownsEnvironment) {
-    this.environment = environment;
-    this.ownsEnvironment = ownsEnvironment;
-    loop = environment.createEventLoop("revmirror-admin");
-    backupWorker = environment.createWorkerPool("revmirror-backup", 1);
-    caller = new NodeCaller(environment, loop);
-    statusQuery = new StatusQuery(caller, selector);
-  }
+public abstract class AdminClient implements AutoCloseable {
+  /** Only the library extends this class. */
+  protected AdminClient() {}
 
   /**
    * Creates a client of the cluster that has a majority of {@code endpoints}.
@@ -90,323 +42,76 @@ public final class AdminClient implements AutoCloseable {
   /** Like {@link #create(List, TlsConfig)}, but only for {@code expectedClusterId} if it is set. */
   public static AdminClient create(
       List<Endpoint> endpoints, @Nullable TlsConfig tlsConfig, @Nullable UUID expectedClusterId) {
-    return new AdminClient(
-        new ClusterSelector(endpoints, expectedClusterId),
-        SystemEnvironment.create(tlsConfig),
-        true);
+    return Services.loadService(AdminProvider.class)
+        .createClient(endpoints, tlsConfig, expectedClusterId);
   }
 
   /** Reports every member. If no node that answers knows the members, it reports the endpoints. */
-  public CompletableFuture<ClusterStatus> getStatus() {
-    return calls.trackCall(statusQuery.queryAnyCluster());
-  }
+  public abstract CompletableFuture<ClusterStatus> getStatus();
 
   /** Waits until a node accepts commits. */
-  public CompletableFuture<NodeReport> waitForLeader(Duration timeout) {
-    return calls.trackCall(caller.retryUntil(caller.getDeadlineNanos(timeout), this::findLeader));
-  }
+  public abstract CompletableFuture<NodeReport> waitForLeader(Duration timeout);
 
   /** Waits until there is a leader and every member has caught up. */
-  public CompletableFuture<ClusterStatus> waitUntilReady(Duration timeout) {
-    long deadlineNanos = caller.getDeadlineNanos(timeout);
-    return calls.trackCall(
-        waitForLeader(timeout)
-            .thenApply(StatusChecks::getRevision)
-            .thenCompose(
-                revision ->
-                    caller.retryUntil(
-                        deadlineNanos,
-                        () ->
-                            statusQuery
-                                .querySelectedCluster()
-                                .thenApply(
-                                    status -> StatusChecks.requireReady(status, revision)))));
-  }
+  public abstract CompletableFuture<ClusterStatus> waitUntilReady(Duration timeout);
 
   /**
    * Drops the history up to the current revision, and yields that revision once every reachable
    * node has done so. The other nodes do so when they catch up.
    */
-  public CompletableFuture<Long> compact(Duration timeout) {
-    return calls.trackCall(
-        runAfterCheckpoint(
-            new CheckpointRequest(true),
-            timeout,
-            (status, revision) ->
-                CompletableFuture.completedFuture(
-                    StatusChecks.requireCompacted(status, revision))));
-  }
+  public abstract CompletableFuture<Long> compact(Duration timeout);
 
   /**
    * Adds {@code member} as a learner and, if it is to be a voter, promotes it once it has caught
    * up.
    */
-  public CompletableFuture<Success> addMember(Member member, Duration timeout) {
-    CompletableFuture<Success> added =
-        callLeader(
-            (status, _) -> {
-              boolean staysVoter =
-                  member.voter() && StatusChecks.getVoterIds(status).contains(member.id());
-              return new AddMemberRequest(new Member(member.id(), member.endpoint(), staysVoter));
-            },
-            Success.class,
-            timeout);
-    long deadlineNanos = caller.getDeadlineNanos(timeout);
-    return calls.trackCall(
-        member.voter()
-            ? added.thenCompose(
-                _ ->
-                    promoteLearner(
-                        member, Duration.ofNanos(deadlineNanos - environment.nanoTime())))
-            : added);
-  }
+  public abstract CompletableFuture<Success> addMember(Member member, Duration timeout);
 
   /**
    * Removes a member for good, provided that a caught-up majority remains. Stop the node afterward.
    */
-  public CompletableFuture<Success> removeMember(int nodeId, Duration timeout) {
-    return calls.trackCall(
-        callLeader(
-            (status, revision) -> {
-              StatusChecks.requireMajorityWithout(status, nodeId, /* isRemoved= */ true, revision);
-              return new RemoveMemberRequest(nodeId);
-            },
-            Success.class,
-            timeout));
-  }
+  public abstract CompletableFuture<Success> removeMember(int nodeId, Duration timeout);
 
   /** Adds {@code newMember}, then removes the current member {@code oldNodeId}. */
-  public CompletableFuture<Success> replaceMember(
-      int oldNodeId, Member newMember, Duration timeout) {
-    return calls.trackCall(
-        statusQuery
-            .querySelectedCluster()
-            .thenCompose(
-                status -> {
-                  if (oldNodeId == newMember.id()
-                      || status.nodes().stream().noneMatch(node -> node.id() == oldNodeId)) {
-                    throw Failures.fromCode(
-                        ErrorCode.PRECONDITION_FAILED,
-                        "the replaced node "
-                            + oldNodeId
-                            + " must be a member other than the new node "
-                            + newMember.id());
-                  }
-                  return addMember(newMember, timeout);
-                })
-            .thenCompose(_ -> removeMember(oldNodeId, timeout)));
-  }
+  public abstract CompletableFuture<Success> replaceMember(
+      int oldNodeId, Member newMember, Duration timeout);
 
   /**
    * Makes every node refuse all certificates whose common name is {@code identityName}, and end
    * their connections. The change is durable. It is refused for the caller's own identity and a
    * member's.
    */
-  public CompletableFuture<Success> revokeIdentity(String identityName, Duration timeout) {
-    return calls.trackCall(
-        callLeader((_, _) -> new RevocationRequest(identityName, true), Success.class, timeout));
-  }
+  public abstract CompletableFuture<Success> revokeIdentity(String identityName, Duration timeout);
 
   /** Reverses {@link #revokeIdentity}, for every unexpired certificate with that name. */
-  public CompletableFuture<Success> reinstateIdentity(String identityName, Duration timeout) {
-    return calls.trackCall(
-        callLeader((_, _) -> new RevocationRequest(identityName, false), Success.class, timeout));
-  }
+  public abstract CompletableFuture<Success> reinstateIdentity(
+      String identityName, Duration timeout);
 
   /** Makes {@code nodeId} the leader, or for 0 the most current follower, and yields its id. */
-  public CompletableFuture<Integer> transferLeadership(int nodeId, Duration timeout) {
-    if (nodeId == 0) {
-      return calls.trackCall(
-          caller
-              .retryUntil(
-                  caller.getDeadlineNanos(timeout),
-                  () -> statusQuery.querySelectedCluster().thenApply(StatusChecks::selectSuccessor))
-              .thenCompose(successorId -> transferLeadership(successorId, timeout)));
-    }
-    return calls.trackCall(
-        callLeader(
-                (status, revision) -> {
-                  StatusChecks.requireNodeCaughtUp(status, nodeId, revision);
-                  return new TransferLeadershipRequest(nodeId);
-                },
-                Success.class,
-                timeout)
-            .thenApply(_ -> nodeId));
-  }
+  public abstract CompletableFuture<Integer> transferLeadership(int nodeId, Duration timeout);
 
   /**
    * Waits until a majority of the voters is reachable, verified and caught up without {@code
    * nodeId}.
    */
-  public CompletableFuture<Success> waitUntilSafeToStop(int nodeId, Duration timeout) {
-    return calls.trackCall(
-        callLeader(
-            (status, revision) -> {
-              StatusChecks.requireMajorityWithout(status, nodeId, /* isRemoved= */ false, revision);
-              return new SafeToStopRequest(nodeId);
-            },
-            Success.class,
-            timeout));
-  }
+  public abstract CompletableFuture<Success> waitUntilSafeToStop(int nodeId, Duration timeout);
 
   /**
    * Lets the reachable nodes elect a leader without {@code absentIds}, and yields the ids of those
    * nodes. The caller asserts that the absent nodes are stopped and that the remaining disks hold
    * every commit; if they do not, commits are lost.
    */
-  public CompletableFuture<List<Integer>> vouch(List<Integer> absentIds) {
-    return calls.trackCall(
-        statusQuery
-            .querySelectedCluster()
-            .thenCompose(
-                status -> {
-                  List<Integer> reachableIds =
-                      status.getReachableNodes().stream().map(NodeReport::id).toList();
-                  if (reachableIds.isEmpty()) {
-                    throw Failures.fromCode(ErrorCode.UNAVAILABLE, status.describeUnreadyNodes());
-                  }
-                  if (!Collections.disjoint(reachableIds, absentIds)) {
-                    throw Failures.fromCode(
-                        ErrorCode.PRECONDITION_FAILED,
-                        "absent nodes "
-                            + absentIds
-                            + " include one of the reachable nodes "
-                            + reachableIds);
-                  }
-                  return callNodes(
-                          status.getReachableNodes(),
-                          new VouchRequest(absentIds),
-                          Success.class,
-                          CALL_TIMEOUT_NANOS)
-                      .thenApply(_ -> reachableIds);
-                }));
-  }
+  public abstract CompletableFuture<List<Integer>> vouch(List<Integer> absentIds);
 
   /** Makes every member recompute its digest and indexes. It fails unless all members do. */
-  public CompletableFuture<List<VerifyReply>> verify(Duration timeout) {
-    return calls.trackCall(
-        statusQuery
-            .querySelectedCluster()
-            .thenCompose(
-                status ->
-                    callNodes(
-                        status.nodes(), new VerifyRequest(), VerifyReply.class, timeout.toNanos()))
-            .thenApply(StatusChecks::compareDigests));
-  }
+  public abstract CompletableFuture<List<VerifyReply>> verify(Duration timeout);
 
   /**
    * Saves a snapshot with every commit acknowledged before this call. {@code backupFile} is
    * replaced only once the new content is complete, verified and synced.
    */
-  public CompletableFuture<SnapshotManifest> backup(Path backupFile, Duration timeout) {
-    ZstdLibrary.requireLoaded();
-    return calls.trackCall(
-        runAfterCheckpoint(
-            new CheckpointRequest(false),
-            timeout,
-            (status, revision) -> downloadSnapshot(status, revision, backupFile)));
-  }
+  public abstract CompletableFuture<SnapshotManifest> backup(Path backupFile, Duration timeout);
 
   @Override
-  public void close() {
-    calls.close();
-    loop.close();
-    backupWorker.close();
-    if (ownsEnvironment) {
-      environment.close();
-    }
-  }
-
-  private CompletableFuture<NodeReport> findLeader() {
-    return statusQuery.querySelectedCluster().thenApply(StatusChecks::requireLeader);
-  }
-
-  /**
-   * Requests a checkpoint, then retries {@code step} with a new status and the checkpoint's
-   * revision.
-   */
-  private <T> CompletableFuture<T> runAfterCheckpoint(
-      CheckpointRequest request,
-      Duration timeout,
-      BiFunction<ClusterStatus, Long, CompletableFuture<T>> step) {
-    return retryWithStatus(
-        caller.getDeadlineNanos(timeout),
-        callLeader((_, _) -> request, Committed.class, timeout).thenApply(Committed::revision),
-        step);
-  }
-
-  private CompletableFuture<Success> promoteLearner(Member voter, Duration timeout) {
-    return callLeader(
-        (status, revision) -> {
-          StatusChecks.requireNodeCaughtUp(status, voter.id(), revision);
-          return new AddMemberRequest(voter);
-        },
-        Success.class,
-        timeout);
-  }
-
-  /**
-   * Repeats a request to the current leader.
-   *
-   * @param requestFactory receives the status before each attempt and the leader's revision at the
-   *     start of this call, and fails the attempt by throwing
-   */
-  private <T extends Message> CompletableFuture<T> callLeader(
-      BiFunction<ClusterStatus, Long, AdminRequest> requestFactory,
-      Class<T> replyType,
-      Duration timeout) {
-    return retryWithStatus(
-        caller.getDeadlineNanos(timeout),
-        waitForLeader(Collections.min(List.of(timeout, FAILOVER_TIMEOUT)))
-            .thenApply(StatusChecks::getRevision),
-        (status, revision) ->
-            caller.callNode(
-                StatusChecks.requireLeader(status).endpoint(),
-                requestFactory.apply(status, revision),
-                replyType,
-                CALL_TIMEOUT_NANOS));
-  }
-
-  private <T> CompletableFuture<T> retryWithStatus(
-      long deadlineNanos,
-      CompletableFuture<Long> startRevision,
-      BiFunction<ClusterStatus, Long, CompletableFuture<T>> step) {
-    return startRevision.thenCompose(
-        revision ->
-            caller.retryUntil(
-                deadlineNanos,
-                () ->
-                    statusQuery
-                        .querySelectedCluster()
-                        .thenCompose(status -> step.apply(status, revision))));
-  }
-
-  private <T extends Message> CompletableFuture<List<T>> callNodes(
-      List<NodeReport> nodes, AdminRequest request, Class<T> replyType, long timeoutNanos) {
-    return NodeCaller.collectResults(
-        nodes.stream()
-            .map(node -> caller.callNode(node.endpoint(), request, replyType, timeoutNanos))
-            .toList());
-  }
-
-  private CompletableFuture<SnapshotManifest> downloadSnapshot(
-      ClusterStatus status, long minRevision, Path backupFile) {
-    Hello hello = NodeCaller.createHello(StatusChecks.getLeaderStatus(status).clusterId());
-    DownloadOptions options =
-        new DownloadOptions(
-            status.getReachableNodes().stream().map(NodeReport::endpoint).toList(),
-            hello,
-            minRevision,
-            0,
-            0);
-    return NodeCaller.translateFailure(
-        SnapshotDownload.start(
-                environment,
-                loop,
-                backupWorker,
-                options,
-                manifest ->
-                    new FileSink(environment.getDisk(), backupFile.toAbsolutePath(), manifest))
-            .getResult());
-  }
+  public abstract void close();
 }

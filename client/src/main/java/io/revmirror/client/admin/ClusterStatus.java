@@ -1,7 +1,5 @@
 package io.revmirror.client.admin;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -16,20 +14,20 @@ public record ClusterStatus(List<NodeReport> nodes) {
   /** Returns the node that accepts commits; if several claim to, the one with the highest term. */
   public Optional<NodeReport> findLeader() {
     return nodes.stream()
-        .filter(node -> node.status() != null && node.status().acceptsCommits())
-        .max(Comparator.comparingLong(node -> requireNonNull(node.status()).topology().term()));
+        .filter(NodeReport::acceptsCommits)
+        .max(Comparator.comparingLong(node -> node.term().orElseThrow()));
   }
 
   /** Returns the nodes that answered. */
   public List<NodeReport> getReachableNodes() {
-    return nodes.stream().filter(node -> node.status() != null).toList();
+    return nodes.stream().filter(node -> node.term().isPresent()).toList();
   }
 
   /** Returns one clause for each node that is not ready. */
   public String describeUnreadyNodes() {
     return nodes.stream()
         .filter(node -> !node.isReady())
-        .map(NodeReport::describeState)
+        .map(NodeReport::toString)
         .collect(Collectors.joining("; "));
   }
 }

@@ -1,5 +1,9 @@
 package io.revmirror.client.history;
 
+import io.revmirror.client.history.model.ChangeSelection;
+import io.revmirror.client.history.model.HistoryGap;
+import io.revmirror.client.history.model.KeyChange;
+import io.revmirror.client.history.model.WriterActivity;
 import io.revmirror.client.internal.history.ActivityTable;
 import io.revmirror.client.internal.history.ArchiveReader;
 import io.revmirror.engine.disk.LocalDisk;

@@ -6,7 +6,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.UnavailableException;
 import io.revmirror.client.admin.AdminClient;
+import io.revmirror.client.history.model.BackupSchedule;
+import io.revmirror.client.history.model.HistoryGap;
 import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.admin.DefaultNodeReport;
 import io.revmirror.client.internal.history.ArchiveWriter;
 import io.revmirror.client.internal.history.BatchStream;
 import io.revmirror.client.internal.history.Catalog;
@@ -94,7 +97,9 @@ public final class ContinuousBackup implements AutoCloseable {
     UUID clusterId;
     try (AdminClient admin = AdminClient.create(endpoints, tlsConfig, expectedClusterId)) {
       clusterId =
-          requireNonNull(Futures.joinFuture(admin.waitForLeader(CONNECT_TIMEOUT)).status())
+          requireNonNull(
+                  DefaultNodeReport.getStatus(
+                      Futures.joinFuture(admin.waitForLeader(CONNECT_TIMEOUT))))
               .clusterId();
     }
     ArchiveWriter writer = ArchiveWriter.open(new LocalDisk(), directory, clusterId, schedule);

@@ -7,6 +7,8 @@ import io.revmirror.client.Snapshot;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.View;
+import io.revmirror.client.history.model.ChangeSelection;
+import io.revmirror.client.history.model.RevertResult;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.history.BatchStream;

@@ -1,22 +1,24 @@
 package io.revmirror.client.internal;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
-import io.revmirror.client.internal.cluster.ClusterConnections;
-import io.revmirror.protocol.cluster.ClusterSelector;
-import io.revmirror.protocol.Endpoint;
-import java.util.stream.IntStream;
-import java.util.List;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import io.revmirror.testkit.Machine;
-import io.revmirror.protocol.cluster.Member;
-import io.revmirror.protocol.Message;
 import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.revmirror.client.internal.cluster.ClusterConnections;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.cluster.ClusterSelector;
+import io.revmirror.protocol.cluster.Member;
+import io.revmirror.protocol.cluster.Topology;
+import io.revmirror.protocol.cluster.Welcome;
+import io.revmirror.testkit.Machine;
 import io.revmirror.testkit.Scheduler;
 import io.revmirror.testkit.SimulatedNetwork;
 import io.revmirror.testkit.SimulatedProcess;
-import io.revmirror.protocol.cluster.Topology;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
-import io.revmirror.protocol.cluster.Welcome;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 
 /** Three {@link ScriptedNode}s, of which node 1 leads term 1, and one client's context. */
 public final class ScriptedCluster implements AutoCloseable {
@@ -31,14 +33,28 @@ public final class ScriptedCluster implements AutoCloseable {
   /** The client is configured with the endpoints of nodes 1 to {@code endpointCount}. */
   public ScriptedCluster(int endpointCount) {
     SimulatedNetwork network = new SimulatedNetwork(scheduler, MILLISECONDS.toNanos(1));
-    List<Member> members = IntStream.rangeClosed(1, 3).mapToObj(id -> new Member(id, new Endpoint("store" + id, 7400), true)).toList();
+    List<Member> members =
+        IntStream.rangeClosed(1, 3)
+            .mapToObj(id -> new Member(id, new Endpoint("store" + id, 7400), true))
+            .toList();
     for (Member member : members) {
-      nodes.add(new ScriptedNode(member, new Machine(member.endpoint().host(), scheduler, network), new Welcome(CLUSTER_ID, member.id(), new Topology(1, 1, members))));
+      nodes.add(
+          new ScriptedNode(
+              member,
+              new Machine(member.endpoint().host(), scheduler, network),
+              new Welcome(CLUSTER_ID, member.id(), new Topology(1, 1, members))));
     }
     SimulatedProcess process = new Machine("client", scheduler, network).startProcess();
     process.allowDirectCalls();
     List<Endpoint> endpoints = members.stream().limit(endpointCount).map(Member::endpoint).toList();
-    ClientConfig config = new ClientConfig(new ClusterSelector(endpoints, null), "client", SECONDS.toNanos(10), SECONDS.toNanos(3), process.createWorkerPool("application", 1), _ -> new AtomicLong());
+    ClientConfig config =
+        new ClientConfig(
+            new ClusterSelector(endpoints, null),
+            "client",
+            SECONDS.toNanos(10),
+            SECONDS.toNanos(3),
+            process.createWorkerPool("application", 1),
+            _ -> new AtomicLong());
     context = new ClientContext(config, process, /* ownsEnvironment= */ false);
     connections = new ClusterConnections(context);
   }
@@ -70,7 +86,10 @@ public final class ScriptedCluster implements AutoCloseable {
 
   /** Returns what all nodes have received of {@code type}, in order of node id. */
   public <M extends Message> List<M> getMessages(Class<M> type) {
-    return nodes.stream().flatMap(node -> node.getRequests(type).stream()).map(ScriptedNode.Request::message).toList();
+    return nodes.stream()
+        .flatMap(node -> node.getRequests(type).stream())
+        .map(ScriptedNode.Request::message)
+        .toList();
   }
 
   @Override

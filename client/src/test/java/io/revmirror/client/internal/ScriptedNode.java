@@ -1,32 +1,33 @@
 package io.revmirror.client.internal;
-import java.util.ArrayList;
-import io.revmirror.protocol.stream.BatchFrame;
-import io.revmirror.engine.batch.ChangeBatch;
-import io.revmirror.engine.batch.ChangeBatchBuilder;
-import io.revmirror.protocol.runtime.Connection;
-import io.revmirror.protocol.runtime.ConnectionHandler;
-import io.revmirror.protocol.read.DelayProbe;
-import io.revmirror.protocol.Endpoint;
+
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
-import java.util.HashMap;
-import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.model.Keys;
-import java.util.List;
-import io.revmirror.testkit.Machine;
-import java.util.Map;
-import io.revmirror.protocol.cluster.Member;
+import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.Message;
-import org.jspecify.annotations.Nullable;
+import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.cluster.Member;
+import io.revmirror.protocol.cluster.Topology;
+import io.revmirror.protocol.cluster.Welcome;
+import io.revmirror.protocol.read.DelayProbe;
 import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.read.ProbeReply;
-import io.revmirror.testkit.SimulatedProcess;
+import io.revmirror.protocol.runtime.Connection;
+import io.revmirror.protocol.runtime.ConnectionHandler;
+import io.revmirror.protocol.stream.BatchFrame;
 import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.protocol.stream.Subscribed;
-import io.revmirror.protocol.cluster.Topology;
-import io.revmirror.engine.model.TransactionId;
+import io.revmirror.testkit.Machine;
+import io.revmirror.testkit.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.UUID;
-import io.revmirror.protocol.cluster.Welcome;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A simulated node that answers handshakes, probes and subscriptions from its own list of batches.
@@ -93,7 +94,12 @@ public final class ScriptedNode implements ConnectionHandler {
   /** Appends and streams a batch of one commit. */
   public void commitRow() {
     long revision = state.revision() + 1;
-    ChangeBatch batch = new ChangeBatchBuilder(state.revision(), state.historyHash()).beginCommit(TransactionId.NONE).putRow(Keys.fromString("key" + revision), new byte[1], revision, 1).endCommit().build();
+    ChangeBatch batch =
+        new ChangeBatchBuilder(state.revision(), state.historyHash())
+            .beginCommit(TransactionId.NONE)
+            .putRow(Keys.fromString("key" + revision), new byte[1], revision, 1)
+            .endCommit()
+            .build();
     batches.add(batch);
     state = computeState();
     streams.forEach(stream -> stream.send(0, new BatchFrame(batch)));
@@ -105,7 +111,13 @@ public final class ScriptedNode implements ConnectionHandler {
   }
 
   public <M extends Message> List<Request<M>> getRequests(Class<M> type) {
-    return requests.stream().filter(request -> type.isInstance(request.message())).map(request -> new Request<>(request.connection(), request.requestId(), type.cast(request.message()))).toList();
+    return requests.stream()
+        .filter(request -> type.isInstance(request.message()))
+        .map(
+            request ->
+                new Request<>(
+                    request.connection(), request.requestId(), type.cast(request.message())))
+        .toList();
   }
 
   @Override
@@ -124,7 +136,9 @@ public final class ScriptedNode implements ConnectionHandler {
       case Subscribe subscribe -> {
         request.sendReply(new Subscribed());
         streams.add(connection);
-        batches.stream().filter(batch -> batch.getRevision() > subscribe.revision()).forEach(batch -> connection.send(0, new BatchFrame(batch)));
+        batches.stream()
+            .filter(batch -> batch.getRevision() > subscribe.revision())
+            .forEach(batch -> connection.send(0, new BatchFrame(batch)));
       }
       default -> {}
     }

@@ -10,6 +10,7 @@ import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.Row;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.admin.NodeReport;
+import io.revmirror.client.internal.admin.DefaultNodeReport;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.engine.model.IndexState;
 import io.revmirror.engine.model.Keys;
@@ -100,7 +101,9 @@ class ClusterOperationsTest {
   void replacesTheLeaderWithANodeThatNeedsASnapshot() throws IOException {
     long compactedRevision = admin.compact(TIMEOUT).join();
     assertThat(admin.getStatus().join().nodes())
-        .allMatch(node -> node.status().replica().oldestRevision() >= compactedRevision);
+        .allMatch(
+            node ->
+                DefaultNodeReport.getStatus(node).replica().oldestRevision() >= compactedRevision);
     int oldId = cluster.waitUntilReady();
     Endpoint oldEndpoint = cluster.getNode(oldId).getEndpoint();
 
@@ -112,7 +115,8 @@ class ClusterOperationsTest {
         .isGreaterThanOrEqualTo(revision);
     cluster.stopNode(oldId);
 
-    assertThat(admin.waitForLeader(TIMEOUT).join().status().topology().members())
+    assertThat(
+            DefaultNodeReport.getStatus(admin.waitForLeader(TIMEOUT).join()).topology().members())
         .hasSize(3)
         .allMatch(member -> member.voter() && member.id() != oldId);
     assertFails(
@@ -126,7 +130,11 @@ class ClusterOperationsTest {
     cluster.stopNode(4);
 
     assertFails(admin.addMember(member, Duration.ofMillis(500)), ErrorCode.NOT_READY);
-    assertThat(admin.waitForLeader(TIMEOUT).join().status().topology().findMember(4).voter())
+    assertThat(
+            DefaultNodeReport.getStatus(admin.waitForLeader(TIMEOUT).join())
+                .topology()
+                .findMember(4)
+                .voter())
         .isFalse();
     assertFails(
         admin.addMember(new Member(5, member.endpoint(), false), TIMEOUT),
@@ -145,7 +153,8 @@ class ClusterOperationsTest {
     Files.move(cluster.getDataDirectory(2), directory.resolve("lost"));
     cluster.startNode(2);
     cluster.waitUntilReady();
-    assertThat(getReport(2).status().clusterId()).isEqualTo(getReport(1).status().clusterId());
+    assertThat(DefaultNodeReport.getStatus(getReport(2)).clusterId())
+        .isEqualTo(DefaultNodeReport.getStatus(getReport(1)).clusterId());
   }
 
   @Test
@@ -172,7 +181,10 @@ class ClusterOperationsTest {
                                 .detail()
                                 .contains("revmirror vouch --absent 3")));
     assertThat(getReport(1).role()).isEqualTo(NodeRole.RECOVERING);
-    assertThat(List.of(getReport(1).status(), getReport(2).status()))
+    assertThat(
+            List.of(
+                DefaultNodeReport.getStatus(getReport(1)),
+                DefaultNodeReport.getStatus(getReport(2))))
         .allMatch(status -> status.replica().revision() < savedRevision)
         .anyMatch(status -> status.getLogRevision() >= savedRevision);
     try (RawClient client = new RawClient(cluster.getNode(1).getEndpoint())) {
@@ -235,11 +247,11 @@ class ClusterOperationsTest {
             () -> {
               List<NodeReport> nodes = admin.getStatus().join().nodes();
               assertThat(nodes)
-                  .flatExtracting(node -> node.status().mirrors())
+                  .flatExtracting(node -> DefaultNodeReport.getStatus(node).mirrors())
                   .singleElement()
                   .matches(
                       mirror -> mirror.name().equals("load") && mirror.state().equals("READY"));
-              assertThat(nodes.getFirst().status().indexes())
+              assertThat(DefaultNodeReport.getStatus(nodes.getFirst()).indexes())
                   .singleElement()
                   .matches(
                       index -> index.state() == IndexState.READY && index.indexedRowCount() > 0);
@@ -259,7 +271,7 @@ class ClusterOperationsTest {
           .atMost(TIMEOUT)
           .untilAsserted(
               () -> {
-                NodeStatus status = getReport(1).status();
+                NodeStatus status = DefaultNodeReport.getStatus(getReport(1));
                 assertThat(status.mirrors())
                     .filteredOn(mirror -> mirror.id() == 7)
                     .singleElement()

@@ -11,6 +11,7 @@ import static org.awaitility.Awaitility.await;
 import io.revmirror.client.BulkWriter;
 import io.revmirror.client.OutcomeUnknownException;
 import io.revmirror.client.StoreClient;
+import io.revmirror.client.internal.api.DefaultClientProvider;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.commit.CommitRequest;
@@ -45,7 +46,7 @@ class AbandonedCommitTest {
         fixture.registerClient(
             fixture
                 .configureBuilder(StoreClient.builder())
-                .environment(fixture.interceptedEnvironment)
+                .provider(new DefaultClientProvider(fixture.interceptedEnvironment))
                 .connect());
   }
 

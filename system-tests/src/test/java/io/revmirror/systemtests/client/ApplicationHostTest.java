@@ -15,6 +15,7 @@ import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
 import io.revmirror.client.UnavailableException;
 import io.revmirror.client.View;
+import io.revmirror.client.internal.api.DefaultClientProvider;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.SystemEnvironment;
 import io.revmirror.server.embedded.EmbeddedCluster;
@@ -197,7 +198,10 @@ class ApplicationHostTest {
               }
             };
         Mirror mirror =
-            Mirror.builder().endpoints(cluster.getEndpoints()).environment(environment).connect()) {
+            Mirror.builder()
+                .endpoints(cluster.getEndpoints())
+                .provider(new DefaultClientProvider(environment))
+                .connect()) {
       connected.complete(mirror);
       mirror.put(TABLE, "starved", "value");
       offsetNanos.set(SECONDS.toNanos(3));

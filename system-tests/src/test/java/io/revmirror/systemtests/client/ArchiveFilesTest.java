@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.revmirror.client.RevmirrorException;
-import io.revmirror.client.history.BackupSchedule;
-import io.revmirror.client.history.ChangeSelection;
+import io.revmirror.client.history.model.BackupSchedule;
+import io.revmirror.client.history.model.ChangeSelection;
 import io.revmirror.client.internal.history.ArchiveReader;
 import io.revmirror.client.internal.history.ArchiveWriter;
 import io.revmirror.client.internal.history.SnapshotEntry;

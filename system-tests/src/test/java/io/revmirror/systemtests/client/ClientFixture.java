@@ -13,6 +13,7 @@ import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
 import io.revmirror.client.admin.AdminClient;
+import io.revmirror.client.internal.api.DefaultClientProvider;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.protocol.ErrorCode;
@@ -95,14 +96,17 @@ final class ClientFixture implements AutoCloseable {
   }
 
   Mirror connectInterceptedMirror() {
-    return connectMirror(builder -> builder.environment(interceptedEnvironment));
+    return connectMirror(
+        builder -> builder.provider(new DefaultClientProvider(interceptedEnvironment)));
   }
 
   Client connectInterceptedClient(ClientKind kind) {
     return kind == ClientKind.MIRROR
         ? connectInterceptedMirror()
         : registerClient(
-            configureBuilder(StoreClient.builder()).environment(interceptedEnvironment).connect());
+            configureBuilder(StoreClient.builder())
+                .provider(new DefaultClientProvider(interceptedEnvironment))
+                .connect());
   }
 
   StoreClient connectStoreClient() {

@@ -15,6 +15,7 @@ import io.revmirror.client.RevisionFloor;
 import io.revmirror.client.Row;
 import io.revmirror.client.Snapshot;
 import io.revmirror.client.StoreClient;
+import io.revmirror.client.internal.api.DefaultClientProvider;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.commit.Committed;
@@ -124,7 +125,7 @@ class MirrorTest {
         fixture.connectMirror(
             builder ->
                 builder
-                    .environment(environment)
+                    .provider(new DefaultClientProvider(environment))
                     .revisionFloor(floor)
                     .readTimeout(Duration.ofMillis(100)));
     StoreClient client =

@@ -14,6 +14,7 @@ import io.revmirror.client.Table;
 import io.revmirror.client.Transaction;
 import io.revmirror.client.UnavailableException;
 import io.revmirror.client.View;
+import io.revmirror.client.internal.api.DefaultClientProvider;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.protocol.Endpoint;
@@ -106,7 +107,7 @@ final class ReportedBugTest {
     mirror =
         Mirror.builder()
             .endpoints(cluster.getAddress().endpoints())
-            .environment(mirrorEnvironment)
+            .provider(new DefaultClientProvider(mirrorEnvironment))
             .commitTimeout(Progress.TIMEOUT)
             .revisionFloor(new RevisionFloor())
             .connect();

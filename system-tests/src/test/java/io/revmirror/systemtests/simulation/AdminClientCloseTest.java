@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.admin.AdminClient;
+import io.revmirror.client.internal.admin.DefaultAdminClient;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.testkit.Machine;
 import java.io.IOException;
@@ -19,7 +20,7 @@ class AdminClientCloseTest {
   void pendingAndLaterCallsFailWithClosed() throws IOException {
     try (SimulatedFleet fleet = new SimulatedFleet(1, 1, 0, 2_000_000)) {
       Machine machine = new Machine("admin", fleet.scheduler, fleet.network);
-      AdminClient admin = new AdminClient(fleet.getEndpoints(), machine.startProcess());
+      AdminClient admin = new DefaultAdminClient(fleet.getEndpoints(), machine.startProcess());
       fleet.getNodeMachine(1).getProcess().pauseFor(TIMEOUT.toNanos());
       List<CompletableFuture<?>> pendingCalls = startCalls(admin);
       fleet.runInterval(1);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.admin.DefaultAdminClient;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.admin.VerifyReply;
 import io.revmirror.protocol.cluster.Member;
@@ -156,7 +157,7 @@ final class Operator {
   }
 
   private boolean tryCall(String name, Function<AdminClient, CompletableFuture<?>> call) {
-    try (AdminClient admin = new AdminClient(cluster.getEndpoints(), process)) {
+    try (AdminClient admin = new DefaultAdminClient(cluster.getEndpoints(), process)) {
       SimulationLog.recordEvent(name, Futures.joinFuture(call.apply(admin)));
       return true;
     } catch (RevmirrorException e) {

@@ -8,6 +8,8 @@ import io.revmirror.client.ClientBuilder;
 import io.revmirror.client.Mirror;
 import io.revmirror.client.RevisionFloor;
 import io.revmirror.client.admin.AdminClient;
+import io.revmirror.client.internal.admin.DefaultAdminClient;
+import io.revmirror.client.internal.api.DefaultClientProvider;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.server.NodeConfig;
 import io.revmirror.server.StoreNode;
@@ -83,7 +85,7 @@ final class SimulatedFleet implements AutoCloseable {
   <B extends ClientBuilder<B>> B configureBuilder(B builder, SimulatedProcess process) {
     return builder
         .endpoints(getEndpoints())
-        .environment(process)
+        .provider(new DefaultClientProvider(process))
         .clientName(process.getHost())
         .revisionFloor(new RevisionFloor())
         .executor(task -> ApplicationThread.start(process, task));
@@ -141,7 +143,7 @@ final class SimulatedFleet implements AutoCloseable {
     runOnFirstMirror(
         _ -> {
           try (AdminClient admin =
-              new AdminClient(getEndpoints(), members.getFirst().machine().getProcess())) {
+              new DefaultAdminClient(getEndpoints(), members.getFirst().machine().getProcess())) {
             admin.compact(Duration.ofSeconds(30)).join();
           }
         });

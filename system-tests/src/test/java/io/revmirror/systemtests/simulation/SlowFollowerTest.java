@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.revmirror.client.Client;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.admin.AdminClient;
+import io.revmirror.client.internal.admin.DefaultAdminClient;
 import io.revmirror.testkit.ApplicationThread;
 import io.revmirror.testkit.Degradation;
 import io.revmirror.testkit.Machine;
@@ -112,7 +113,7 @@ class SlowFollowerTest {
     ApplicationThread.start(
         process,
         () -> {
-          try (AdminClient admin = new AdminClient(fleet.getEndpoints(), process)) {
+          try (AdminClient admin = new DefaultAdminClient(fleet.getEndpoints(), process)) {
             admin.transferLeadership(nodeId, Duration.ofSeconds(5)).join();
           }
         });

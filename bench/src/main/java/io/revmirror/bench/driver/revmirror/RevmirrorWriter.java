@@ -34,7 +34,9 @@ public final class RevmirrorWriter extends RevmirrorClient<StoreClient> implemen
   @Override
   public long readLeaderTerm() {
     try (AdminClient admin = AdminClient.create(endpoints, tls)) {
-      return requireNonNull(admin.waitForLeader(LEADER_TIMEOUT).join().status()).topology().term();
+      return requireNonNull(NodeStatuses.getStatus(admin.waitForLeader(LEADER_TIMEOUT).join()))
+          .topology()
+          .term();
     }
   }
 

@@ -1,6 +1,6 @@
 package io.revmirror.client.internal.history;
 
-import io.revmirror.client.history.WriterActivity;
+import io.revmirror.client.history.model.WriterActivity;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.protocol.ErrorCode;

@@ -3,7 +3,7 @@ package io.revmirror.client.internal.history;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.client.RevmirrorException;
-import io.revmirror.client.history.ChangeSelection;
+import io.revmirror.client.history.model.ChangeSelection;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.engine.Engine;

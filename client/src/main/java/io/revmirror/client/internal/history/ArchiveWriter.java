@@ -1,6 +1,6 @@
 package io.revmirror.client.internal.history;
 
-import io.revmirror.client.history.BackupSchedule;
+import io.revmirror.client.history.model.BackupSchedule;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.OriginSection;

@@ -1,8 +1,8 @@
 package io.revmirror.client.internal.history;
 
 import io.revmirror.client.RevmirrorException;
-import io.revmirror.client.history.BackupSchedule;
-import io.revmirror.client.history.HistoryGap;
+import io.revmirror.client.history.model.BackupSchedule;
+import io.revmirror.client.history.model.HistoryGap;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;

@@ -1,6 +1,6 @@
 package io.revmirror.client.internal.history;
 
-import io.revmirror.client.history.ChangeSelection;
+import io.revmirror.client.history.model.ChangeSelection;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.model.CommitOrigin;

@@ -1,6 +1,6 @@
 package io.revmirror.client.internal.revert;
 
-import io.revmirror.client.history.SkippedRow;
+import io.revmirror.client.history.model.SkippedRow;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;

@@ -1,16 +1,18 @@
 package io.revmirror.client.internal.cluster;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
+
+import static io.revmirror.client.internal.ScriptedCluster.CLUSTER_ID;
+import static io.revmirror.client.internal.ScriptedCluster.OTHER_CLUSTER_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.client.internal.ScriptedCluster;
+import io.revmirror.client.internal.ScriptedNode;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.rpc.RpcConnection;
-import io.revmirror.client.internal.ScriptedCluster;
-import io.revmirror.client.internal.ScriptedNode;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.revmirror.client.internal.ScriptedCluster.CLUSTER_ID;
-import static io.revmirror.client.internal.ScriptedCluster.OTHER_CLUSTER_ID;
 
 class ClusterConnectionsTest {
   @AutoClose private final ScriptedCluster cluster = new ScriptedCluster(3);
@@ -125,7 +127,8 @@ class ClusterConnectionsTest {
     }
     cluster.runTwoTicks();
 
-    assertThat(connections.createNoQuorumFailure().getCode()).isEqualTo(ErrorCode.PERMISSION_DENIED);
+    assertThat(connections.createNoQuorumFailure().getCode())
+        .isEqualTo(ErrorCode.PERMISSION_DENIED);
   }
 
   private int getLeaderId() {

@@ -118,8 +118,8 @@ class JacksonVersionTest {
         @SuppressWarnings("unchecked")
         void main() throws Exception {
           var table = Table.ofJson("", Grant.class, new %s.databind.ObjectMapper());
-          Table.class.getDeclaredMethods(); // Spring does this with every bean.
-          var field = Table.class.getDeclaredField("codec");
+          table.getClass().getDeclaredMethods(); // Spring does this with every bean.
+          var field = table.getClass().getDeclaredField("codec");
           field.setAccessible(true);
           var codec = (ValueCodec<Grant>) field.get(table);
           IO.print(new String(codec.encodeUpdate("{\\"x\\":1}".getBytes(), new Grant("ann"))));

@@ -1,39 +1,52 @@
 package io.revmirror.client.internal.commit;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.client.OutcomeUnknownException;
+import io.revmirror.client.UnavailableException;
+import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.ScriptedCluster;
 import io.revmirror.client.internal.cluster.ClusterConnections;
-import io.revmirror.protocol.commit.CommitRequest;
-import io.revmirror.protocol.commit.Committed;
-import java.util.concurrent.CompletableFuture;
-import io.revmirror.protocol.commit.Conflict;
-import org.junit.jupiter.params.provider.EnumSource;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
-import java.util.function.Function;
-import io.revmirror.engine.model.Keys;
-import java.util.List;
 import io.revmirror.protocol.Message;
-import org.jspecify.annotations.Nullable;
+import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.commit.Committed;
+import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.OpenSession;
-import io.revmirror.client.OutcomeUnknownException;
-import org.junit.jupiter.params.ParameterizedTest;
 import io.revmirror.protocol.commit.ResolveRequest;
 import io.revmirror.protocol.commit.Resolved;
 import io.revmirror.protocol.commit.RetryTiming;
-import static java.util.concurrent.TimeUnit.SECONDS;
-import io.revmirror.client.internal.ScriptedCluster;
 import io.revmirror.protocol.commit.SessionOpened;
-import org.junit.jupiter.api.Test;
-import io.revmirror.engine.model.TransactionId;
-import io.revmirror.client.UnavailableException;
 import io.revmirror.protocol.commit.Write;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class CommitAttemptTest {
-  private static final CommitPayload PAYLOAD = new CommitPayload(0, List.of(), List.of(), List.of(), List.of(new Write.Delete(Keys.fromString("key"))), 3, RetryTiming.UNKNOWN, "");
+  private static final CommitPayload PAYLOAD =
+      new CommitPayload(
+          0,
+          List.of(),
+          List.of(),
+          List.of(),
+          List.of(new Write.Delete(Keys.fromString("key"))),
+          3,
+          RetryTiming.UNKNOWN,
+          "");
 
   @AutoClose private final ScriptedCluster cluster = new ScriptedCluster(3);
-  private final CommitSender sender = new CommitSender(cluster.context, cluster.connections, new StreamedOutcomes(null));
+  private final CommitSender sender =
+      new CommitSender(cluster.context, cluster.connections, new StreamedOutcomes(null));
   private final TransactionFuture<Object> callResult = new TransactionFuture<>();
   private CompletableFuture<AttemptResult> attempt;
 
@@ -183,7 +196,10 @@ class CommitAttemptTest {
 
   private void submitAttempt(@Nullable Function<TransactionId, CompletableFuture<?>> idAnnouncer) {
     long deadlineNanos = cluster.context.getNanoTime() + SECONDS.toNanos(10);
-    attempt = sender.submitAttempt(new CommitSubmission(PAYLOAD, Conflict.NO_GRANT, deadlineNanos, callResult, idAnnouncer));
+    attempt =
+        sender.submitAttempt(
+            new CommitSubmission(
+                PAYLOAD, Conflict.NO_GRANT, deadlineNanos, callResult, idAnnouncer));
     cluster.runTwoTicks();
   }
 
@@ -197,6 +213,8 @@ class CommitAttemptTest {
   }
 
   private void assertOutcomeUnknown(String expectedCause) {
-    assertThat(attempt.exceptionNow()).isInstanceOf(OutcomeUnknownException.class).hasMessageContainingAll(getSentId().toString(), expectedCause);
+    assertThat(attempt.exceptionNow())
+        .isInstanceOf(OutcomeUnknownException.class)
+        .hasMessageContainingAll(getSentId().toString(), expectedCause);
   }
 }

@@ -1,24 +1,26 @@
 package io.revmirror.client.internal.sync;
-import java.util.ArrayList;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
-import io.revmirror.engine.batch.ChangeBatch;
-import java.util.concurrent.CompletableFuture;
-import io.revmirror.protocol.ErrorCode;
-import io.revmirror.protocol.Failure;
-import java.util.List;
-import io.revmirror.protocol.snapshot.ManifestRequest;
-import io.revmirror.protocol.Message;
-import io.revmirror.client.MirrorState;
-import org.jspecify.annotations.Nullable;
-import io.revmirror.protocol.read.Probe;
-import io.revmirror.protocol.read.ProbeReply;
+
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.client.MirrorState;
 import io.revmirror.client.internal.ScriptedCluster;
 import io.revmirror.client.internal.ScriptedNode;
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.read.Probe;
+import io.revmirror.protocol.read.ProbeReply;
+import io.revmirror.protocol.snapshot.ManifestRequest;
 import io.revmirror.protocol.stream.Subscribe;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class MirrorSyncTest implements BatchSubscriber {
   @AutoClose private final ScriptedCluster cluster = new ScriptedCluster(3);

@@ -1,31 +1,35 @@
 package io.revmirror.client.internal.sync;
-import io.revmirror.protocol.rpc.RpcConnection;
-import java.util.ArrayList;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
-import io.revmirror.engine.batch.ChangeBatch;
-import io.revmirror.engine.Engine;
-import org.junit.jupiter.params.provider.EnumSource;
-import io.revmirror.protocol.ErrorCode;
-import io.revmirror.protocol.Failure;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.revmirror.client.internal.replica.Replica;
-import io.revmirror.protocol.rpc.RpcException;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.revmirror.client.internal.ScriptedCluster;
 import io.revmirror.client.internal.ScriptedNode;
+import io.revmirror.client.internal.replica.Replica;
+import io.revmirror.engine.Engine;
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.rpc.RpcConnection;
+import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.stream.StreamDemand;
 import io.revmirror.protocol.stream.Subscribe;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class StreamFollowerTest implements StreamFollower.Observer {
   @AutoClose private final ScriptedCluster cluster = new ScriptedCluster(3);
 
   /** Without probes, a replica never calls its observer. */
-  @AutoClose("closeEngine") private final Replica replica = new Replica(cluster.context, null);
+  @AutoClose("closeEngine")
+  private final Replica replica = new Replica(cluster.context, null);
 
-  private final StreamFollower follower = new StreamFollower(cluster.context, cluster.connections, replica, this);
+  private final StreamFollower follower =
+      new StreamFollower(cluster.context, cluster.connections, replica, this);
   private final List<Long> appliedRevisions = new ArrayList<>();
   private final List<ErrorCode> historyRefusals = new ArrayList<>();
   private final List<ErrorCode> accessDenials = new ArrayList<>();
@@ -58,7 +62,8 @@ class StreamFollowerTest implements StreamFollower.Observer {
     getSource().getMachine().killProcess();
     cluster.commitRow();
     assertThat(getSource().getId()).isIn(2, 3);
-    assertThat(getSource().getRequests(Subscribe.class).getFirst().message().revision()).isEqualTo(2);
+    assertThat(getSource().getRequests(Subscribe.class).getFirst().message().revision())
+        .isEqualTo(2);
     getSource().getMachine().killProcess();
     cluster.commitRow();
 
@@ -70,7 +75,9 @@ class StreamFollowerTest implements StreamFollower.Observer {
   void leavesASourceThatWithholdsAProbedRevision() {
     cluster.startClient();
     getSource().getMachine().getProcess().pauseForever();
-    cluster.nodes.stream().filter(node -> !node.equals(getSource())).forEach(ScriptedNode::commitRow);
+    cluster.nodes.stream()
+        .filter(node -> !node.equals(getSource()))
+        .forEach(ScriptedNode::commitRow);
 
     follower.onProbeAnswered(2, /* isFromSource= */ false);
     cluster.scheduler.runForMillis(2500);

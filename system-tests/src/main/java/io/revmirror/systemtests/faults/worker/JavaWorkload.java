@@ -5,6 +5,7 @@ import io.revmirror.client.ClientBuilder;
 import io.revmirror.client.Mirror;
 import io.revmirror.client.MirrorBuilder;
 import io.revmirror.client.StoreClient;
+import io.revmirror.client.internal.api.DefaultClientProvider;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.security.TlsConfig;
 import io.revmirror.systemtests.faults.history.Event;
@@ -131,7 +132,7 @@ final class JavaWorkload implements Workload {
     return builder
         .endpoints(config.endpoints())
         .clientName(config.name())
-        .environment(environment)
+        .provider(new DefaultClientProvider(environment))
         .commitTimeout(COMMIT_TIMEOUT);
   }
 }

@@ -7,6 +7,7 @@ import io.revmirror.client.RevisionFloor;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.UnavailableException;
+import io.revmirror.client.internal.api.DefaultClientProvider;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.systemtests.simulation.model.ClientHistory;
@@ -86,7 +87,7 @@ final class Application {
     return builder
         .endpoints(endpoints)
         .clientName(process.getHost())
-        .environment(process)
+        .provider(new DefaultClientProvider(process))
         .revisionFloor(floor)
         .executor(executor);
   }

@@ -1,0 +1,26 @@
+package io.revmirror.client.history.model;
+
+import io.revmirror.engine.model.CommitOrigin;
+import java.util.Arrays;
+import java.util.Optional;
+
+/**
+ * One put or delete of a key.
+ *
+ * @param origin empty if the cluster still had a 0.2.0 node
+ * @param value empty for a deletion
+ */
+public record KeyChange(long revision, Optional<CommitOrigin> origin, Optional<byte[]> value) {
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof KeyChange change
+        && revision == change.revision
+        && origin.equals(change.origin)
+        && Arrays.equals(value.orElse(null), change.value.orElse(null));
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(revision);
+  }
+}

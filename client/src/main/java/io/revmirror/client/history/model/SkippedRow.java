@@ -1,0 +1,50 @@
+package io.revmirror.client.history.model;
+
+import io.revmirror.engine.model.Keys;
+
+/** A row that a {@link Revert} leaves as it is. */
+public final class SkippedRow {
+  /** Why the row is not restored. */
+  public enum Cause {
+    /** A change that is not selected followed the row's last selected change. */
+    CHANGED,
+    /**
+     * A selected change deleted it, and neither the backup nor the cluster has all commits since.
+     * It may have been created and deleted again.
+     */
+    UNVERIFIABLE,
+    /** The store refuses its earlier value, for example because of a unique index. */
+    REJECTED
+  }
+
+  private final byte[] rawKey;
+  private final Cause cause;
+  private final String message;
+
+  /** Creates the description of a skipped row. */
+  public SkippedRow(byte[] rawKey, Cause cause, String message) {
+    this.rawKey = rawKey.clone();
+    this.cause = cause;
+    this.message = message;
+  }
+
+  /** Returns the whole key of the row. */
+  public byte[] getRawKey() {
+    return rawKey.clone();
+  }
+
+  /** Returns why the row is skipped. */
+  public Cause getCause() {
+    return cause;
+  }
+
+  /** Returns the details of the cause. */
+  public String getMessage() {
+    return message;
+  }
+
+  @Override
+  public String toString() {
+    return Keys.toDisplayString(rawKey) + ": " + message;
+  }
+}

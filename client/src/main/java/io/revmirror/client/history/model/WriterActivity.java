@@ -1,0 +1,18 @@
+package io.revmirror.client.history.model;
+
+import java.time.Instant;
+
+/**
+ * A period in which one identity changed rows without pausing for a minute.
+ *
+ * @param reason empty unless the selection names an identity or a reason
+ * @param changeCount the number of puts and deletes
+ */
+public record WriterActivity(
+    String identity,
+    String reason,
+    long firstRevision,
+    long lastRevision,
+    Instant firstTime,
+    Instant lastTime,
+    long changeCount) {}

@@ -1,0 +1,123 @@
+package io.revmirror.client.internal.admin;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.internal.Failures;
+import io.revmirror.client.internal.Futures;
+import io.revmirror.engine.disk.DiskTasks;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.admin.StatusRequest;
+import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.rpc.RpcConnectionCache;
+import io.revmirror.protocol.rpc.RpcException;
+import io.revmirror.protocol.runtime.Environment;
+import io.revmirror.protocol.runtime.EventLoop;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Sends each request on a connection of its own, and repeats operations that fail temporarily. */
+final class NodeCaller {
+  private static final long CONNECT_TIMEOUT_NANOS = SECONDS.toNanos(2);
+  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
+
+  private final Environment environment;
+  private final EventLoop loop;
+  private final Map<Hello, RpcConnectionCache> connectionsByHello = new ConcurrentHashMap<>();
+  private volatile @Nullable UUID clusterId;
+
+  NodeCaller(Environment environment, EventLoop loop) {
+    this.environment = environment;
+    this.loop = loop;
+  }
+
+  /** Makes nodes of other clusters refuse all later requests, except those for their status. */
+  void setClusterId(UUID clusterId) {
+    this.clusterId = clusterId;
+  }
+
+  static Hello createHello(@Nullable UUID clusterId) {
+    return Hello.forClient(clusterId, "admin");
+  }
+
+  /** Yields all results in order, or fails if any of {@code futures} does. */
+  static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+  }
+
+  /** Replaces an {@link RpcException} with the public exception for its code. */
+  static <T> CompletableFuture<T> translateFailure(CompletableFuture<T> future) {
+    return future.exceptionallyCompose(
+        exception ->
+            CompletableFuture.failedFuture(
+                Futures.unwrapFailure(exception) instanceof RpcException failure
+                    ? Failures.fromRpc(failure)
+                    : exception));
+  }
+
+  <T extends Message> CompletableFuture<T> callNode(
+      Endpoint endpoint, Message request, Class<T> replyType, long timeoutNanos) {
+    RpcConnectionCache connections =
+        connectionsByHello.computeIfAbsent(
+            createHello(request instanceof StatusRequest ? null : clusterId),
+            hello ->
+                new RpcConnectionCache(
+                    environment.getNetwork(), loop, hello, CONNECT_TIMEOUT_NANOS));
+    return translateFailure(connections.call(endpoint, request, timeoutNanos))
+        .thenApply(
+            reply -> {
+              if (reply instanceof Failure failure) {
+                throw Failures.fromCode(failure.code(), failure.message());
+              }
+              return replyType.cast(reply);
+            });
+  }
+
+  long getDeadlineNanos(Duration timeout) {
+    return environment.nanoTime() + timeout.toNanos();
+  }
+
+  /** Repeats {@code operation} after retryable failures, and yields the last outcome. */
+  <T> CompletableFuture<T> retryUntil(
+      long deadlineNanos, Supplier<CompletableFuture<T>> operation) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    runAttempt(deadlineNanos, operation, result);
+    return result;
+  }
+
+  /**
+   * A snapshot is unavailable until the nodes have written the checkpoint that a backup requested.
+   */
+  private static boolean isTemporary(Throwable exception) {
+    return exception instanceof RevmirrorException failure
+        && (failure.isRetryable()
+            || failure.getCode() == ErrorCode.SNAPSHOT_UNAVAILABLE
+            || failure.getCode() == ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  private <T> void runAttempt(
+      long deadlineNanos, Supplier<CompletableFuture<T>> operation, CompletableFuture<T> result) {
+    DiskTasks.handleResult(
+        operation.get(),
+        loop,
+        result::complete,
+        exception -> {
+          if (isTemporary(exception) && environment.nanoTime() - deadlineNanos < 0) {
+            loop.schedule(RETRY_DELAY_NANOS, () -> runAttempt(deadlineNanos, operation, result));
+          } else {
+            result.completeExceptionally(exception);
+          }
+        });
+  }
+}

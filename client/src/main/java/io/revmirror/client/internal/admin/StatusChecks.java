@@ -1,0 +1,162 @@
+package io.revmirror.client.internal.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import io.revmirror.client.admin.ClusterStatus;
+import io.revmirror.client.admin.NodeReport;
+import io.revmirror.client.internal.Failures;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.admin.NodeStatus;
+import io.revmirror.protocol.admin.VerifyReply;
+import io.revmirror.protocol.cluster.Member;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Conditions on the status of a cluster. Each method throws a named failure if its own is unmet.
+ */
+final class StatusChecks {
+  private StatusChecks() {}
+
+  /**
+   * Returns {@code status} if there is a leader and every member has caught up with {@code
+   * revision}.
+   */
+  static ClusterStatus requireReady(ClusterStatus status, long revision) {
+    requireLeader(status);
+    requireCaughtUp(status.nodes(), status.nodes().size(), revision, "");
+    return status;
+  }
+
+  /** Passes if {@code nodeId} is not a member, which the leader reports. */
+  static void requireNodeCaughtUp(ClusterStatus status, int nodeId, long revision) {
+    List<NodeReport> nodes = status.nodes().stream().filter(node -> node.id() == nodeId).toList();
+    requireCaughtUp(nodes, nodes.size(), revision, "node " + nodeId + " has not caught up: ");
+  }
+
+  /**
+   * Requires a majority of caught-up voters other than {@code nodeId}.
+   *
+   * @param isRemoved whether {@code nodeId} also stops counting toward the size of a majority
+   */
+  static void requireMajorityWithout(
+      ClusterStatus status, int nodeId, boolean isRemoved, long revision) {
+    List<Integer> voterIds = getVoterIds(status);
+    List<NodeReport> others =
+        status.nodes().stream()
+            .filter(node -> node.id() != nodeId && voterIds.contains(node.id()))
+            .toList();
+    if (others.isEmpty()) {
+      return; // The leader refuses to remove or stop the only voter.
+    }
+    int voterCount = isRemoved ? others.size() : voterIds.size();
+    requireCaughtUp(
+        others,
+        voterCount / 2 + 1,
+        revision,
+        "without node "
+            + nodeId
+            + ", no majority of the voters is reachable, verified and caught up: ");
+  }
+
+  static List<Integer> getVoterIds(ClusterStatus status) {
+    return getLeaderStatus(status).topology().members().stream()
+        .filter(Member::voter)
+        .map(Member::id)
+        .toList();
+  }
+
+  static NodeStatus getLeaderStatus(ClusterStatus status) {
+    return requireNonNull(DefaultNodeReport.getStatus(requireLeader(status)));
+  }
+
+  static NodeReport requireLeader(ClusterStatus status) {
+    return status
+        .findLeader()
+        .orElseThrow(
+            () ->
+                Failures.fromCode(
+                    ErrorCode.NO_QUORUM,
+                    "the cluster has no leader; " + status.describeUnreadyNodes()));
+  }
+
+  /** Returns {@code revision} if every node that follows a leader has compacted up to it. */
+  static long requireCompacted(ClusterStatus status, long revision) {
+    for (NodeReport node : status.nodes()) {
+      NodeStatus nodeStatus = DefaultNodeReport.getStatus(node);
+      if (nodeStatus != null
+          && nodeStatus.topology().leaderId() != 0
+          && nodeStatus.replica().oldestRevision() < revision) {
+        throw Failures.fromCode(
+            ErrorCode.NOT_READY,
+            "node " + node.id() + " has not yet compacted its history up to revision " + revision);
+      }
+    }
+    requireLeader(status);
+    return revision;
+  }
+
+  /** Returns the id of the most current voter that can replace the leader. */
+  static int selectSuccessor(ClusterStatus status) {
+    List<Integer> voterIds = getVoterIds(status);
+    int leaderId = requireLeader(status).id();
+    return status.nodes().stream()
+        .filter(node -> node.id() != leaderId && node.isReady() && voterIds.contains(node.id()))
+        .max(Comparator.comparingLong(StatusChecks::getRevision))
+        .orElseThrow(
+            () ->
+                Failures.fromCode(
+                    voterIds.size() == 1 ? ErrorCode.PRECONDITION_FAILED : ErrorCode.NOT_READY,
+                    "no other voter is reachable, verified and caught up"))
+        .id();
+  }
+
+  /** Returns the applied revision of {@code node}, which must have answered. */
+  static long getRevision(NodeReport node) {
+    return requireNonNull(DefaultNodeReport.getStatus(node)).replica().revision();
+  }
+
+  /**
+   * Adds a problem to each reply whose digest differs from that of another at the same revision.
+   */
+  static List<VerifyReply> compareDigests(List<VerifyReply> replies) {
+    List<VerifyReply> results = new ArrayList<>();
+    for (VerifyReply reply : replies) {
+      List<String> problems = new ArrayList<>(reply.problems());
+      for (VerifyReply other : replies) {
+        if (other.revision() == reply.revision() && other.digest() != reply.digest()) {
+          problems.add(
+              "the digest at revision "
+                  + reply.revision()
+                  + " differs from that of node "
+                  + other.nodeId());
+        }
+      }
+      results.add(
+          new VerifyReply(
+              reply.nodeId(), reply.revision(), reply.rowCount(), reply.digest(), problems));
+    }
+    return results;
+  }
+
+  /**
+   * A node has caught up if it is ready, which bounds its lag to 2 s, and has applied {@code
+   * revision}. The leader knows only what a node has synced, which may take long to apply.
+   */
+  private static void requireCaughtUp(
+      List<NodeReport> nodes, int requiredCount, long revision, String messagePrefix) {
+    List<String> causes = new ArrayList<>();
+    for (NodeReport node : nodes) {
+      if (!node.isReady()) {
+        causes.add(node.toString());
+      } else if (getRevision(node) < revision) {
+        causes.add(
+            node.endpoint() + " has applied revision " + getRevision(node) + " of " + revision);
+      }
+    }
+    if (nodes.size() - causes.size() < requiredCount) {
+      throw Failures.fromCode(ErrorCode.NOT_READY, messagePrefix + String.join("; ", causes));
+    }
+  }
+}

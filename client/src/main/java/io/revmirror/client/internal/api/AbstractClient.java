@@ -1,0 +1,208 @@
+package io.revmirror.client.internal.api;
+
+import io.revmirror.client.BulkWriter;
+import io.revmirror.client.Client;
+import io.revmirror.client.CommitOutcome;
+import io.revmirror.client.CommitResult;
+import io.revmirror.client.CommitStatistics;
+import io.revmirror.client.DeletionResult;
+import io.revmirror.client.ReadResult;
+import io.revmirror.client.Snapshot;
+import io.revmirror.client.Transaction;
+import io.revmirror.client.TransactionOptions;
+import io.revmirror.client.View;
+import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.propagation.PropagationBarriers;
+import io.revmirror.client.internal.read.ReadBackend;
+import io.revmirror.client.internal.read.SourceView;
+import io.revmirror.client.internal.read.StalenessBound;
+import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.security.CertificateStatus;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The operations of {@link Client}, written once over a {@link ReadBackend}. */
+abstract class AbstractClient implements Client {
+  private final ClientSupervisor supervisor;
+
+  AbstractClient(ClientSupervisor supervisor) {
+    this.supervisor = supervisor;
+  }
+
+  final ClientComponents getComponents() {
+    return supervisor.getComponents();
+  }
+
+  final ClientContext getContext() {
+    return getComponents().context();
+  }
+
+  @Override
+  public final <T extends @Nullable Object> ReadResult<T> read(Function<View, T> reader) {
+    return readAtLeast(0, reader);
+  }
+
+  @Override
+  public final <T extends @Nullable Object> ReadResult<T> readFresh(Function<View, T> reader) {
+    TransactionScope.requireOutsideBody();
+    Futures.joinFuture(getBackend().waitUntilFresh());
+    return read(reader);
+  }
+
+  @Override
+  public final <T extends @Nullable Object> ReadResult<T> readAtLeast(
+      long minRevision, Function<View, T> reader) {
+    return runReader(waitForRevisionFloor(minRevision), reader);
+  }
+
+  @Override
+  public final <T extends @Nullable Object> CompletableFuture<ReadResult<T>> readFreshAsync(
+      Function<View, T> reader) {
+    TransactionScope.requireOutsideBody();
+    long floor = getBackend().getRevisionFloor();
+    return getContext()
+        .continueOnExecutor(
+            getBackend().waitUntilFresh(),
+            getContext().getConfig().readTimeoutNanos(),
+            _ -> runReader(floor, reader));
+  }
+
+  @Override
+  public final <T extends @Nullable Object> CompletableFuture<ReadResult<T>> readAtLeastAsync(
+      long minRevision, Function<View, T> reader) {
+    TransactionScope.requireOutsideBody();
+    long revision = Math.max(minRevision, getBackend().getRevisionFloor());
+    return getContext()
+        .continueOnExecutor(
+            getBackend().waitForRevision(revision),
+            getContext().getConfig().readTimeoutNanos(),
+            _ -> runReader(revision, reader));
+  }
+
+  @Override
+  public final Snapshot pinSnapshot() {
+    SourceView view = getBackend().openView(waitForRevisionFloor(0));
+    try {
+      // A store client's view has no revision until it is first used.
+      long _ = view.getRevision();
+      return new DefaultSnapshot(view);
+    } catch (RuntimeException e) {
+      view.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public final <T extends @Nullable Object> CommitResult<T> transact(
+      TransactionOptions options, Function<Transaction, T> body) {
+    TransactionScope.requireOutsideBody();
+    return getComponents()
+        .transactions()
+        .runBlocking(options, buffer -> TransactionScope.runBody(body, buffer));
+  }
+
+  @Override
+  public final <T extends @Nullable Object> CompletableFuture<CommitResult<T>> transactAsync(
+      TransactionOptions options, Function<Transaction, T> body) {
+    TransactionScope.requireOutsideBody();
+    return getComponents()
+        .transactions()
+        .runAsync(options, buffer -> TransactionScope.runBody(body, buffer));
+  }
+
+  @Override
+  public final CommitOutcome resolveCommit(TransactionId transactionId) {
+    return Futures.joinFuture(getComponents().transactions().resolveCommit(transactionId));
+  }
+
+  @Override
+  public final CompletableFuture<CommitOutcome> resolveCommitAsync(TransactionId transactionId) {
+    return getContext()
+        .continueOnExecutor(
+            getComponents().transactions().resolveCommit(transactionId),
+            getContext().getConfig().commitTimeoutNanos(),
+            outcome -> outcome);
+  }
+
+  @Override
+  public final void waitForPropagation(long revision) {
+    Futures.joinFuture(getComponents().barriers().startBarrier(revision));
+  }
+
+  @Override
+  public final CompletableFuture<@Nullable Void> waitForPropagationAsync(long revision) {
+    PropagationBarriers barriers = getComponents().barriers();
+    return getContext()
+        .<@Nullable Void, @Nullable Void>continueOnExecutor(
+            barriers.startBarrier(revision), barriers.getTimeoutNanos(), result -> result);
+  }
+
+  @Override
+  public final DeletionResult deletePrefix(
+      TransactionOptions options, byte[] prefix, Consumer<DeletionResult> progressListener) {
+    return new PrefixDeletion(this, createBackoff(), options, prefix).deleteRows(progressListener);
+  }
+
+  @Override
+  public final BulkWriter openBulkWriter(TransactionOptions options) {
+    return new DefaultBulkWriter(this, createBackoff(), options);
+  }
+
+  @Override
+  public final CommitStatistics getCommitStatistics() {
+    return getComponents().transactions().getStatistics();
+  }
+
+  @Override
+  public final Optional<Instant> getCertificateExpiry() {
+    return getContext().getEnvironment().getCertificateStatus().map(CertificateStatus::expiry);
+  }
+
+  @Override
+  public final CompletableFuture<@Nullable Void> closeAsync() {
+    return supervisor.closeAsync();
+  }
+
+  @Override
+  public final void close() {
+    supervisor.close();
+  }
+
+  private ReadBackend getBackend() {
+    return getComponents().backend();
+  }
+
+  private OverloadBackoff createBackoff() {
+    return new OverloadBackoff(delayNanos -> getContext().startDelay(delayNanos));
+  }
+
+  private long waitForRevisionFloor(long minRevision) {
+    TransactionScope.requireOutsideBody();
+    long revision = Math.max(minRevision, getBackend().getRevisionFloor());
+    if (getBackend().isBehind(revision)) {
+      Futures.joinFuture(getBackend().waitForRevision(revision));
+    }
+    return revision;
+  }
+
+  private <T extends @Nullable Object> ReadResult<T> runReader(
+      long minRevision, Function<View, T> reader) {
+    try (SourceView view = getBackend().openView(minRevision)) {
+      T value;
+      try {
+        value = reader.apply(new DefaultView(view));
+      } catch (Throwable e) {
+        StalenessBound.checkFailedCallback(view, e);
+        throw e;
+      }
+      long revision = view.getRevision();
+      view.checkStaleness();
+      return new ReadResult<>(value, revision);
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package io.revmirror.client.internal.api;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.sync.RetainedState;
+import io.revmirror.protocol.runtime.PeriodicThread;
+import java.lang.ref.Reference;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts and closes the components of a client, and replaces them after an {@link
+ * OutOfMemoryError}. That error can interrupt any task, so nothing is repaired: threads, sockets
+ * and state machines are all discarded. The successor inherits the history that the client has
+ * seen, and a mirror's {@link RetainedState}. See journal/client-hosts.md.
+ */
+final class ClientSupervisor {
+  private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+  private static final int MIN_FREE_HEAP_BYTES = 2 << 20;
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClientSupervisor.class);
+
+  private final Supplier<ClientContext> contextFactory;
+  private final @Nullable RetainedState mirrorState;
+  private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
+
+  /** Null if the application owns the environment, which therefore cannot be replaced. */
+  private final @Nullable PeriodicThread watchdog;
+
+  private volatile ClientComponents components;
+  private volatile boolean isClosed;
+
+  /** The context of a restart that has not finished. */
+  private @Nullable ClientContext successorContext;
+
+  ClientSupervisor(Supplier<ClientContext> contextFactory, @Nullable RetainedState mirrorState) {
+    this.contextFactory = contextFactory;
+    this.mirrorState = mirrorState;
+    ClientContext context = contextFactory.get();
+    try {
+      components = ClientComponents.create(context, mirrorState);
+    } catch (RuntimeException e) {
+      context.close();
+      throw e;
+    }
+    context.start();
+    watchdog =
+        context.ownsEnvironment()
+            ? new PeriodicThread("revmirror-watchdog", CHECK_INTERVAL_NANOS, this::checkComponents)
+            : null;
+  }
+
+  ClientComponents getComponents() {
+    return components;
+  }
+
+  void close() {
+    beginClose().close();
+    stopWatchdog();
+  }
+
+  CompletableFuture<@Nullable Void> closeAsync() {
+    ClientContext context = beginClose();
+    return watchdog == null
+        ? context.beginClose().thenRunAsync(() -> {}, context.getConfig().executor())
+        : termination.copy();
+  }
+
+  private synchronized ClientContext beginClose() {
+    isClosed = true;
+    var _ = components.context().beginClose();
+    return components.context();
+  }
+
+  private void stopWatchdog() {
+    if (watchdog != null) {
+      watchdog.close();
+    }
+    termination.complete(null);
+  }
+
+  /** Any step may throw, and is then repeated by the next check. */
+  @SuppressWarnings("ReachabilityFenceUsage") // It only keeps an allocation from being elided.
+  private void checkComponents() {
+    ClientContext context = components.context();
+    if (context.hasFailed()) {
+      // Throws while the heap is still exhausted.
+      Reference.reachabilityFence(new byte[MIN_FREE_HEAP_BYTES]);
+      context.closeAfterFailure();
+      restartComponents();
+    }
+    if (isClosed && components.context().beginClose().isDone()) {
+      close();
+    }
+  }
+
+  private synchronized void restartComponents() {
+    if (successorContext != null) {
+      successorContext.closeAfterFailure();
+      successorContext = null;
+    }
+    if (isClosed) {
+      return;
+    }
+    ClientContext context = contextFactory.get();
+    successorContext = context;
+    ClientComponents successor = ClientComponents.create(context, mirrorState);
+    successor.inheritState(components);
+    context.start();
+    components = successor;
+    successorContext = null;
+    LOGGER.warn("Restarted the client after an OutOfMemoryError");
+  }
+}

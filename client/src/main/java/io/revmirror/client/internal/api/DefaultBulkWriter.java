@@ -1,0 +1,158 @@
+package io.revmirror.client.internal.api;
+
+import io.revmirror.client.BulkWriter;
+import io.revmirror.client.Client;
+import io.revmirror.client.OutcomeUnknownException;
+import io.revmirror.client.Table;
+import io.revmirror.client.TransactionOptions;
+import io.revmirror.engine.model.TransactionId;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** The implementation of {@link BulkWriter}. */
+final class DefaultBulkWriter extends BulkWriter {
+  /** Small enough that a transaction queued behind one commit waits about a millisecond. */
+  private static final int TARGET_COMMIT_BYTES = 64 << 10;
+
+  /** Enough that the leader has commits to validate while its batches are replicated. */
+  private static final int MAX_COMMITS_IN_FLIGHT = 24;
+
+  private static final int MAX_BYTES_IN_FLIGHT = 6 << 20;
+
+  private final Client client;
+  private final OverloadBackoff backoff;
+  private final TransactionOptions options;
+  private final Deque<BulkCommit> commitsInFlight = new ArrayDeque<>();
+  private final Set<ByteBuffer> keysInFlight = new HashSet<>();
+  private final List<TransactionId> unresolvedIds = new ArrayList<>();
+  private final AtomicLong revision = new AtomicLong();
+  private BulkCommit openCommit;
+  private long savedCount;
+  private @Nullable RuntimeException failure;
+  private boolean isClosed;
+
+  DefaultBulkWriter(Client client, OverloadBackoff backoff, TransactionOptions options) {
+    this.client = client;
+    this.backoff = backoff;
+    this.options = options;
+    this.openCommit = new BulkCommit(client, backoff, options, revision);
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    addWrite(key.clone(), value.clone());
+  }
+
+  @Override
+  public <T> void put(Table<T> table, String key, T value) {
+    byte[] rawKey = table.toRawKey(key);
+    addWrite(rawKey, DefaultTable.from(table).encodeValue(rawKey, null, value));
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    addWrite(key.clone(), null);
+  }
+
+  @Override
+  public void delete(Table<?> table, String key) {
+    addWrite(table.toRawKey(key), null);
+  }
+
+  @Override
+  public long flush() {
+    requireUsable();
+    sendOpenCommit();
+    while (!commitsInFlight.isEmpty()) {
+      waitForOldestCommit();
+    }
+    return revision.get();
+  }
+
+  @Override
+  public long getSavedCount() {
+    return savedCount;
+  }
+
+  @Override
+  public List<TransactionId> getUnresolvedTransactionIds() {
+    return List.copyOf(unresolvedIds);
+  }
+
+  @Override
+  public void close() {
+    if (failure == null && !isClosed) {
+      flush();
+    }
+    isClosed = true;
+  }
+
+  private void addWrite(byte[] key, byte @Nullable [] value) {
+    requireUsable();
+    // Creating and deleting a row in one commit is no change, so it would not fence an abandoned
+    // put of an earlier run.
+    if (value == null && openCommit.containsPut(key)) {
+      sendOpenCommit();
+    }
+    // Pipelined commits can be reordered by a retry, so no two of them may share a key.
+    while (keysInFlight.contains(ByteBuffer.wrap(key))) {
+      waitForOldestCommit();
+    }
+    openCommit.addWrite(key, value);
+    if (openCommit.getByteCount() >= TARGET_COMMIT_BYTES) {
+      sendOpenCommit();
+    }
+  }
+
+  private void sendOpenCommit() {
+    if (openCommit.getByteCount() == 0) {
+      return;
+    }
+    while (commitsInFlight.size() >= MAX_COMMITS_IN_FLIGHT
+        || commitsInFlight.stream().mapToLong(BulkCommit::getByteCount).sum() >= MAX_BYTES_IN_FLIGHT
+        || (!commitsInFlight.isEmpty() && commitsInFlight.getFirst().isDone())) {
+      waitForOldestCommit();
+    }
+    openCommit.start();
+    openCommit.forEachKey(keysInFlight::add);
+    commitsInFlight.add(openCommit);
+    openCommit = new BulkCommit(client, backoff, options, revision);
+  }
+
+  private void waitForOldestCommit() {
+    BulkCommit commit = commitsInFlight.remove();
+    failure = commit.waitForFailure();
+    commit.forEachKey(keysInFlight::remove);
+    savedCount += commit.getSavedCount();
+    if (failure != null) {
+      if (failure instanceof OutcomeUnknownException unknown) {
+        unresolvedIds.add(unknown.getTransactionId());
+      }
+      // A commit left in flight would retry, and overwrite what the caller writes next.
+      for (BulkCommit laterCommit : commitsInFlight) {
+        if (laterCommit.waitForFailure() instanceof OutcomeUnknownException unknown) {
+          unresolvedIds.add(unknown.getTransactionId());
+          failure.addSuppressed(unknown);
+        }
+      }
+      throw failure;
+    }
+  }
+
+  private void requireUsable() {
+    TransactionScope.requireOutsideBody();
+    if (failure != null) {
+      throw failure;
+    }
+    if (isClosed) {
+      throw new IllegalStateException("the bulk writer is closed");
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package io.revmirror.client.internal.api;
+
+import io.revmirror.client.CommitEvent;
+import io.revmirror.client.Row;
+import io.revmirror.client.RowChange;
+import io.revmirror.client.Table;
+import io.revmirror.engine.batch.ChangeCursor;
+import io.revmirror.engine.batch.ChangeType;
+import io.revmirror.engine.model.CommitOrigin;
+import io.revmirror.engine.model.StoredRow;
+import io.revmirror.engine.model.TransactionId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The implementation of {@link CommitEvent}. */
+final class DefaultCommitEvent extends CommitEvent {
+  private record RawChange(byte[] key, @Nullable StoredRow row) {}
+
+  private final long revision;
+  private final TransactionId transactionId;
+  private final Optional<CommitOrigin> origin;
+  private final List<RawChange> changes = new ArrayList<>();
+  private volatile boolean hasDecodeFailure;
+
+  /** Copies the row changes of the current commit of {@code cursor}. */
+  DefaultCommitEvent(ChangeCursor cursor) {
+    revision = cursor.getRevision();
+    transactionId = cursor.getTransactionId();
+    origin = cursor.getOrigin();
+    while (cursor.nextChange()) {
+      if (cursor.getType() == ChangeType.PUT_ROW) {
+        StoredRow row = cursor.copyRow();
+        changes.add(new RawChange(row.key(), row));
+      } else if (cursor.getType() == ChangeType.DELETE_ROW) {
+        changes.add(new RawChange(cursor.copyKey(), null));
+      }
+    }
+  }
+
+  @Override
+  public long getRevision() {
+    return revision;
+  }
+
+  @Override
+  public TransactionId getTransactionId() {
+    return transactionId;
+  }
+
+  @Override
+  public Optional<CommitOrigin> getOrigin() {
+    return origin;
+  }
+
+  @Override
+  public <T> List<RowChange<T>> getChanges(Table<T> table) {
+    return changes.stream()
+        .filter(change -> DefaultTable.from(table).containsKey(change.key()))
+        .map(
+            change ->
+                new RowChange<>(
+                    table,
+                    change.key(),
+                    Optional.ofNullable(change.row()).map(row -> decodeRow(table, row))))
+        .toList();
+  }
+
+  boolean hasChanges() {
+    return !changes.isEmpty();
+  }
+
+  boolean hasDecodeFailure() {
+    return hasDecodeFailure;
+  }
+
+  private <T> Row<T> decodeRow(Table<T> table, StoredRow row) {
+    try {
+      return DefaultTable.from(table).decodeRow(row);
+    } catch (RuntimeException e) {
+      hasDecodeFailure = true;
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package io.revmirror.client.internal.api;
+
+import static java.util.Objects.requireNonNull;
+
+import io.revmirror.client.ChangeListener;
+import io.revmirror.client.ListenerRegistration;
+import io.revmirror.client.Mirror;
+import io.revmirror.client.MirrorStatistics;
+import io.revmirror.client.TransactionTrace;
+import io.revmirror.client.UnavailableException;
+import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.support.Timeouts;
+import io.revmirror.client.internal.sync.MirrorSync;
+import io.revmirror.client.internal.sync.RetainedState;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** A client whose views are on its own replica. */
+final class DefaultMirror extends AbstractClient implements Mirror {
+  private final RetainedState state;
+
+  DefaultMirror(Supplier<ClientContext> contextFactory, RetainedState state) {
+    super(new ClientSupervisor(contextFactory, state));
+    this.state = state;
+  }
+
+  @Override
+  public void waitUntilReady(Duration timeout) {
+    Futures.joinFuture(getSync().waitUntilFresh(Timeouts.toTimeoutNanos("timeout", timeout)));
+  }
+
+  @Override
+  public ListenerRegistration addListener(ChangeListener listener) {
+    ListenerDispatcher dispatcher =
+        new ListenerDispatcher(
+            requireNonNull(listener, "listener"), task -> getContext().dispatchTask(task, _ -> {}));
+    state.getSubscribers().add(dispatcher);
+    return () -> {
+      dispatcher.close();
+      state.getSubscribers().remove(dispatcher);
+    };
+  }
+
+  @Override
+  public ListenerRegistration addTraceListener(Consumer<TransactionTrace> listener) {
+    state.getTraceListeners().add(requireNonNull(listener, "listener"));
+    return () -> state.getTraceListeners().remove(listener);
+  }
+
+  @Override
+  public MirrorStatistics getStatistics() {
+    return getSync().getStatistics();
+  }
+
+  private MirrorSync getSync() {
+    return requireNonNull(getComponents().sync());
+  }
+
+  /** Waits until the mirror serves, for as long as each {@code timeoutNanos} brings progress. */
+  void waitForFirstLoad(long timeoutNanos) {
+    while (true) {
+      BooleanSupplier hasProgress = getSync().trackProgress();
+      try {
+        Futures.joinFuture(getSync().waitUntilFresh(timeoutNanos));
+        return;
+      } catch (UnavailableException e) {
+        if (!hasProgress.getAsBoolean()) {
+          throw e;
+        }
+      }
+    }
+  }
+}

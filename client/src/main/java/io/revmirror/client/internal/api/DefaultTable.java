@@ -1,0 +1,136 @@
+package io.revmirror.client.internal.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.revmirror.client.Index;
+import io.revmirror.client.Query;
+import io.revmirror.client.RejectedException;
+import io.revmirror.client.Row;
+import io.revmirror.client.Table;
+import io.revmirror.client.ValueCodec;
+import io.revmirror.client.internal.codec.BytesCodec;
+import io.revmirror.client.internal.codec.JsonCodec;
+import io.revmirror.client.internal.codec.QueryValues;
+import io.revmirror.client.internal.codec.Utf8Codec;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.StoredRow;
+import io.revmirror.protocol.ErrorCode;
+import java.io.IOException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The implementation of {@link Table}. */
+final class DefaultTable<T> extends Table<T> {
+  private final byte[] prefix;
+  private final KeyRange keyRange;
+  private final ValueCodec<T> codec;
+
+  DefaultTable(String prefix, ValueCodec<T> codec) {
+    this.prefix = Utf8Codec.encodeText(prefix);
+    this.keyRange = KeyRange.ofPrefix(this.prefix);
+    this.codec = requireNonNull(codec, "codec");
+  }
+
+  static <T> DefaultTable<T> from(Table<T> table) {
+    return (DefaultTable<T>) table;
+  }
+
+  @Override
+  public Index<T> getIndex(String indexName) {
+    return new DefaultIndex<>(this, requireNonNull(indexName, "indexName"));
+  }
+
+  @Override
+  public Query<T> selectAll() {
+    return DefaultQuery.ofTable(this, keyRange);
+  }
+
+  @Override
+  public Query<T> selectPrefix(String keyPrefix) {
+    return selectPrefix(Utf8Codec.encodeText(keyPrefix));
+  }
+
+  @Override
+  public Query<T> selectPrefix(byte[] keyPrefix) {
+    return DefaultQuery.ofTable(this, KeyRange.ofPrefix(toRawKey(keyPrefix)));
+  }
+
+  @Override
+  public byte[] toRawKey(String key) {
+    byte[] rawKey = Arrays.copyOf(prefix, prefix.length + key.length());
+    for (int index = 0; index < key.length(); index++) {
+      char character = key.charAt(index);
+      if (character > Byte.MAX_VALUE) {
+        return toRawKey(Utf8Codec.encodeText(key));
+      }
+      rawKey[prefix.length + index] = (byte) character;
+    }
+    return rawKey;
+  }
+
+  byte[] toRawKey(byte[] key) {
+    return Keys.concat(prefix, key);
+  }
+
+  @Override
+  protected String toKey(byte[] rawKey) {
+    return new String(rawKey, prefix.length, rawKey.length - prefix.length, UTF_8);
+  }
+
+  boolean containsKey(byte[] rawKey) {
+    return Keys.hasPrefix(rawKey, prefix);
+  }
+
+  Row<T> decodeRow(StoredRow row) {
+    return new Row<>(
+        this, row.key(), decodeValue(row), row.createRevision(), row.modRevision(), row.version());
+  }
+
+  T decodeValue(StoredRow row) {
+    return decodeValue(row.key(), row.value());
+  }
+
+  T decodeValue(byte[] rawKey, byte[] bytes) {
+    try {
+      return codec.decode(bytes);
+    } catch (IOException e) {
+      throw createCodecException("decode", rawKey, e);
+    }
+  }
+
+  /** Returns null unless this is a JSON table. */
+  @Nullable QueryValues getQueryValues() {
+    return codec instanceof JsonCodec<T> json ? json.getQueryValues() : null;
+  }
+
+  /** Returns false if {@link #encodeValue} is known to ignore {@code previousBytes}. */
+  boolean usesPreviousValue() {
+    return !(codec instanceof BytesCodec || codec instanceof Utf8Codec);
+  }
+
+  byte[] encodeValue(byte[] rawKey, byte @Nullable [] previousBytes, T value) {
+    requireNonNull(value, "value");
+    try {
+      return previousBytes == null ? codec.encode(value) : codec.encodeUpdate(previousBytes, value);
+    } catch (IOException e) {
+      throw createCodecException("encode", rawKey, e);
+    }
+  }
+
+  private static RejectedException createCodecException(
+      String operation, byte[] rawKey, IOException cause) {
+    String message =
+        "cannot %s the value of key %s: %s"
+            .formatted(operation, Keys.toDisplayString(rawKey), cause.getMessage());
+    RejectedException exception = new RejectedException(ErrorCode.INVALID_VALUE, message);
+    exception.initCause(cause);
+    return exception;
+  }
+
+  @Override
+  public String toString() {
+    return "table '" + Keys.toDisplayString(prefix) + "'";
+  }
+}

@@ -1,0 +1,120 @@
+package io.revmirror.client.internal.api;
+
+import static java.util.Objects.requireNonNull;
+
+import io.revmirror.client.Query;
+import io.revmirror.client.Table;
+import io.revmirror.client.Transaction;
+import io.revmirror.client.internal.transaction.TransactionBuffer;
+import io.revmirror.client.internal.transaction.WriteValidation;
+import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.commit.Guard;
+import io.revmirror.protocol.commit.Write;
+import java.util.function.Consumer;
+
+/** The typed writes and guards of one attempt. Arrays from the caller are copied. */
+final class DefaultTransaction extends DefaultView implements Transaction, WriteValidation {
+  private final TransactionBuffer buffer;
+
+  DefaultTransaction(TransactionBuffer buffer) {
+    super(buffer);
+    this.buffer = buffer;
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    buffer.putRow(key.clone(), value.clone());
+  }
+
+  @Override
+  public <T> void put(Table<T> table, String key, T value) {
+    byte[] rawKey = table.toRawKey(key);
+    byte[] previousBytes =
+        DefaultTable.from(table).usesPreviousValue() ? buffer.getObservedValue(rawKey) : null;
+    buffer.putRow(rawKey, DefaultTable.from(table).encodeValue(rawKey, previousBytes, value));
+  }
+
+  @Override
+  public <T> void replace(Table<T> table, String key, T value) {
+    byte[] rawKey = table.toRawKey(key);
+    buffer.putRow(rawKey, DefaultTable.from(table).encodeValue(rawKey, null, value));
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    buffer.deleteRow(key.clone());
+  }
+
+  @Override
+  public void increment(byte[] key, String pointer, long delta) {
+    buffer.incrementField(key.clone(), requireNonNull(pointer, "pointer"), delta);
+  }
+
+  @Override
+  public void requireModRevision(byte[] key, long modRevision) {
+    requireNonNegative("modRevision", modRevision);
+    buffer.addGuard(new Guard.ModRevisionEquals(key.clone(), modRevision), key.length);
+  }
+
+  @Override
+  public void requireAbsent(byte[] key) {
+    buffer.addGuard(new Guard.KeyAbsent(key.clone()), key.length);
+  }
+
+  @Override
+  public void requireCountAtMost(Query<?> indexQuery, long maxCount) {
+    requireNonNegative("maxCount", maxCount);
+    ResolvedQuery query = resolveGuardQuery(indexQuery);
+    buffer.addGuard(
+        new Guard.IndexCountAtMost(query.space(), query.range(), maxCount), query.range());
+  }
+
+  @Override
+  public void requireCountAtLeast(Query<?> indexQuery, long minCount) {
+    requireNonNegative("minCount", minCount);
+    ResolvedQuery query = resolveGuardQuery(indexQuery);
+    buffer.addGuard(
+        new Guard.IndexCountAtLeast(query.space(), query.range(), minCount), query.range());
+  }
+
+  @Override
+  public void validateWrittenKeys() {
+    validateWrittenKeys(getRevision());
+  }
+
+  /** Validates from {@code committedRevision} on, which needs no view. */
+  @Override
+  public void validateWrittenKeys(long committedRevision) {
+    buffer.validateWrittenKeys(committedRevision);
+  }
+
+  @Override
+  public void createIndex(IndexSpec spec) {
+    buffer.addIndexWrite(new Write.CreateIndex(requireNonNull(spec, "spec")), spec.name());
+  }
+
+  @Override
+  public void dropIndex(String indexName) {
+    buffer.addIndexWrite(new Write.DropIndex(indexName), indexName);
+  }
+
+  @Override
+  public void beforeCommit(Consumer<TransactionId> action) {
+    buffer.addBeforeCommitAction(requireNonNull(action, "action"));
+  }
+
+  private ResolvedQuery resolveGuardQuery(Query<?> indexQuery) {
+    if (!(DefaultQuery.from(indexQuery).selector instanceof DefaultQuery.IndexSelector)
+        || DefaultQuery.from(indexQuery).hasLimit()) {
+      throw new IllegalArgumentException("indexQuery must select from an index, without a limit");
+    }
+    return ResolvedQuery.resolveQuery(DefaultQuery.from(indexQuery), buffer);
+  }
+
+  private static void requireNonNegative(String parameterName, long value) {
+    if (value < 0) {
+      throw new IllegalArgumentException(parameterName + " must not be negative: " + value);
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package io.revmirror.client.internal.api;
+
+import io.revmirror.client.Client;
+import io.revmirror.client.CommitResult;
+import io.revmirror.client.DeletionResult;
+import io.revmirror.client.Query;
+import io.revmirror.client.RejectedException;
+import io.revmirror.client.Row;
+import io.revmirror.client.Table;
+import io.revmirror.client.Transaction;
+import io.revmirror.client.TransactionOptions;
+import io.revmirror.client.View;
+import io.revmirror.client.internal.Futures;
+import io.revmirror.protocol.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Deletes the rows under a prefix in key order, one small transaction at a time. Each reads the
+ * rows that it deletes, so the count is exact and an abandoned commit cannot delete a later write.
+ */
+final class PrefixDeletion {
+  /** The leader parses each deleted value to remove its index entries. */
+  private static final int TARGET_COMMIT_BYTES = 64 << 10;
+
+  private static final int MAX_COMMIT_ROWS = 320;
+
+  /** Bounds the memory that an unexpected run of large rows takes. */
+  private static final int MAX_PAGE_ROWS = 64;
+
+  private final Client client;
+  private final OverloadBackoff backoff;
+  private final TransactionOptions options;
+  private Query<byte[]> remainingRows;
+  private int rowLimit = MAX_PAGE_ROWS;
+  private boolean isRerun;
+
+  PrefixDeletion(
+      Client client, OverloadBackoff backoff, TransactionOptions options, byte[] prefix) {
+    if (prefix.length == 0) {
+      throw new IllegalArgumentException("prefix must not be empty");
+    }
+    this.client = client;
+    this.backoff = backoff;
+    this.options = options;
+    remainingRows = Table.RAW.selectPrefix(prefix);
+  }
+
+  DeletionResult deleteRows(Consumer<DeletionResult> progressListener) {
+    // A mirror could otherwise miss rows that were saved before the call.
+    client.readFresh(View::getRevision);
+    long deletedCount = 0;
+    while (true) {
+      CommitResult<List<byte[]>> commit = commitNextRows();
+      List<byte[]> keys = commit.value();
+      deletedCount += keys.size();
+      DeletionResult result = new DeletionResult(commit.revision(), deletedCount);
+      if (keys.isEmpty()) {
+        return result;
+      }
+      progressListener.accept(result);
+      remainingRows = remainingRows.greaterThan(keys.getLast());
+      rowLimit = Math.min(MAX_COMMIT_ROWS, keys.size() + keys.size() / 8 + 1);
+    }
+  }
+
+  private CommitResult<List<byte[]>> commitNextRows() {
+    isRerun = false;
+    while (true) {
+      try {
+        return Futures.joinFuture(
+            backoff.runOperation(() -> client.transactAsync(options, this::deleteNextRows)));
+      } catch (RejectedException e) {
+        if (e.getCode() != ErrorCode.COMMIT_TOO_LARGE || rowLimit == 1) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Each rerun takes half the rows, which gets past both conflicts and the commit size limit. */
+  private List<byte[]> deleteNextRows(Transaction transaction) {
+    rowLimit = isRerun ? Math.max(1, rowLimit / 2) : rowLimit;
+    isRerun = true;
+    List<byte[]> keys = findNextKeys(transaction);
+    rowLimit = Math.max(1, keys.size());
+    keys.forEach(transaction::delete);
+    return keys;
+  }
+
+  private List<byte[]> findNextKeys(View view) {
+    List<byte[]> keys = new ArrayList<>();
+    long byteCount = 0;
+    while (keys.size() < rowLimit) {
+      Query<byte[]> query =
+          keys.isEmpty() ? remainingRows : remainingRows.greaterThan(keys.getLast());
+      List<Row<byte[]>> page =
+          view.find(query.limit(Math.min(MAX_PAGE_ROWS, rowLimit - keys.size())));
+      for (Row<byte[]> row : page) {
+        keys.add(row.rawKey());
+        byteCount += (long) row.rawKey().length + row.value().length;
+        if (byteCount >= TARGET_COMMIT_BYTES) {
+          return keys;
+        }
+      }
+      if (page.isEmpty()) {
+        break;
+      }
+    }
+    return keys;
+  }
+}

@@ -1,0 +1,43 @@
+package io.revmirror.client.internal.api;
+
+import io.revmirror.client.Row;
+import io.revmirror.engine.IndexMemberVisitor;
+import io.revmirror.engine.model.StoredRow;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Decodes the members of a scan into a list, and allocates nothing else. */
+final class RowCollector<T> implements IndexMemberVisitor {
+  private final DefaultTable<T> table;
+  private final ArrayList<Row<T>> rows = new ArrayList<>(0);
+
+  RowCollector(DefaultTable<T> table) {
+    this.table = table;
+  }
+
+  List<Row<T>> getRows() {
+    return rows;
+  }
+
+  @Override
+  public void expectMembers(int memberCount) {
+    rows.ensureCapacity(memberCount);
+  }
+
+  @Override
+  public boolean visitMember(byte[] indexKey, StoredRow row) {
+    return rows.add(table.decodeRow(row));
+  }
+
+  @Override
+  public boolean visitFields(
+      byte[] indexKey,
+      byte[] key,
+      byte[] value,
+      long createRevision,
+      long modRevision,
+      long version) {
+    return rows.add(
+        new Row<>(table, key, table.decodeValue(key, value), createRevision, modRevision, version));
+  }
+}

@@ -1,0 +1,19 @@
+package io.revmirror.client.internal.support;
+
+import java.util.ServiceLoader;
+
+/** Finds implementations in the library's own class loader, whatever the calling thread's is. */
+public final class Services {
+  private Services() {}
+
+  public static <S> S loadService(Class<S> type) {
+    return ServiceLoader.load(type, type.getClassLoader())
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalStateException(
+                    "the resource META-INF/services/"
+                        + type.getName()
+                        + " of revmirror-client is missing"));
+  }
+}
