@@ -205,8 +205,10 @@ final class TransactionRun<T extends @Nullable Object> {
               completeTransaction(value, saved);
             });
       }
-      case AttemptResult.Aborted aborted -> { trace.endAttempt(TransactionId.NONE); // No node has its stages, so the trace is dropped.
- rerunUnlessExpired(aborted::cause); }
+      case AttemptResult.Aborted aborted -> {
+        trace.endAttempt(TransactionId.NONE); // No node has its stages, so the trace is dropped.
+        rerunUnlessExpired(aborted::cause);
+      }
       case AttemptResult.Conflicted(TransactionId transactionId, Conflict conflict) -> {
         trace.endAttempt(transactionId);
         runner.conflictCount.increment();
