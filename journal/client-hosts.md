@@ -40,6 +40,28 @@ raise that share, so the others have to give way: readers pause while the copy i
 on how warm the JVM was. Further runs refused 16 of 16 reads at 500 transactions/s, and 2 of 5,623 at 1,000 (30 s). The counts are
 small where the single reader paused for 1 s before each refusal.
 
+### The limit of `spin`
+
+A later series used `cli/src/test/hosts/starvation-trial`: one TLS node, 20,000 rows without indexes, 20 s a run, and a reader
+that made 5,200 to 6,700 reads in each run without refusals. The machine's load average was between 50 and 115.
+
+| Transactions/s | Priority of the 64 threads | Warm-up | Runs with refusals |
+|---|---|---|---|
+| 500, 1,500, 3,000 | 5 | 15 s | 0 of 1 each |
+| 6,000 | 5 | 15 s | 0 of 3 |
+| 6,000 | 5 | none | 0 of 2 |
+| 12,000 | 5 | 15 s | 0 of 2; one ended 0.8 s behind |
+| 20,000 | 5 | 15 s | 1 of 1; it ended 10.7 s behind |
+| 6,000, 12,000 | 1 | none or 15 s | 0 of 4 |
+| 20,000 | 1 | 15 s | 0 of 1 |
+
+The guess that a cold JVM explains the refusals at 6,000 was not confirmed. They did not recur, and the cause is unknown: the build,
+the number of nodes and the other load on the two cores all differ.
+
+Two ways to raise the share were rejected without a trial. Several threads could take turns at applying batches, but a preempted one
+would block the others, and the engine and sockets are confined to one loop. The library could raise the nice value of the
+application's threads, but an unprivileged process cannot undo that.
+
 ## Executors and the class loader
 
 Running callbacks on our threads when the application's executor fails would break thread confinement, so only futures complete
