@@ -14,7 +14,7 @@ final class AdminCalls {
   /** Returns {@code call}, which fails with {@code CLOSED} unless it ends before {@link #close}. */
   <T> CompletableFuture<T> trackCall(CompletableFuture<T> call) {
     pendingCalls.add(call);
-    Futures.addCallback(call, (_, _) -> pendingCalls.remove(call));
+    Futures.addCallback(call, (_, _) -> pendingCalls.removeIf(CompletableFuture::isDone));
     if (isClosed) {
       call.completeExceptionally(Failures.createClosedFailure());
     }

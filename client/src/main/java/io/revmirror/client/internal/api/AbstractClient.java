@@ -139,7 +139,7 @@ abstract class AbstractClient implements Client {
     PropagationBarriers barriers = getComponents().barriers();
     return getContext()
         .<@Nullable Void, @Nullable Void>continueOnExecutor(
-            barriers.startBarrier(revision), barriers.getTimeoutNanos(), result -> result);
+            barriers.startBarrier(revision), barriers.getTimeoutNanos(), _ -> null);
   }
 
   @Override
