@@ -49,6 +49,26 @@ The guess was that the fixed cost of `read` matters. It does not. At 2 million r
 A transaction that has written now merges its own rows into a scan by binary search, instead of putting every row into a tree.
 That was not timed either.
 
+## T4, at 20 million rows
+
+The trials of `bench reads --seconds 0.5` at 0d4eb6a2, on an otherwise idle 32-core AMD EPYC, each JVM with
+`-Xmx14g -Xmn256m -XX:ActiveProcessorCount=10`. The two client libraries alternated against one node. Each peer's three trials ran
+afterward, at the same time. Times are in ns, and no answer was wrong.
+
+| Operation | 0.2.0 | This version | Peer | Ratio of medians |
+|---|---|---|---|---|
+| Raw point read | 598, 757, 851 | 793, 858, 769 | `ConcurrentHashMap`: 877, 766, 879 | Missed: 1.11 times the peer, not 1.5 |
+| Raw lookup of 10 | 2,684, 2,887, 3,223 | 3,302, 3,162, 2,906 | CQEngine: 5,657, 6,056, 5,686 | Missed: 1.80 times the peer, not 2 |
+| Typed point read | 1,374, 1,319, 1,681 | 885, 816, 848 | | Met: 1.07 times the raw time |
+| Typed lookup of 10 | 8,733, 9,807, 10,995 | 4,281, 4,952, 4,470 | | Met: 1.41 times the raw time; 1.57 in the worst trial |
+| Permission check | 12,495, 12,596, 16,950 | 7,660, 7,227, 7,263 | | Missed: 1.73 times 0.2.0, not 2 |
+| The same with `prefetch` | | 6,217, 7,086, 6,321 | | 1.99 times 0.2.0 |
+| `getAll`, for each of 16 keys | | 217, 266, 243 | | 3.6 times the map's point read |
+| `find` of 10,000 in a transaction, µs | 3,656, 3,837, 5,236 | 1,473, 1,576, 1,535 | | 2.5 times 0.2.0 |
+
+The medians of raw reads are 5% and 10% slower than those of 0.2.0, but within its range. The paired comparison gave gains of
+1.06 and 0.97 for them.
+
 ## What did not help
 
 | Attempt | Point read | Lookup of 10 | `find` of 10,000 |
