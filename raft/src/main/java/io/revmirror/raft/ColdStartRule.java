@@ -3,6 +3,9 @@ package io.revmirror.raft;
 import io.revmirror.raft.message.VoteKind;
 import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.time.Instant;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -19,10 +22,17 @@ final class ColdStartRule {
   /** Clients recognize a vouch by this step; see {@code Topology.TERMS_PER_VOUCH}. */
   private static final long TERMS_PER_VOUCH = 1_000_000_000;
 
+  /** Counting minutes from here keeps terms exact as doubles, in metrics and JSON, for 17 years. */
+  private static final long EPOCH_START_MILLIS = Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
+
+  /** Keeps a wrong clock from overflowing the term. */
+  private static final int MAX_CLOCK_EPOCH = 1_000_000_000;
+
   private final int nodeId;
   private List<Integer> unreachableIds = List.of();
   private List<Integer> absentIds = List.of();
   private boolean vouched;
+  private long minVouchEpoch;
 
   ColdStartRule(int nodeId) {
     this.nodeId = nodeId;
@@ -52,7 +62,7 @@ final class ColdStartRule {
     return membership.hasMajority(ballot::hasGrant) && (vouched || !majorityDamaged);
   }
 
-  void vouch(List<Integer> newAbsentIds, Membership membership) {
+  void vouch(List<Integer> newAbsentIds, long currentTimeMillis, Membership membership) {
     if (newAbsentIds.contains(nodeId)
         || (membership.hasVoters() && !membership.hasMajority(id -> !newAbsentIds.contains(id)))) {
       throw new RefusedException(
@@ -65,12 +75,13 @@ final class ColdStartRule {
     }
     absentIds = List.copyOf(newAbsentIds);
     vouched = true;
+    minVouchEpoch = Math.clamp(MILLISECONDS.toMinutes(currentTimeMillis - EPOCH_START_MILLIS), 0, MAX_CLOCK_EPOCH);
   }
 
-  /** A vouched election skips the terms that lost disks may have held and clients have seen. */
+  /** A vouched election skips the terms that lost disks may have held and clients have seen. The clock orders it after an earlier vouch that no remaining disk has recorded. */
   long getNextTerm(long term, VoteKind kind) {
     return vouched && kind == VoteKind.COLD_START
-        ? (term / TERMS_PER_VOUCH + 1) * TERMS_PER_VOUCH
+        ? Math.max(term / TERMS_PER_VOUCH + 1, minVouchEpoch) * TERMS_PER_VOUCH
         : term + 1;
   }
 

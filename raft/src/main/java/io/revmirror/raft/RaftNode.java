@@ -319,13 +319,13 @@ public final class RaftNode {
    *
    * @throws RefusedException if a leader is active, or no majority of voters would remain
    */
-  public void vouch(List<Integer> absentIds) {
+  public void vouch(List<Integer> absentIds, long currentTimeMillis) {
     if (role.hasActiveLeader()) {
       throw new RefusedException(
           RefusedException.Reason.INVALID_ARGUMENT,
           "no cold start is pending: node " + getLeaderId() + " is the leader");
     }
-    context.coldStart().vouch(absentIds, getMembership());
+    context.coldStart().vouch(absentIds, currentTimeMillis, getMembership());
   }
 
   private Leader requireLeader() {

@@ -10,6 +10,8 @@ import io.revmirror.raft.simulation.DiskImage;
 import io.revmirror.raft.simulation.SimulatedNetwork;
 import io.revmirror.raft.simulation.SimulatedNode;
 import java.util.Arrays;
+import io.revmirror.raft.message.VoteKind;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -34,12 +36,12 @@ class ColdStartTest {
     rebootOnly(1, 2);
     assertNoLeader();
     assertThat(cluster.getRaft(1).getStatus().unreachableIds()).containsExactly(3);
-    assertThatThrownBy(() -> cluster.getRaft(1).vouch(List.of(2, 3)))
+    assertThatThrownBy(() -> cluster.getRaft(1).vouch(List.of(2, 3), 0))
         .hasMessageContaining("majority");
-    cluster.getRaft(1).vouch(List.of(3));
-    cluster.getRaft(2).vouch(List.of(3));
+    cluster.getRaft(1).vouch(List.of(3), 0);
+    cluster.getRaft(2).vouch(List.of(3), 0);
     assertThat(cluster.commitCommand()).isGreaterThan(index);
-    assertThatThrownBy(() -> cluster.getRaft(1).vouch(List.of(3)))
+    assertThatThrownBy(() -> cluster.getRaft(1).vouch(List.of(3), 0))
         .hasMessageContaining("no cold start");
   }
 
@@ -51,15 +53,30 @@ class ColdStartTest {
     cluster.getNode(2).replaceDisk(new DiskImage());
     rebootOnly(1, 2, 3);
     assertNoLeader();
-    cluster.getNodes().forEach(node -> node.getRaft().vouch(List.of()));
+    cluster.getNodes().forEach(node -> node.getRaft().vouch(List.of(), 0));
     assertThat(cluster.commitCommand()).isGreaterThan(index);
+  }
+
+  @Test
+  void laterVouchFromTheSameTermElectsInAHigherEpoch() {
+    long firstMillis = Instant.parse("2026-01-01T01:00:00Z").toEpochMilli();
+    assertThat(getVouchedTerm(7, firstMillis)).isEqualTo(60_000_000_000L);
+    assertThat(getVouchedTerm(7, firstMillis + 60_000)).isEqualTo(61_000_000_000L);
+    assertThat(getVouchedTerm(60_000_000_007L, 0)).isEqualTo(61_000_000_000L);
+    assertThat(getVouchedTerm(7, Long.MAX_VALUE)).isEqualTo(1_000_000_000_000_000_000L);
+  }
+
+  private long getVouchedTerm(long term, long currentTimeMillis) {
+    ColdStartRule rule = new ColdStartRule(1);
+    rule.vouch(List.of(), currentTimeMillis, cluster.getRaft(1).getMembership());
+    return rule.getNextTerm(term, VoteKind.COLD_START);
   }
 
   @Test
   void emptyDisksNeverFormACluster() {
     cluster.getNodes().forEach(node -> node.replaceDisk(new DiskImage()));
     rebootOnly(1, 2, 3);
-    cluster.getNodes().forEach(node -> node.getRaft().vouch(List.of()));
+    cluster.getNodes().forEach(node -> node.getRaft().vouch(List.of(), 0));
     assertNoLeader();
   }
 

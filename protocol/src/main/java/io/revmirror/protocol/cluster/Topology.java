@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param leaderId 0 if no leader is known
  */
 public record Topology(long term, int leaderId, List<Member> members) implements Message {
-  /** Each election after a {@code vouch} advances the term to the next multiple of this. */
+  /** Each election after a {@code vouch} advances the term to a higher multiple of this. */
   public static final long TERMS_PER_VOUCH = 1_000_000_000;
 
   public static Topology readFrom(ByteReader reader) {
