@@ -1,10 +1,10 @@
 package io.revmirror.raft;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.revmirror.raft.message.VoteKind;
 import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.time.Instant;
 import java.util.List;
 import java.util.NavigableSet;
@@ -23,7 +23,8 @@ final class ColdStartRule {
   private static final long TERMS_PER_VOUCH = 1_000_000_000;
 
   /** Counting minutes from here keeps terms exact as doubles, in metrics and JSON, for 17 years. */
-  private static final long EPOCH_START_MILLIS = Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
+  private static final long EPOCH_START_MILLIS =
+      Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
 
   /** Keeps a wrong clock from overflowing the term. */
   private static final int MAX_CLOCK_EPOCH = 1_000_000_000;
@@ -75,10 +76,15 @@ final class ColdStartRule {
     }
     absentIds = List.copyOf(newAbsentIds);
     vouched = true;
-    minVouchEpoch = Math.clamp(MILLISECONDS.toMinutes(currentTimeMillis - EPOCH_START_MILLIS), 0, MAX_CLOCK_EPOCH);
+    minVouchEpoch =
+        Math.clamp(
+            MILLISECONDS.toMinutes(currentTimeMillis - EPOCH_START_MILLIS), 0, MAX_CLOCK_EPOCH);
   }
 
-  /** A vouched election skips the terms that lost disks may have held and clients have seen. The clock orders it after an earlier vouch that no remaining disk has recorded. */
+  /**
+   * A vouched election skips the terms that lost disks may have held and clients have seen. The
+   * clock orders it after an earlier vouch that no remaining disk has recorded.
+   */
   long getNextTerm(long term, VoteKind kind) {
     return vouched && kind == VoteKind.COLD_START
         ? Math.max(term / TERMS_PER_VOUCH + 1, minVouchEpoch) * TERMS_PER_VOUCH

@@ -16,13 +16,19 @@ public record PeerPing(List<Delay> delays, int utilizationPercent) implements Me
    *
    * @param sustainedNanos the delay reached during a third of the last second
    * @param peakNanos the delay reached during 3% of the last four seconds
+   * @param lossCount the pings of the last two seconds that waited for a retransmission
    */
-  public record Delay(int nodeId, long sustainedNanos, long peakNanos) {}
+  public record Delay(int nodeId, long sustainedNanos, long peakNanos, int lossCount) {}
 
   public static PeerPing readFrom(ByteReader reader) {
     return new PeerPing(
         reader.readList(
-            input -> new Delay(input.readVarInt(), input.readVarLong(), input.readVarLong())),
+            input ->
+                new Delay(
+                    input.readVarInt(),
+                    input.readVarLong(),
+                    input.readVarLong(),
+                    input.readVarInt())),
         reader.readVarInt());
   }
 
@@ -34,7 +40,8 @@ public record PeerPing(List<Delay> delays, int utilizationPercent) implements Me
             output
                 .writeVarInt(delay.nodeId())
                 .writeVarLong(delay.sustainedNanos())
-                .writeVarLong(delay.peakNanos()));
+                .writeVarLong(delay.peakNanos())
+                .writeVarInt(delay.lossCount()));
     writer.writeVarInt(utilizationPercent);
   }
 }

@@ -103,7 +103,9 @@ public final class AdminService {
           receiver.accept(membership.transferLeadership(transfer.nodeId()));
       case SafeToStopRequest check -> receiver.accept(membership.checkSafeToStop(check.nodeId()));
       case VouchRequest vouch -> {
-        driver.getRaft().vouch(vouch.absentIds(), driver.getContext().environment().currentTimeMillis());
+        driver
+            .getRaft()
+            .vouch(vouch.absentIds(), driver.getContext().environment().currentTimeMillis());
         LOGGER.warn(
             "An operator allowed node {} a cold start without nodes {}",
             driver.getContext().getNodeId(),

@@ -11,8 +11,10 @@ import io.revmirror.server.placement.ReplacementBackoff;
 import io.revmirror.server.placement.SurgeDetector;
 import io.revmirror.server.placement.UtilizationWindow;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -109,7 +111,9 @@ final class LeaderPlacement {
   private void compareVoters() {
     int leaderId = raft.getLeaderId();
     DelayMatrix.Ranking ranking = matrix.rankVoters(raft.getMembership(), leaderId);
-    raft.setSlowIds(ranking.slowIds());
+    Set<Integer> slowIds = new HashSet<>(ranking.slowIds());
+    slowIds.addAll(matrix.findRecentlyLaggingIds(raft.getMembership()));
+    raft.setSlowIds(slowIds);
     int successorId = ranking.successorId();
     long overdueTicks = backoff.countTick(leaderId, successorId != Member.NONE, ranking.slowIds());
     int fasterId = advantages.countTick(raft.getTerm(), ranking.fasterIds());

@@ -34,6 +34,10 @@ import org.jspecify.annotations.Nullable;
 final class PeerConnection implements ConnectionHandler {
   private static final long HEARTBEAT_TICKS = MILLISECONDS.toNanos(250) / RaftDriver.TICK_NANOS;
   private static final long ACTIVITY_TIMEOUT_TICKS = 3 * HEARTBEAT_TICKS;
+
+  /** Half of the least retransmission timeout of Linux. */
+  private static final long PING_TIMEOUT_TICKS = MILLISECONDS.toNanos(100) / RaftDriver.TICK_NANOS;
+
   private static final long SILENCE_TIMEOUT_TICKS = SECONDS.toNanos(3) / RaftDriver.TICK_NANOS;
 
   /** Receives the events of all peer connections. */
@@ -64,6 +68,7 @@ final class PeerConnection implements ConnectionHandler {
   private long ticksSinceHeartbeat;
   private boolean isPingOutstanding;
   private long pingSentNanos;
+  private long pingSentTick;
   private long roundTripNanos = DelayWindow.MAX_NANOS;
   private String closeCause = "the handshake did not complete";
 
@@ -163,6 +168,7 @@ final class PeerConnection implements ConnectionHandler {
     if (isEstablished && !isPingOutstanding && !usesPreviousVersion()) {
       isPingOutstanding = true;
       pingSentNanos = context.getNanoTime();
+      pingSentTick = ageTicks;
       sendMessage(ping);
       sendHeartbeatAfter(HEARTBEAT_TICKS);
     }
@@ -171,6 +177,17 @@ final class PeerConnection implements ConnectionHandler {
   /** Returns the last round trip, or the age of the outstanding ping if that is greater. */
   long getRoundTripNanos() {
     return Math.max(roundTripNanos, isPingOutstanding ? context.getNanoTime() - pingSentNanos : 0);
+  }
+
+  /**
+   * Returns true in one tick for each ping that is overdue while messages still arrive on {@code
+   * sibling}, the link's other connection. A pause of the peer would stop both.
+   */
+  boolean isPingLost(PeerConnection sibling) {
+    return isPingOutstanding
+        && ageTicks - pingSentTick == PING_TIMEOUT_TICKS
+        && 2 * roundTripNanos < PING_TIMEOUT_TICKS * RaftDriver.TICK_NANOS
+        && 2 * sibling.silentTicks <= PING_TIMEOUT_TICKS;
   }
 
   private void sendHeartbeatAfter(long intervalTicks) {

@@ -144,6 +144,9 @@ final class PeerLink {
 
   /** Samples the round trip and returns its statistics. Call it once in each tick. */
   PeerPing.Delay sampleDelay() {
+    if (dialed != null && accepted != null && dialed.isPingLost(accepted)) {
+      roundTrips.recordLoss();
+    }
     return roundTrips.addSample(getRoundTripNanos());
   }
 

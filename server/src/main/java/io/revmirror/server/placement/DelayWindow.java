@@ -3,6 +3,8 @@ package io.revmirror.server.placement;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.protocol.cluster.PeerPing;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 /**
  * The recent samples of the delay to one node. With one sample in each tick, a stall weighs as much
@@ -20,13 +22,23 @@ public final class DelayWindow {
   private final SlidingQuantile peak =
       new SlidingQuantile(4 * TICK_COUNT, TICK_COUNT / 8, MAX_NANOS);
 
+  private final Queue<Long> lossExpiryTicks = new ArrayDeque<>();
+  private long tickCount;
+
   public DelayWindow(int nodeId) {
     this.nodeId = nodeId;
+  }
+
+  public void recordLoss() {
+    lossExpiryTicks.add(tickCount + 2 * TICK_COUNT);
   }
 
   /** Adds the sample of one tick, and returns the new statistics. */
   public PeerPing.Delay addSample(long delayNanos) {
     long sample = Math.min(delayNanos, MAX_NANOS);
-    return new PeerPing.Delay(nodeId, sustained.addSample(sample), peak.addSample(sample));
+    tickCount++;
+    lossExpiryTicks.removeIf(expiryTick -> expiryTick < tickCount);
+    return new PeerPing.Delay(
+        nodeId, sustained.addSample(sample), peak.addSample(sample), lossExpiryTicks.size());
   }
 }

@@ -8,6 +8,8 @@ import io.revmirror.raft.model.Membership;
 import io.revmirror.server.placement.DelayMatrix.Ranking;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.IntBinaryOperator;
 import java.util.function.ToDoubleBiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -70,21 +72,54 @@ class DelayMatrixTest {
     assertThat(new DelayMatrix(1).rankVoters(createMembership(5), 1)).isEqualTo(NO_SLOW_NODE);
   }
 
+  @Test
+  void lossCountsOnlyIfItIsOnEveryQuorumOfTheLeaderAndRareElsewhere() {
+    assertThat(findSuccessorByLoss((from, to) -> from != 1 && to == 1 ? 2 : 0)).isEqualTo(2);
+    assertThat(findSuccessorByLoss((from, to) -> from != 1 && to == 1 ? 1 : 0))
+        .isEqualTo(Member.NONE);
+    assertThat(findSuccessorByLoss((from, to) -> from == 2 && to == 1 ? 9 : 0))
+        .isEqualTo(Member.NONE);
+    assertThat(findSuccessorByLoss((from, to) -> from > to ? 2 : 0)).isEqualTo(Member.NONE);
+  }
+
+  @Test
+  void nodeWithARecentDiskLagIsTheLastSuccessor() {
+    Ranking ranking =
+        rankReports(
+            5,
+            (from, to) ->
+                from == 2 && to == 2
+                    ? new PeerPing.Delay(2, 0, 45_000_000, 0)
+                    : createDelay(to, to == 1 ? 50 : 1));
+    assertThat(ranking).isEqualTo(new Ranking(Set.of(1), 3, List.of(2, 3, 4, 5)));
+  }
+
+  private static int findSuccessorByLoss(IntBinaryOperator lossCounts) {
+    return rankReports(
+            5, (from, to) -> new PeerPing.Delay(to, 1, 1, lossCounts.applyAsInt(from, to)))
+        .successorId();
+  }
+
   private static Ranking rankVoters(int voterCount, ToDoubleBiFunction<Integer, Integer> millis) {
+    return rankReports(voterCount, (from, to) -> createDelay(to, millis.applyAsDouble(from, to)));
+  }
+
+  private static Ranking rankReports(
+      int voterCount, BiFunction<Integer, Integer, PeerPing.Delay> reports) {
     DelayMatrix matrix = new DelayMatrix(10_000_000);
     Membership membership = createMembership(voterCount);
     for (Member reporter : membership.members()) {
       matrix.setDelays(
           reporter.id(),
           IntStream.rangeClosed(1, voterCount)
-              .mapToObj(id -> createDelay(id, millis.applyAsDouble(reporter.id(), id)))
+              .mapToObj(id -> reports.apply(reporter.id(), id))
               .toList());
     }
     return matrix.rankVoters(membership, 1);
   }
 
   private static PeerPing.Delay createDelay(int nodeId, double millis) {
-    return new PeerPing.Delay(nodeId, (long) (1e6 * millis), (long) (2e6 * millis));
+    return new PeerPing.Delay(nodeId, (long) (1e6 * millis), (long) (2e6 * millis), 0);
   }
 
   private static Membership createMembership(int voterCount) {

@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** All times are simulated, so the results do not depend on the machine that runs the test. */
 class SlowFollowerTest {
-  private static final long SEED = 1;
+
   private static final int MIRROR_COUNT = 3;
   private static final long ROUND_TRIP_NANOS = MILLISECONDS.toNanos(2);
   private static final long DELAY_NANOS = MILLISECONDS.toNanos(20);
@@ -35,7 +35,7 @@ class SlowFollowerTest {
 
   @BeforeEach
   void startFleet() throws IOException {
-    fleet = new SimulatedFleet(SEED, 5, MIRROR_COUNT, ROUND_TRIP_NANOS);
+    fleet = new SimulatedFleet(Long.getLong("fleet.seed", 1), 5, MIRROR_COUNT, ROUND_TRIP_NANOS);
   }
 
   @AfterEach

@@ -23,7 +23,8 @@ class SlowLeaderTest {
   private final int leaderId;
 
   SlowLeaderTest() throws IOException {
-    fleet = new SimulatedFleet(1, NODE_COUNT, 2, MILLISECONDS.toNanos(2));
+    fleet =
+        new SimulatedFleet(Long.getLong("fleet.seed", 1), NODE_COUNT, 2, MILLISECONDS.toNanos(2));
     fleet.runInterval(4);
     leaderId = findLeaderId(fleet, NODE_COUNT);
   }

@@ -12,7 +12,8 @@ class SnapshotCongestionTest {
   @CsvSource({"NODE_UPLINKS, 0.8", "SHARED_DOWNLINK, 0.8", "HOST_DOWNLINKS, 0.5"})
   void chunksFillTheLinkWithoutDoublingTheTransactionLatency(
       ReloadStorm.Bottleneck bottleneck, double minUtilization) throws IOException {
-    try (SimulatedFleet fleet = new SimulatedFleet(0, 3, 8, 2_000_000)) {
+    try (SimulatedFleet fleet =
+        new SimulatedFleet(Long.getLong("fleet.seed", 0), 3, 8, 2_000_000)) {
       ReloadStorm.Result result = ReloadStorm.measureStorm(fleet, 12, bottleneck, 150e6, 1);
 
       assertThat(result.stormMillis()).isLessThan(2 * result.healthyMillis());
