@@ -111,6 +111,18 @@
       <properties>
         <shade.sources>true</shade.sources>
       </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.apache.maven.plugins</groupId>
+            <artifactId>maven-javadoc-plugin</artifactId>
+            <configuration>
+              <sourcepath>${javadoc.sourcepath}</sourcepath>
+              <excludePackageNames>*.internal:*.internal.*</excludePackageNames>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
     </profile>
   </profiles>
 </project>

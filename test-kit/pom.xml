@@ -13,6 +13,10 @@
   <artifactId>revmirror-test-kit</artifactId>
   <description>A deterministic Environment for tests: simulated time, threads and network.</description>
 
+  <properties>
+    <maven.javadoc.skip>true</maven.javadoc.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.revmirror</groupId>

@@ -13,6 +13,10 @@
   <artifactId>revmirror-client</artifactId>
   <description>Mirror and StoreClient.</description>
 
+  <properties>
+    <javadoc.sourcepath>${project.basedir}/../../client/src/main/java</javadoc.sourcepath>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.revmirror</groupId>
@@ -32,6 +36,11 @@
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.micrometer</groupId>
+      <artifactId>micrometer-core</artifactId>
+      <optional>true</optional>
     </dependency>
   </dependencies>
 

@@ -13,6 +13,10 @@
   <artifactId>revmirror-server</artifactId>
   <description>EmbeddedCluster, for the tests of applications.</description>
 
+  <properties>
+    <javadoc.sourcepath>${project.basedir}/../../server/src/main/java</javadoc.sourcepath>
+  </properties>
+
   <dependencies>
     <!-- Contains the engine, the protocol and the relocated libraries. -->
     <dependency>

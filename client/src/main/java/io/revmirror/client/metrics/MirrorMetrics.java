@@ -115,8 +115,11 @@ public final class MirrorMetrics implements MeterBinder {
     mirror.addTraceListener(
         trace ->
             timers.forEach(
-                (stage, timer) ->
-                    timer.record(requireNonNull(trace.durationsByStage().get(stage)))));
+                (stage, timer) -> {
+                  // A stage that is computed as a remainder can be negative, which Micrometer logs.
+                  Duration duration = requireNonNull(trace.durationsByStage().get(stage));
+                  timer.record(duration.isNegative() ? Duration.ZERO : duration);
+                }));
   }
 
   private void addGauge(

@@ -3,7 +3,7 @@ package io.revmirror.client.history.model;
 import java.util.List;
 
 /**
- * What a {@link Revert} did, or in a preview would do. Each selected key is counted once.
+ * What a {@code Revert} did, or in a preview would do. Each selected key is counted once.
  *
  * @param revision a revision that includes the revert's commits
  * @param unchangedCount the rows that need no write: an earlier run has restored them, or the

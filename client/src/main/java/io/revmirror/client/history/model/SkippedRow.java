@@ -2,7 +2,7 @@ package io.revmirror.client.history.model;
 
 import io.revmirror.engine.model.Keys;
 
-/** A row that a {@link Revert} leaves as it is. */
+/** A row that a {@code Revert} leaves as it is. */
 public final class SkippedRow {
   /** Why the row is not restored. */
   public enum Cause {
