@@ -10,16 +10,23 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  *
  * <p>By Little's law, the limit is the recent throughput of those queues times the target delay. A
  * burst or a stall may exceed it for a second.
+ *
+ * <p>The limit has a floor, which halves while the leader refuses many commits. A refusal costs the
+ * leader nearly as much as a commit, and the floors of a fleet add up to more than it can queue.
  */
 final class LoadShedder {
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long MAX_BURST_NANOS = SECONDS.toNanos(1);
-  private static final int MIN_QUEUE_LIMIT = 256;
+  private static final int MAX_LIMIT_FLOOR = 256;
+  private static final int MIN_LIMIT_FLOOR = 32;
+  private static final int DEQUEUES_PER_TOLERATED_REFUSAL = 16;
   private static final long TARGET_DELAY_NANOS = MILLISECONDS.toNanos(20);
 
   private int queuedCount;
   private int dequeuedCount;
-  private long queueLimit = MIN_QUEUE_LIMIT;
+  private int refusedCount;
+  private long limitFloor = MAX_LIMIT_FLOOR;
+  private long queueLimit = MAX_LIMIT_FLOOR;
   private long intervalStartNanos;
   private long excessStartNanos;
   private long lastExcessNanos;
@@ -39,6 +46,15 @@ final class LoadShedder {
     dequeuedCount++;
   }
 
+  /** Records that the leader has answered a commit with {@code OVERLOADED}. */
+  synchronized void recordRefusal() {
+    refusedCount++;
+  }
+
+  synchronized long getLimitFloor() {
+    return limitFloor;
+  }
+
   /** Allows for the backlog of a leader change. */
   synchronized void restartBurst(long nowNanos) {
     excessStartNanos = nowNanos;
@@ -47,7 +63,12 @@ final class LoadShedder {
   synchronized boolean shouldRefuse(long nowNanos) {
     long elapsedNanos = nowNanos - intervalStartNanos;
     if (elapsedNanos >= INTERVAL_NANOS) {
-      queueLimit = Math.max(MIN_QUEUE_LIMIT, dequeuedCount * TARGET_DELAY_NANOS / elapsedNanos);
+      limitFloor =
+          refusedCount > dequeuedCount / DEQUEUES_PER_TOLERATED_REFUSAL
+              ? Math.max(MIN_LIMIT_FLOOR, limitFloor / 2)
+              : Math.min(MAX_LIMIT_FLOOR, limitFloor + elapsedNanos / INTERVAL_NANOS);
+      refusedCount = 0;
+      queueLimit = Math.max(limitFloor, dequeuedCount * TARGET_DELAY_NANOS / elapsedNanos);
       dequeuedCount = 0;
       intervalStartNanos = nowNanos;
     }

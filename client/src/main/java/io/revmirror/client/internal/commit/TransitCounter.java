@@ -1,5 +1,7 @@
 package io.revmirror.client.internal.commit;
 
+import io.revmirror.client.UnavailableException;
+import io.revmirror.protocol.ErrorCode;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.engine.model.TransactionId;
@@ -14,8 +16,6 @@ import java.util.concurrent.CompletableFuture;
  * a lock. Without replies, a request that has no effect provokes one. Loop-confined.
  */
 final class TransitCounter {
-  private static final int MAX_UNPROBED_COUNT = 128;
-
   private final LoadShedder shedder;
   private final ClusterConnections cluster;
   private long sentCount;
@@ -30,9 +30,14 @@ final class TransitCounter {
   /** Records a commit that has just started, and dequeues it from the shedder once it arrives. */
   void addCommit(CompletableFuture<?> result) {
     long commitNumber = ++sentCount;
-    Futures.addCallback(result, (_, _) -> recordArrival(commitNumber));
+    Futures.addCallback(result, (_, failure) -> {
+      if (failure instanceof UnavailableException refusal && refusal.getCode() == ErrorCode.OVERLOADED) {
+        shedder.recordRefusal();
+      }
+      recordArrival(commitNumber);
+    });
     RpcConnection leader =
-        isProbing || sentCount - arrivedCount < MAX_UNPROBED_COUNT ? null : cluster.getLeader();
+        isProbing || sentCount - arrivedCount < shedder.getLimitFloor() / 2 ? null : cluster.getLeader();
     if (leader != null) {
       isProbing = true;
       Futures.addCallback(

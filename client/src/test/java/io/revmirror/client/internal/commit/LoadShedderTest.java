@@ -35,6 +35,19 @@ class LoadShedderTest {
     assertThat(refusedCount).isZero();
   }
 
+  @Test
+  void refusalsOfTheLeaderShortenTheQueueUntilTheyEnd() {
+    for (int millis = 0; millis < 5000; millis++) {
+      shedder.recordRefusal();
+      runLoad(1, 4, 1);
+    }
+    assertThat(queuedCount).isEqualTo(31);
+    assertThat(servedCount).isEqualTo(5000);
+
+    runLoad(25_000, 4, 1);
+    assertThat(queuedCount).isEqualTo(255);
+  }
+
   private void runLoad(int durationMillis, int arrivalsPerMillisecond, int capacityPerMillisecond) {
     for (int step = 0; step < durationMillis; step++) {
       nowNanos += 1_000_000;
