@@ -144,10 +144,15 @@ final class TestLeader implements History, AutoCloseable {
 
   /** Continues as a node that has restarted from a checkpoint of the committed state. */
   void restartFromCheckpoint() {
-    state =
-        new ReplicatedState(engine, state.captureAttachment().get(), config.conflictWindowBytes());
+    state = copyState();
     state.rebuildConflictWindow(this, runtime);
     changeLeader(0);
+  }
+
+  /** Returns the state that a checkpoint would restore. */
+  ReplicatedState copyState() {
+    return new ReplicatedState(
+        engine, state.captureAttachment().get(), config.conflictWindowBytes());
   }
 
   void compactHistory() {

@@ -141,7 +141,7 @@ final class TestTransaction {
     return assertFailure(call(), expectedCode);
   }
 
-  private CommitRequest buildRequest() {
+  CommitRequest buildRequest() {
     return new CommitRequest(
         id,
         acknowledgedSequence,

@@ -1,10 +1,10 @@
 package io.revmirror.client.internal.commit;
 
 import io.revmirror.client.UnavailableException;
-import io.revmirror.protocol.ErrorCode;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.ResolveRequest;
 import io.revmirror.protocol.rpc.RpcConnection;
@@ -30,14 +30,19 @@ final class TransitCounter {
   /** Records a commit that has just started, and dequeues it from the shedder once it arrives. */
   void addCommit(CompletableFuture<?> result) {
     long commitNumber = ++sentCount;
-    Futures.addCallback(result, (_, failure) -> {
-      if (failure instanceof UnavailableException refusal && refusal.getCode() == ErrorCode.OVERLOADED) {
-        shedder.recordRefusal();
-      }
-      recordArrival(commitNumber);
-    });
+    Futures.addCallback(
+        result,
+        (_, failure) -> {
+          if (failure instanceof UnavailableException refusal
+              && refusal.getCode() == ErrorCode.OVERLOADED) {
+            shedder.recordRefusal();
+          }
+          recordArrival(commitNumber);
+        });
     RpcConnection leader =
-        isProbing || sentCount - arrivedCount < shedder.getLimitFloor() / 2 ? null : cluster.getLeader();
+        isProbing || sentCount - arrivedCount < shedder.getLimitFloor() / 2
+            ? null
+            : cluster.getLeader();
     if (leader != null) {
       isProbing = true;
       Futures.addCallback(
