@@ -37,5 +37,6 @@ the counts are not throughput figures.
 | Run | Renewal before the expiry | Requests | Failures | Reloads |
 |---|---|---|---|---|
 | 1 | 43 s | 146,199 | 0 | 0 |
+| 2, after the [API separation](client-boundary.md) | 41 s | 100,902 | 0 | 0 |
 
 Run 1 also showed Micrometer logging a stack trace for a negative stage duration. `MirrorMetrics` now records zero.

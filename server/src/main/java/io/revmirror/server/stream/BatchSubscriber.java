@@ -13,7 +13,7 @@ public interface BatchSubscriber {
 
   /**
    * Announces batches from the log that are delivered next, and returns the bytes to charge to the
-   * {@link BandwidthBudget}. It runs on a reader thread, while nothing is being delivered.
+   * {@code BandwidthBudget}. It runs on a reader thread, while nothing is being delivered.
    */
   default int prepareBatches(List<ChangeBatch> batches) {
     return 0;
