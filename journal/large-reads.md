@@ -46,4 +46,4 @@ One run each on a shared machine.
 ## Left open
 
 A range that spans entries or key prefixes is compared with every change of its space since the read revision. That pass is now charged, so a long one makes
-the request expensive and paces its client. It still runs in one step of the core loop, as does the validation of up to 100,000 keys.
+the request expensive and paces its client. [heavy-clients.md](heavy-clients.md) moves it, and the validation of up to 100,000 keys, off the core loop.
