@@ -63,10 +63,13 @@ final class StreamHedger {
     }
   }
 
-  /** A slow fetch may have queued on this mirror's link, which more duplicates would overload. */
-  private void onFetched(long startNanos) {
+  /** A fetch that is slower than a commit may have queued on this mirror's link, which more duplicates would overload. */
+  private void onFetched(long startNanos, boolean hasSucceeded) {
     isFetching = false;
-    long excessNanos = clock.getAsLong() - startNanos - commitLatencies.getMedianNanos() / 2;
+    if (!hasSucceeded) {
+      return;
+    }
+    long excessNanos = clock.getAsLong() - startNanos - commitLatencies.getMedianNanos();
     nextFetchNanos += Math.clamp(SLOW_FETCH_BACKOFF_FACTOR * excessNanos, 0, MAX_BACKOFF_NANOS);
   }
 
@@ -75,7 +78,7 @@ final class StreamHedger {
     if (!isFetching && nowNanos - nextFetchNanos >= 0) {
       isFetching = true;
       nextFetchNanos = nowNanos + commitLatencies.getMedianNanos();
-      Futures.addCallback(fetcher.get(), (_, _) -> onFetched(nowNanos));
+      Futures.addCallback(fetcher.get(), (_, failure) -> onFetched(nowNanos, failure == null));
     }
     // The commit may be queued at the leader, so the checks back off exponentially.
     scheduleFetch(arrival, (nowNanos - startNanos) / 2, startNanos);
