@@ -57,6 +57,10 @@ final class ChunkFetcher {
     requestFromNode(chunkIndex, peerPort != 0);
   }
 
+  int getMissingCount() {
+    return missingIndexes.cardinality();
+  }
+
   /** Repeats the requests that had no source or were refused as overload. */
   void retryDeferredChunks() {
     for (int remaining = deferredIndexes.size(); remaining > 0; remaining--) {

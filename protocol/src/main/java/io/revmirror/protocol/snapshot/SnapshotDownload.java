@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
 public final class SnapshotDownload<T> {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotDownload.class);
   private static final int WINDOW_CHUNK_COUNT = 24;
+  private static final int MAX_QUEUED_REQUEST_COUNT = 4;
   private static final long LEASE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
   private static final long NO_SOURCE_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
@@ -167,6 +168,7 @@ public final class SnapshotDownload<T> {
 
     @Override
     public void onChunk(ChunkFetcher.FetchedChunk chunk) {
+      fillWindow();
       continueWith(
           DiskTasks.submitTask(workers, () -> loadChunk(chunk)),
           isValid -> {
@@ -204,7 +206,7 @@ public final class SnapshotDownload<T> {
     private void fillWindow() {
       int endIndex = Math.min(manifest.getChunkCount(), loadedCount + WINDOW_CHUNK_COUNT);
       BandwidthBudget budget = pacer.getDownloadBudget();
-      while (requestedCount < endIndex && !isWaitingForBudget && !result.isDone()) {
+      while (requestedCount < endIndex && !isWaitingForBudget && !result.isDone() && !hasRequestBacklog()) {
         long delayNanos = budget.pollDelayNanos();
         if (delayNanos > 0) {
           isWaitingForBudget = true;
@@ -214,6 +216,14 @@ public final class SnapshotDownload<T> {
           fetcher.fetchChunk(requestedCount++);
         }
       }
+    }
+
+    /**
+     * A node answers queued requests in a burst, which the budget cannot pace. With peers, requests
+     * also wait for other mirrors, and so need the whole window.
+     */
+    private boolean hasRequestBacklog() {
+      return options.peerPort() == 0 && fetcher.getMissingCount() >= MAX_QUEUED_REQUEST_COUNT + pacer.getChunksPerRoundTrip();
     }
 
     private void onBudgetAvailable() {

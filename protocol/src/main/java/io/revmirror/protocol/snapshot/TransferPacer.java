@@ -29,6 +29,8 @@ final class TransferPacer {
   private final BandwidthBudget downloadBudget;
   private final BandwidthBudget uploadBudget;
   private final Queue<Endpoint> nodesWithoutProbe = new ArrayDeque<>();
+  private final long meanChunkBytes;
+  private volatile long minRoundTripNanos;
   private long tickCount;
   private long lastRoundTripNanos;
 
@@ -43,7 +45,7 @@ final class TransferPacer {
     connections = new SourceConnections(environment.getNetwork(), loop, options.hello());
     probe = new LeaseRequest(manifest.revision(), List.of());
 
-    long meanChunkBytes = 1 + manifest.getCompressedBytes() / Math.max(1, manifest.getChunkCount());
+    meanChunkBytes = 1 + manifest.getCompressedBytes() / Math.max(1, manifest.getChunkCount());
     long bytesPerSecond = INITIAL_CHUNKS_PER_SECOND * meanChunkBytes;
     downloadBudget = new BandwidthBudget(environment::nanoTime, bytesPerSecond, Long.MAX_VALUE);
     uploadBudget = new BandwidthBudget(environment::nanoTime, bytesPerSecond, Long.MAX_VALUE);
@@ -58,6 +60,11 @@ final class TransferPacer {
 
   BandwidthBudget getUploadBudget() {
     return uploadBudget;
+  }
+
+  /** Returns the bandwidth-delay product of the download, in chunks. */
+  long getChunksPerRoundTrip() {
+    return minRoundTripNanos / Math.max(1, downloadBudget.getTransferNanos(meanChunkBytes));
   }
 
   void closeAfter(long delayNanos) {
@@ -106,6 +113,9 @@ final class TransferPacer {
             nodesWithoutProbe.add(node);
             silenceStartNanos = OptionalLong.empty();
             lastRoundTripNanos = Math.max(1, environment.nanoTime() - sentNanos);
+            if (minRoundTripNanos == 0 || lastRoundTripNanos < minRoundTripNanos) {
+ minRoundTripNanos = lastRoundTripNanos;
+}
             addRoundTrip(lastRoundTripNanos);
           }
         });
