@@ -206,7 +206,10 @@ public final class SnapshotDownload<T> {
     private void fillWindow() {
       int endIndex = Math.min(manifest.getChunkCount(), loadedCount + WINDOW_CHUNK_COUNT);
       BandwidthBudget budget = pacer.getDownloadBudget();
-      while (requestedCount < endIndex && !isWaitingForBudget && !result.isDone() && !hasRequestBacklog()) {
+      while (requestedCount < endIndex
+          && !isWaitingForBudget
+          && !result.isDone()
+          && !hasRequestBacklog()) {
         long delayNanos = budget.pollDelayNanos();
         if (delayNanos > 0) {
           isWaitingForBudget = true;
@@ -223,7 +226,8 @@ public final class SnapshotDownload<T> {
      * also wait for other mirrors, and so need the whole window.
      */
     private boolean hasRequestBacklog() {
-      return options.peerPort() == 0 && fetcher.getMissingCount() >= MAX_QUEUED_REQUEST_COUNT + pacer.getChunksPerRoundTrip();
+      return options.peerPort() == 0
+          && fetcher.getMissingCount() >= MAX_QUEUED_REQUEST_COUNT + pacer.getChunksPerRoundTrip();
     }
 
     private void onBudgetAvailable() {

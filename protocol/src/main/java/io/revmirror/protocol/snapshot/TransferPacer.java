@@ -114,8 +114,8 @@ final class TransferPacer {
             silenceStartNanos = OptionalLong.empty();
             lastRoundTripNanos = Math.max(1, environment.nanoTime() - sentNanos);
             if (minRoundTripNanos == 0 || lastRoundTripNanos < minRoundTripNanos) {
- minRoundTripNanos = lastRoundTripNanos;
-}
+              minRoundTripNanos = lastRoundTripNanos;
+            }
             addRoundTrip(lastRoundTripNanos);
           }
         });

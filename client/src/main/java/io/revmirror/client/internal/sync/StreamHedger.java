@@ -63,7 +63,10 @@ final class StreamHedger {
     }
   }
 
-  /** A fetch that is slower than a commit may have queued on this mirror's link, which more duplicates would overload. */
+  /**
+   * A fetch that is slower than a commit may have queued on this mirror's link, which more
+   * duplicates would overload.
+   */
   private void onFetched(long startNanos, boolean hasSucceeded) {
     isFetching = false;
     if (!hasSucceeded) {
