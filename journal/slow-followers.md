@@ -78,3 +78,10 @@ An unrelated change of the random draws made `SlowFollowerTest` fail. Its cases 
 | Mirrors on 125 KB/s keep their source | 3 | Hedged fetches added 47 to 77 KB/s to a stream of 87. A slow fetch now delays the next. |
 
 With the three changes, none of the 72 runs failed.
+
+## Hedging over 60 seeds
+
+In `SIMULATION_MAIN_CLASS=SeedSweep bin/simulate SlowFollowerTest '.*' 1 60`, the p99 while hedging exceeded its limit in 11 of 300
+runs, and no other case failed. A fetch counted as slow above half the median commit, which is one mean round trip, so healthy fetches
+delayed the next one. With the whole median as the threshold, 1 of 300 fails: with `OUTPUT_DELAY` and seed 57, eight transactions
+that start within 16 ms take about 30 ms each, without a conflict. The cause is unknown. A failed fetch no longer delays the next.

@@ -12,7 +12,7 @@ lasted. A leader stepped down only for a stalled disk or a lost quorum. The rule
 | The leader's commit latency | Not built. It cannot tell a slow leader from a slow network, and names no successor. |
 | Round trips between all pairs of nodes, shared in the pings | Chosen. Followers' links among themselves are the reference. A node of five sends 800 small messages a second under load, and 160 when idle. |
 | One sample for each reply | Not built. A stall of 400 ms would be one sample among 60. Sampling the age of the outstanding ping at each tick weighs it by its duration. |
-| A separate measurement of loss | Not needed. A link has two connections, and on the one without Raft traffic a lost ping waits 200 ms for its retransmission. |
+| A separate measurement of loss | At first thought unnecessary; see the sweep below. A link has two connections, and on the one without Raft traffic a lost ping waits 200 ms for its retransmission. |
 
 A third of a second is long enough to ignore a collector pause, and short enough to catch a stall of 400 ms in each second.
 A pure ratio cannot work where round trips take 0.2 ms and scheduling delays several, so the comparison has a margin of one
@@ -61,8 +61,23 @@ On virtual machines at 25,000 a second, that one move cost 26,000 refusals, beca
 | All nodes: 0.5% loss | 3 | 1080.0 / 1160.0 | 10.8 / 17.4 | 7.9 / 8.3 | 7.9 / 8.5 |
 | All nodes: 3.0% loss | 1 | 695.0 / 695.0 | 11.1 / 23.1 | 7.9 / 8.3 | 8.3 / 8.5 |
 
-Loss is found by chance, so it can take longer than 2 s. Loss that begins on all links can still cause a needless move in its
-first second, before every link's peak has risen.
+The rows with loss predate the next section.
+
+## A sweep over seeds
+
+`SlowLeaderTest` passed only with some seeds, so unrelated commits broke it. Failures in
+`SIMULATION_MAIN_CLASS=SeedSweep bin/simulate SlowLeaderTest '.*' 1 60`, continued to seed 120 for the repaired cases:
+
+| Case | Before | After | Cause and change |
+|---|---|---|---|
+| The leader loses 3% | 8 of 60 | 0 of 120 | Three links each needed two losses in the same second. Lost pings are now counted, and summed over the leader's links. |
+| All links lose 2% | 6 of 60 | 0 of 120 | Two links without a loss made a successor. All links among followers are now the reference. |
+| Suspended leader, one slow disk | 2 of 60 | 0 of 120 | The slow disk won. Probably the leader's bursts arrived just before its syncs, which hid the lag; that was not traced. The peak lag now orders successors. |
+| The eight others | 0 of 60 | 0 of 60 | |
+
+A ping counts as lost if it is 100 ms overdue while the link's other connection delivers, which excludes pauses.
+Leaving slow followers out of the reference **failed** in 23 of 23 runs with loss on all links: it selects the links without loss.
+The rule is statistical, so rare late or needless moves remain. Three nodes give it half the samples, and were not swept.
 
 ## Real processes
 

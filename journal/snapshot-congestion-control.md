@@ -59,3 +59,21 @@ Rows 1 to 3 were made by disabling the calls of `BandwidthBudget` that the later
 
 A requester cannot tell a slow peer from one that waits for its source, but the peer can. The stricter model also showed a mirror
 turning to the leader after timeouts that its own link had caused. It now waits for two of the leader's lease replies first.
+
+## Requests that wait at a node
+
+A download paces its requests, but a node that serves older downloads first answers the 24 waiting ones in one burst: 33 ms of a link
+of 150 MB/s. Failures of the case with shared hosts in `SIMULATION_MAIN_CLASS=SeedSweep bin/simulate SnapshotCongestionTest '.*' 0 59`:
+
+| Variant | Runs with a doubled p99 |
+|---|---|
+| Before | 7 of 60 |
+| A window that starts at 2 and grows every 16 chunks | 5 of 60; with faulty peers it also fails `ReloadStormTest` |
+| That, and no increase above half the target delay | 2 of 58 |
+| That window, and a pause from twice the target delay | 27 of 59 |
+| **At most the bandwidth-delay product plus four requests, without peers** | 0 of 60, at most 1.6 times the healthy p99 |
+
+The other two cases passed all 60 seeds before and after. With 60 downloads on links of 215 MB/s, one seed gave 10.1 ms (91%), 12.8 ms
+(96%) and 12.1 ms (78%), like variant 5 above. The bound has not been timed on real machines.
+
+The test requires 50% of the shared hosts' links, because it measures the second second, before the rates have converged: the 60 seeds got 51 to 83%.
