@@ -1,6 +1,6 @@
 # Measuring version 0.2.0
 
-The results are in [docs/performance.md](../docs/performance.md), and the runs on one machine in [local-capacity-2.md](local-capacity-2.md).
+The results are in [results-0.2.0.md](results-0.2.0.md), and the runs on one machine in [local-capacity-2.md](local-capacity-2.md).
 After 926eec4 the product changed twice: the nodes' JVM options (547f780), and how an empty node finds its cluster (f4d17a4).
 No benchmark ran on f4d17a4.
 

@@ -50,7 +50,7 @@ bin/revmirror bench fleet $OPTIONS --rate 10000,12000,14000,16000,20000,25000
 bin/revmirror bench fleet $OPTIONS --rate 1000,750,1000,1250,1500,2000,6000 --target etcd --etcd-binary /usr/bin/etcd
 ```
 
-![Transaction p99 against load](../docs/images/local-latency.svg)
+![Transaction p99 against load](images/local-latency.svg)
 
 The plot shows the median of the three runs. It omits etcd's first phase, whose rate a later phase repeats.
 
