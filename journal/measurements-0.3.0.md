@@ -22,7 +22,7 @@ Each run below was made once, on the commit named, while the product was still c
 | 3 | 14.4 | 191 | 37 | 17 | 102 |
 
 No transaction failed, but the leader changed once. The bound is that of a store without any cost, on the round trips of the bare echo. It already
-misses the 20 ms, but the measured p99 is 2.4 to 5 times the bound, so the network does not explain the miss.
+misses the 20 ms, but the measured p99 is 2.4 to 5.2 times the bound, so the network does not explain the miss.
 
 ## T11, at ef32380
 
