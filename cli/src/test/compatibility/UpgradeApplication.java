@@ -1,0 +1,108 @@
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.revmirror.client.Client;
+import io.revmirror.client.CommitResult;
+import io.revmirror.client.Mirror;
+import io.revmirror.client.MirrorBuilder;
+import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.Snapshot;
+import io.revmirror.client.StoreClient;
+import io.revmirror.client.Table;
+import io.revmirror.client.Transaction;
+import io.revmirror.protocol.security.TlsConfig;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The application of {@code rolling-upgrade}, compiled against either release. It commits until
+ * the stop file exists, at least once, and then compares an index with the rows. Each result is a
+ * line of JSON.
+ *
+ * <p>Arguments: {@code NAME STOP_FILE store|mirror [CACHE_DIRECTORY]}.
+ */
+final class UpgradeApplication {
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final Table<String> ROWS = Table.ofStrings("rows/");
+  private static final Table<String> COUNTERS = Table.ofStrings("counters/");
+
+  public static void main(String[] arguments) throws InterruptedException {
+    String name = arguments[0];
+    try (Client client = connectClient(arguments)) {
+      for (int index = 0; index == 0 || !Files.exists(Path.of(arguments[1])); index++) {
+        commitRow(client, name + "-" + index);
+        Thread.sleep(20);
+      }
+      compareIndexWithRows(client);
+      if (client instanceof Mirror mirror) {
+        printJson(
+            Map.of(
+                "digest_mismatch_count", mirror.getStatistics().digestMismatchCount(),
+                "snapshot_bytes", mirror.getStatistics().snapshotBytes()));
+      }
+    }
+  }
+
+  private static Client connectClient(String[] arguments) {
+    String endpoints = System.getenv("REVMIRROR_ENDPOINTS");
+    TlsConfig tls = TlsConfig.ofDirectory(Path.of(System.getenv("REVMIRROR_TLS_DIR")));
+    if (arguments[2].equals("store")) {
+      return StoreClient.builder().endpoints(endpoints).tls(tls).connect();
+    }
+    MirrorBuilder builder =
+        Mirror.builder().endpoints(endpoints).tls(tls).peerListenAddress("127.0.0.1:0");
+    if (arguments.length > 3) {
+      builder.cacheDirectory(Path.of(arguments[3]));
+    }
+    return builder.connect();
+  }
+
+  private static void commitRow(Client client, String key) {
+    try {
+      CommitResult<String> result = client.transact(transaction -> insertRow(transaction, key));
+      printJson(
+          Map.of("key", "rows/" + key, "value", result.value(), "mod_revision", result.revision()));
+    } catch (RevmirrorException e) {
+      printJson(Map.of("error", e.getCode(), "message", e.getMessage()));
+    }
+  }
+
+  /** Takes the next number of a shared counter, so that a lost update leaves a duplicate. */
+  private static String insertRow(Transaction transaction, String key) {
+    long sequence = Long.parseLong(transaction.get(COUNTERS, "sequence").orElse("0"));
+    String value =
+        "{\"owner\":\"acme\",\"sequence\":%d,\"emails\":[{\"address\":\"%s\"}]%s}"
+            .formatted(sequence, key, sequence % 2 == 0 ? ",\"year\":2024" : "");
+    transaction.put(COUNTERS, "sequence", Long.toString(sequence + 1));
+    transaction.put(ROWS, key, value);
+    transaction.requireCountAtLeast(ROWS.getIndex("by_owner").select("acme"), 1);
+    return value;
+  }
+
+  private static void compareIndexWithRows(Client client) {
+    client.readFresh(view -> view.getRevision());
+    try (Snapshot snapshot = client.pinSnapshot()) {
+      Set<String> allKeys = new HashSet<>();
+      Set<String> keysWithYear = new HashSet<>();
+      snapshot.forEach(
+          ROWS.selectAll(),
+          row -> {
+            allKeys.add(row.key());
+            if (row.value().contains("\"year\"")) {
+              keysWithYear.add(row.key());
+            }
+          });
+      Set<String> indexedKeys = new HashSet<>();
+      snapshot.forEach(ROWS.getIndex("by_owner").select("acme"), row -> indexedKeys.add(row.key()));
+      printJson(
+          Map.of(
+              "indexes_all_rows", indexedKeys.equals(allKeys),
+              "indexes_rows_with_year", indexedKeys.equals(keysWithYear)));
+    }
+  }
+
+  private static void printJson(Map<String, Object> members) {
+    System.out.println(MAPPER.valueToTree(members).toString());
+  }
+}
