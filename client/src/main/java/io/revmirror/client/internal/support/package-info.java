@@ -1,2 +1,2 @@
-/** Helpers that depend on nothing else, so that the API packages may use them. */
+/** Utilities that depend on nothing else, so that the API packages may use them. */
 package io.revmirror.client.internal.support;

@@ -1,0 +1,123 @@
+# Design journal
+
+Each entry has a problem, the options tried, their numbers and the decision. Entries describe the code when they were written;
+[docs/](../docs/architecture.md) describes it today. P1 to P10 are the [guarantees](../docs/guarantees.md), and T1, T2 and so on
+the [performance targets](../docs/performance.md).
+
+## Consensus and nodes
+
+- [consensus](consensus.md): Write our own Raft core, because no library tried both runs in a simulator and keeps an old disk from voting.
+- [rejoin-rule](rejoin-rule.md): A restarted node votes only if a memory-backed marker vouches for its disk, or once it has been admitted again.
+- [identity](identity.md): Disks remember their incarnations, and elections count nodes that may have become voters, which fences former hosts.
+- [peer-acknowledgements](peer-acknowledgements.md): Voters announce their syncs to all followers, which saves one of a commit's five network trips.
+- [failover](failover.md): Every node warms up the leader's code at its start; the election timeout stays.
+- [slow-leader](slow-leader.md): Nodes share their round trips, and leadership moves to a clearly faster node unless the leader is merely busy.
+- [node](node.md): An exception on the core loop stops the node, readiness is a recent linearizable read, and operators request a target state.
+- [rolling-upgrade](rolling-upgrade.md): Each connection negotiates its version, and new log formats start once the membership records the upgrade.
+
+## Storage
+
+- [log](log.md): Append checksummed groups to prewritten segments, so that recovery can tell a torn write from damage.
+- [checkpoints](checkpoints.md): Pace checkpoints and sync them in small steps; downloads lease the history that follows them.
+- [snapshot-format](snapshot-format.md): Use independent zstd chunks that load in parallel, and store each index member as its row's rank.
+- [background-priority](background-priority.md): Threads that write or load chunks yield often, instead of running at a lower priority.
+- [quotas](quotas.md): Each node reports its memory and disk limits, and the leader refuses growing writes before they are exhausted.
+- [history](history.md): Batches carry each commit's origin; history and revert work from a continuous backup.
+
+## Engine and indexes
+
+- [engine-layout](engine-layout.md): Keep row versions off the heap behind one hash table, with path-copying trees of row ids.
+- [engine-speed](engine-speed.md): Cache misses bound the engine, so prefetch to overlap them.
+- [apply-cost](apply-cost.md): Prefetch across batches, search trees in lockstep, and publish about every 8 KiB.
+- [batch-editor](batch-editor.md): Make tree edits in groups, with splits and merges last.
+- [memory-compaction](memory-compaction.md): Evacuate sparse regions on the writer's thread, and shrink the hash and id tables.
+- [page-faults](page-faults.md): Another thread populates memory just ahead of the allocator.
+- [index-ownership](index-ownership.md): The leader derives index entries from replicated definitions, and replicas only apply them.
+- [index-nulls](index-nulls.md): Entries with a null field go into a second tree, pointers lead through arrays, and stored indexes are upgraded online.
+
+## Transactions
+
+- [conflict-detection](conflict-detection.md): Validate reads against a byte ring of recent changes with backward chains.
+- [large-reads](large-reads.md): A `find` sends its range instead of every key, and the leader records the writes within index entries.
+- [commit-outcomes](commit-outcomes.md): Replicated sessions and fences give each transaction id a final outcome.
+- [abandoned-commits](abandoned-commits.md): Imports, bulk writers and commands validate their written keys, so that a delayed commit cannot overwrite a later change.
+- [hot-entries](hot-entries.md): The leader grants retries in order and defers other writes, instead of leaving clients to back off.
+- [slow-lease-holders](slow-lease-holders.md): Slow mirrors get retry leases only within a budget, which protects the healthy ones.
+
+## Write path
+
+- [write-path-latency](write-path-latency.md): The p99 is the queueing delay of hot keys, so a retry's turn covers all of its entries.
+- [latency-breakdown](latency-breakdown.md): Space batches evenly and poll on the core loop.
+- [tracing](tracing.md): Nodes keep recent timestamps, which a mirror fetches after its transaction; a three-trip commit would gain too little.
+- [packets](packets.md): Small messages share a batch's packet, each subscriber has its own coalescing, and polling needs spare processors.
+- [wake-ups](wake-ups.md): A mirror completes its commit from the stream, so the leader can batch its replies.
+- [core-loop](core-loop.md): Prepare writes on client loops and apply batches on a worker, which frees the leader's core loop.
+- [commit-cost](commit-cost.md): Scan JSON without Jackson where possible, reuse buffers, and keep batches short-lived.
+- [garbage-collector](garbage-collector.md): Nodes use G1 without pretouching.
+- [transport](transport.md): Put threads, time and message-level connections behind `Environment`, with Netty in production.
+- [stream-compression](stream-compression.md): Compress each batch once for a client loop, and only if its copies are large in total.
+
+## Overload and bulk jobs
+
+- [flow-control](flow-control.md): Schedule requests by counted cost, and evaluate expensive ones off the consensus thread.
+- [overload](overload.md): Granted retries overtake the queue, and a lasting backlog is refused. Flow control replaced the mechanism.
+- [bulk-pacing](bulk-pacing.md): Bulk jobs follow the mirrors' lag, within one window of bytes. Flow control replaced the mechanism.
+- [bulk-throughput](bulk-throughput.md): Extract index keys off the core loop and keep more commits in flight; rarer checkpoints gain nothing.
+
+## Mirrors and reads
+
+- [staleness](staleness.md): Bound staleness with quorum probes that are timed on the mirror's own clock.
+- [revocation-barrier](revocation-barrier.md): The leader lists the processes that may have answered a probe, and mirrors confirm by raising their revision floor.
+- [read-guarantees](read-guarantees.md): Refuse unvalidated reads in a transaction, stale direct reads and foreign cursors; a failed listener gets `onReload`.
+- [slow-followers](slow-followers.md): A mirror both leaves a slow source and fetches overdue batches from a second node.
+- [reload-storm](reload-storm.md): Followers refer loading mirrors to earlier ones, so that a fleet costs the store about one snapshot.
+- [snapshot-congestion-control](snapshot-congestion-control.md): Snapshots take the bandwidth that commits leave, judged by the delay of pings.
+- [mirror-cache](mirror-cache.md): Keep periodic snapshots and a log of batches, so that the cache survives a crash.
+- [client-operations](client-operations.md): Keep both clock reads of a `read`, and request a direct scan's next page early.
+- [fleet-reads](fleet-reads.md): Copy only the value and descend once for short lookups; memory latency allows little more.
+- [read-path](read-path.md): Overlap the cache misses of several keys with `getAll` and `prefetch`, and allocate less.
+- [record-decoder](record-decoder.md): Decode common records with our own decoder, which leaves everything doubtful to Jackson.
+
+## Client library
+
+- [client-design](client-design.md): Connect to every node, resolve an interrupted attempt instead of resending it, and run one state machine for all calls.
+- [client-identity](client-identity.md): Trust the cluster of most endpoints, and a new leader only once it has the revisions that the process has seen.
+- [client-hosts](client-hosts.md): After an error such as an exhausted heap, replace threads and sockets but keep an intact copy.
+- [client-boundary](client-boundary.md): The API package reaches its implementation through a service provider, which removes a package cycle.
+- [client-packaging](client-packaging.md): Publish jars with relocated dependencies, built in separate modules.
+- [typed-put](typed-put.md): A put merges only into a row that the transaction has read or guarded, and refuses to guess an object's identity.
+
+## Interfaces and operations
+
+- [etcd-api](etcd-api.md): Serve a subset of etcd's API, with `Txn` as a procedure in the leader's pipeline.
+- [etcd-watches](etcd-watches.md): A restarted node answers only once it has caught up, and watch streams share their bytes within a total bound.
+- [command-line](command-line.md): A dynamic class archive shortens each command's start.
+- [import-export](import-export.md): Declare types, resume by line number, and refuse ambiguous input.
+- [operator-status](operator-status.md): Report silent mirrors as unresponsive, and count a node as caught up only once it has applied the log.
+- [certificate-rotation](certificate-rotation.md): Poll the certificate files for changes, and keep revoked names in the membership.
+- [hardened-hosts](hardened-hosts.md): Ship native libraries unpacked, answer probes without a certificate, and size the heap by the container.
+
+## Tests and reviews
+
+- [simulation](simulation.md): Run the production server and client, blocking calls included, on one seeded thread.
+- [audit](audit.md): Record what clients send and receive under faults, and check that record against each promise with separate code.
+- [audit-rate](audit-rate.md): The fault test reports the rate that it saves, which exposed the cost of validating key ranges.
+- [planted-faults](planted-faults.md): Plant faults in the product to show that the checks fail, and add a fault type where they do not.
+- [regression-tests](regression-tests.md): Correct the first full run's failures, and run command-line and benchmark tests without the optimizing compiler.
+- [caveats](caveats.md): Fix each documented caveat that hid a defect; sessions are bound to a role and its key prefixes.
+- [dependency-review](dependency-review.md): Check assumptions about the JDK, Netty and the kernel against their sources and contracts.
+- [review](review.md): Use the product from its documents alone; a change of the wire format must raise the protocol version.
+- [second-review](second-review.md): Split the classes that had gained a second job, and upgrade nodes before applications.
+
+## Measurements
+
+- [benchmark-method](benchmark-method.md): Run direct writers in their own process, cap the hottest key, and check answers against a model after each phase.
+- [benchmark-harness](benchmark-harness.md): One harness measures both versions with default JVM options, and reports its own CPU time.
+- [baseline](baseline.md): Compare later versions with the first commit that ran end to end.
+- [local-capacity](local-capacity.md): 0.1.0 on one machine beside etcd: the mirrors' CPU time is the limit.
+- [failure-measurements](failure-measurements.md): 0.1.0 under failovers, reloads, hot entries and bulk jobs, and which runs do not count.
+- [jit-warm-up](jit-warm-up.md): Repeated inlining and compile thresholds make warm-up slow; only the application can set the options that help.
+- [local-capacity-2](local-capacity-2.md): 0.2.0 on one machine: 14 times etcd's capacity, with the latency target still missed.
+- [final-measurements](final-measurements.md): The single runs of 0.2.0 at full size, and which do not count.
+- [local-latency](local-latency.md): Where a transaction's time goes on one machine, and what shortens it.
+- [measurements-0.3.0](measurements-0.3.0.md): The runs behind the published figures of 0.3.0.
