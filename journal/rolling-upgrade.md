@@ -27,7 +27,28 @@ never be extended: 0.2.0 would close the connection without that answer.
 
 `UpgradeTest` covers the entry, and `PeerLinksTest` the fallback and the refusals.
 
-`cli/src/test/compatibility/rolling-upgrade PREVIOUS CURRENT` runs five real nodes while a 0.2.0 mirror writes to an indexed
-table. With both versions running, it wipes a node of each version under a leader of the other, and reboots all nodes. All 401
-writes of the first run were saved and found through the index by a 0.2.0 client, and the five digests were equal. It needs a
-build of 0.2.0, so it is not part of the test suite.
+Each later extension of a format had been tested alone, so `cli/src/test/compatibility/rolling-upgrade PREVIOUS CURRENT` runs them
+together. It needs an installation of 0.2.0, so it is not part of the test suite. Five TLS nodes hold 200,000 rows under two compound
+indexes. Two mirrors and a `StoreClient` of 0.2.0 commit about 100 transactions a second, beside etcdctl and both command lines.
+
+Three runs on a shared machine passed, and the product needed no change. The last, at 0bb761ca:
+
+| Step | Result |
+|---|---|
+| Under a leader of each version: wipe a node of the other, start 0.2.0 mirrors, back up with both versions | All loaded. Each mirror's index matched its rows. |
+| Return the leading 0.3.0 node to 0.2.0, reboot it and upgrade it again; later reboot all five | Every node became ready. |
+| After the upgrade: start a mirror of each version | 0.3.0 finds every row through the index, and 0.2.0 those without a null field. |
+| Open 0.2.0 caches from before and after the index upgrade with 0.3.0 | No snapshot was fetched, and the index had every row. |
+| Restore three backups by 0.2.0 and two by 0.3.0, each on one new node | Each had all writes acknowledged up to its revision, and passed `verify`. |
+| 16,367 acknowledged writes | All stored with their value and revision. A shared counter had no gap or duplicate. |
+| Digests | Equal on the five nodes; no mirror had a mismatch. |
+
+The 0.2.0 writers and etcdctl had 8 errors. In the second run, their 5 errors all fell in the reboot of all nodes.
+
+- The new `put` failed 25 times, 24 of them with `UNSUPPORTED_VERSION`: it is a `StoreClient`, which cannot select a cluster whose
+  nodes mostly run 0.2.0. The changelog had named only applications, and now says to keep the old command until the upgrade completes.
+- We expected most chunks to differ between the versions, because compression is now streamed. The first run met none, so the rows got
+  less compressible values. The checkpoints then differed by one byte in length, and in the second run only backups met a differing chunk. The driver
+  now starts mirrors until one does. A download cannot run out of sources that way, because its manifest is that of one of the nodes.
+
+Not covered: an upgrade at the full rate or size, and a return to 0.2.0 of an application with a new cache.
