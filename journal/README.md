@@ -60,6 +60,7 @@ the [performance targets](../docs/performance.md).
 ## Overload and bulk jobs
 
 - [flow-control](flow-control.md): Schedule requests by counted cost, and evaluate expensive ones off the consensus thread.
+- [heavy-clients](heavy-clients.md): Validate large read sets off the consensus thread, and let clients send fewer commits to an overloaded leader.
 - [overload](overload.md): Granted retries overtake the queue, and a lasting backlog is refused. Flow control replaced the mechanism.
 - [bulk-pacing](bulk-pacing.md): Bulk jobs follow the mirrors' lag, within one window of bytes. Flow control replaced the mechanism.
 - [bulk-throughput](bulk-throughput.md): Extract index keys off the core loop and keep more commits in flight; rarer checkpoints gain nothing.
@@ -119,5 +120,6 @@ the [performance targets](../docs/performance.md).
 - [jit-warm-up](jit-warm-up.md): Repeated inlining and compile thresholds make warm-up slow; only the application can set the options that help.
 - [local-capacity-2](local-capacity-2.md): 0.2.0 on one machine: 14 times etcd's capacity, with the latency target still missed.
 - [final-measurements](final-measurements.md): The single runs of 0.2.0 at full size, and which do not count.
+- [results-0.2.0](results-0.2.0.md): The figures published for 0.2.0.
 - [local-latency](local-latency.md): Where a transaction's time goes on one machine, and what shortens it.
-- [measurements-0.3.0](measurements-0.3.0.md): The runs behind the published figures of 0.3.0.
+- [measurements-0.3.0](measurements-0.3.0.md): The runs of 0.3.0 on separate machines, for which the VMs with the least steal time were chosen.

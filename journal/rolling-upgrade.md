@@ -45,8 +45,8 @@ Three runs on a shared machine passed, and the product needed no change. The las
 
 The 0.2.0 writers and etcdctl had 8 errors. In the second run, their 5 errors all fell in the reboot of all nodes.
 
-- The new `put` failed 25 times, 24 of them with `UNSUPPORTED_VERSION`: it is a `StoreClient`, which cannot select a cluster whose
-  nodes mostly run 0.2.0. The changelog had named only applications, and now says to keep the old command until the upgrade completes.
+- The new `put` failed 25 times, 24 of them with `UNSUPPORTED_VERSION`: it is a `StoreClient`, which needs new
+  nodes. The changelog had named only applications, and now says to keep the old command until the upgrade completes.
 - We expected most chunks to differ between the versions, because compression is now streamed. The first run met none, so the rows got
   less compressible values. The checkpoints then differed by one byte in length, and in the second run only backups met a differing chunk. The driver
   now starts mirrors until one does. A download cannot run out of sources that way, because its manifest is that of one of the nodes.
