@@ -45,6 +45,7 @@ import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.slf4j.LoggerFactory;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -60,6 +61,12 @@ class CertificateRotationTest {
   @BeforeEach
   void createAuthority() throws Exception {
     authority = CertificateAuthority.create(directory);
+  }
+
+  /** Operators wait for the message "Reloaded" between the steps of replacing an authority. */
+  @Test
+  void defaultLogLevelIncludesReloads() {
+    assertThat(LoggerFactory.getLogger(TlsReloader.class).isInfoEnabled()).isTrue();
   }
 
   @Test
