@@ -66,6 +66,10 @@ final class SelectionOptions {
     if ((firstRevision != null && startTime != null) || (lastRevision != null && endTime != null)) {
       throw new IllegalArgumentException("pass each bound as a revision or as a time, not as both");
     }
+    if (firstRevision != null && lastRevision != null && lastRevision < firstRevision) {
+      throw new IllegalArgumentException(
+          "--to-revision %d is below --from-revision %d".formatted(lastRevision, firstRevision));
+    }
     ChangeSelection selection =
         ChangeSelection.ALL
             .withKeyPrefix(Keys.fromString(prefix))

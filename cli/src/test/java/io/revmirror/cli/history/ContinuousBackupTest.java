@@ -102,6 +102,23 @@ class ContinuousBackupTest extends BackupFixture {
   }
 
   @Test
+  void periodWithoutCommitsHasAnEmptyHistory() {
+    commitWrites("", "a=1");
+    Instant time = Instant.now();
+    await().atMost(TIMEOUT).until(() -> Instant.now().isAfter(time.plusMillis(2)));
+    commitWrites("", "a=2");
+    waitUntilSaved();
+
+    String period = " --from-time=" + time + " --to-time=" + time.plusMillis(1);
+    assertThat(runOnBackup("history a" + period).waitForJson(0).get("changes")).isEmpty();
+    assertThat(runOnBackup("history" + period).waitForJson(0).get("writers")).isEmpty();
+    for (String words :
+        List.of("revert --yes" + period, "history a --from-revision=3 --to-revision=2")) {
+      assertThat(getErrorCode(runOnBackup(words))).isEqualTo("INVALID_REQUEST");
+    }
+  }
+
+  @Test
   void recordsAGapAndRefusesRequestsThatSpanIt() throws IOException {
     commitWrites("", "a=2");
     waitUntilSaved();

@@ -211,6 +211,13 @@ class RevertTest extends BackupFixture {
     assertThat(readRows()).isEqualTo(Map.of("changed", "new", "updated", "old"));
   }
 
+  @Test
+  void revertWithABackupWithoutCommitsEnds() {
+    JsonNode result = runOnBackup("revert --yes --from-revision=1 --to-revision=1").waitForJson(0);
+    assertThat(result.get("revision").asLong()).isEqualTo(1);
+    assertThat(result.get("reverted_count").asLong()).isZero();
+  }
+
   private void commitRandomWrites(
       Random random, Map<String, List<Version>> versionsByKey, boolean isInRange) {
     for (int commitIndex = 0; commitIndex < 6; commitIndex++) {

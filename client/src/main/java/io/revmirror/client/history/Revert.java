@@ -80,12 +80,14 @@ public final class Revert implements AutoCloseable {
     if (selection.getFirstRevision().isEmpty() || selection.getLastRevision().isEmpty()) {
       throw new IllegalArgumentException("selection must have a first and a last revision");
     }
-    String reasonPrefix =
-        "revert of "
-            + selection.getFirstRevision().getAsLong()
-            + "-"
-            + selection.getLastRevision().getAsLong()
-            + ".";
+    long firstRevision = selection.getFirstRevision().getAsLong();
+    long lastRevision = selection.getLastRevision().getAsLong();
+    if (lastRevision < firstRevision) {
+      throw new IllegalArgumentException(
+          "the selected range has no commit: it lies between revisions %d and %d"
+              .formatted(lastRevision, firstRevision));
+    }
+    String reasonPrefix = "revert of " + firstRevision + "-" + lastRevision + ".";
     Revert revert =
         new Revert(
             RevertPlan.readArchive(archive.getReader(), selection, reasonPrefix),

@@ -27,7 +27,7 @@ public final class ChangeSelection {
     if (minRevision < 1) {
       throw new IllegalArgumentException("the first revision must be positive: " + minRevision);
     }
-    if (lastRevision.isPresent() && lastRevision.getAsLong() < minRevision) {
+    if (lastRevision.isPresent() && lastRevision.getAsLong() < minRevision - 1) {
       throw new IllegalArgumentException(
           "the last revision %d is below the first revision %d"
               .formatted(lastRevision.getAsLong(), minRevision));
@@ -45,7 +45,10 @@ public final class ChangeSelection {
         OptionalLong.of(revision), lastRevision, keyPrefix, identity, reason);
   }
 
-  /** Selects the commits up to and including {@code revision}. */
+  /**
+   * Selects the commits up to and including {@code revision}: none if it is the first revision
+   * minus 1.
+   */
   public ChangeSelection withLastRevision(long revision) {
     return new ChangeSelection(
         firstRevision, OptionalLong.of(revision), keyPrefix, identity, reason);

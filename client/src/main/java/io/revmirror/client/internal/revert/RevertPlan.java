@@ -67,6 +67,7 @@ public final class RevertPlan {
     long baseRevision = archive.getBaseRevision(selection);
     SnapshotEntry snapshot = archive.findSnapshot(baseRevision);
     archive.forEachRow(snapshot, plan::loadSnapshotRow);
+    plan.revision = snapshot.revision();
     long lastRevision =
         archive.catalog().listGaps().stream()
             .mapToLong(gap -> gap.firstRevision() - 1)
