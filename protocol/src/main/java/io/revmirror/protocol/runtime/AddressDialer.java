@@ -75,7 +75,13 @@ final class AddressDialer {
     }
     if (failure == null) {
       cancelAttempts();
-      onConnected.accept(channel);
+      try {
+        onConnected.accept(channel);
+      } catch (RuntimeException e) {
+        // A reset during the first TLS write closes the channel before it is configured.
+        channel.close();
+        connection.closeWithCause(e);
+      }
       return;
     }
     channel.close();
