@@ -21,6 +21,7 @@ final class ChunkSpool implements Closeable {
   private final DiskFile file;
   private final AtomicLong size = new AtomicLong();
   private final Map<Integer, Long> chunkOffsets = new ConcurrentHashMap<>();
+  private volatile boolean isClosed;
 
   ChunkSpool(Disk disk, Path path, SnapshotManifest manifest) throws IOException {
     this.manifest = manifest;
@@ -40,10 +41,17 @@ final class ChunkSpool implements Closeable {
     return chunkOffsets.containsKey(chunkIndex);
   }
 
+  /** Drops {@code chunk} if the spool is closed, as when the mirror closes during a load. */
   void writeChunk(int chunkIndex, byte[] chunk) throws IOException {
     long offset = size.getAndAdd(chunk.length);
-    file.write(offset, chunk);
-    chunkOffsets.put(chunkIndex, offset);
+    try {
+      file.write(offset, chunk);
+      chunkOffsets.put(chunkIndex, offset);
+    } catch (IOException e) {
+      if (!isClosed) {
+        throw e;
+      }
+    }
   }
 
   /** Requires {@link #hasChunk}. The receiver verifies the bytes. */
@@ -53,6 +61,7 @@ final class ChunkSpool implements Closeable {
 
   @Override
   public void close() throws IOException {
+    isClosed = true;
     file.close();
   }
 }
