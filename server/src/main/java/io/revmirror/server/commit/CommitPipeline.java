@@ -94,7 +94,9 @@ public final class CommitPipeline {
     this.pacer = new Pacer(mirrorLag, environment.nanoTime());
     this.scheduler =
         new OperationScheduler(batcher, sessions, pending, pacer, environment, coreLoop, worker);
-    this.backfill = new IndexBackfill(pending, batcher, scheduler, config.maxCommitBytes());
+    this.backfill =
+        new IndexBackfill(
+            pending, batcher, scheduler, config.maxCommitBytes(), environment::nanoTime);
     this.leases =
         new LeaseManager(pending, batcher, environment, coreLoop, scheduler::enqueueWithPriority);
     this.hotEntries = new HotEntries(pending);

@@ -11,18 +11,33 @@ import io.revmirror.server.scheduler.WriteOperation;
 import io.revmirror.server.validation.BackfillStep;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.PendingState;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Drives the builds and upgrades of indexes, as a sequence of expensive operations. */
 final class IndexBackfill implements WriteOperation {
+  // A step computes for about 1 ms. On saturated processors its hand-offs to and from the worker
+  // take far longer, whatever its size, so the next step is larger. See journal/audit.md.
+  private static final long NANOS_PER_STEP_SCALE = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final int MAX_STEP_SCALE = 4;
+
   private final PendingState pending;
   private final Batcher batcher;
   private final OperationScheduler scheduler;
   private final int maxCommitBytes;
+  private final LongSupplier nanoClock;
   private boolean isQueued;
+  private long stepStartNanos;
+  private int stepScale = 1;
 
   IndexBackfill(
-      PendingState pending, Batcher batcher, OperationScheduler scheduler, int maxCommitBytes) {
+      PendingState pending,
+      Batcher batcher,
+      OperationScheduler scheduler,
+      int maxCommitBytes,
+      LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
     this.pending = pending;
     this.batcher = batcher;
     this.scheduler = scheduler;
@@ -52,7 +67,13 @@ final class IndexBackfill implements WriteOperation {
   }
 
   @Override
+  public void prepareEvaluation() {
+    stepStartNanos = nanoClock.getAsLong();
+  }
+
+  @Override
   public void execute() {
+    prepareEvaluation();
     decide(() -> evaluate(pending));
   }
 
@@ -61,7 +82,8 @@ final class IndexBackfill implements WriteOperation {
     IndexDefinition index = state.findIndexToBackfill();
     return index == null
         ? ChangeSet.EMPTY
-        : state.readState(() -> new BackfillStep(state, index, maxCommitBytes).buildChangeSet());
+        : state.readState(
+            () -> new BackfillStep(state, index, maxCommitBytes, stepScale).buildChangeSet());
   }
 
   @Override
@@ -71,6 +93,8 @@ final class IndexBackfill implements WriteOperation {
     if (!changes.isEmpty()) {
       batcher.addCommit(TransactionId.NONE, CommitAuthor.STORE, changes);
     }
+    long stepNanos = nanoClock.getAsLong() - stepStartNanos;
+    stepScale = Math.clamp(stepNanos / NANOS_PER_STEP_SCALE, 1, MAX_STEP_SCALE);
     isQueued = false;
     scheduleStep();
   }

@@ -189,6 +189,10 @@ final class ExpensiveLane extends Lane<WriteOperation> {
     run.flow.markUsed(environment.nanoTime());
     pacer.chargeExpensiveOperation(pending.getRevision(), stallNanos, run.startNanos);
     queue.resumeFlow(run.flow);
+    if (isBackfill) {
+      // A step has a bounded size, so a long one has only waited for a processor.
+      return;
+    }
     long workerStallNanos =
         Math.min(run.workerNanos, run.flow.lastWorkerNanos) / WORKER_TO_STALL_RATIO;
     run.flow.lastWorkerNanos = run.workerNanos;

@@ -12,14 +12,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Visits the pending rows of one backfill step, and collects the members that it adds. */
 final class BackfillScan {
-  /** The row and member bytes after which a step ends. */
+  /** The row and member bytes after which a step of scale 1 ends. */
   private static final int STEP_BYTES = 64 << 10;
 
   private final List<MemberChange> memberChanges = new ArrayList<>();
+  private final int maxRowCount;
+  private final int maxBytes;
   private long rowBytes;
   private long memberBytes;
   private int rowCount;
   private byte @Nullable [] nextCursor;
+
+  BackfillScan(int scale) {
+    maxRowCount = scale * BackfillStep.MAX_ROW_COUNT;
+    maxBytes = scale * STEP_BYTES;
+  }
 
   /**
    * Visits rows from the cursor of {@code index} until the step is full or {@code visitor} declines
@@ -28,9 +35,7 @@ final class BackfillScan {
   byte @Nullable [] scanRows(PendingState pending, IndexDefinition index, RowVisitor visitor) {
     KeyRange remaining =
         new KeyRange(index.backfillCursor(), Keys.getPrefixEnd(index.spec().keyPrefix()));
-    pending
-        .getRows()
-        .scanRows(remaining, false, BackfillStep.MAX_ROW_COUNT + 1, row -> visitRow(row, visitor));
+    pending.getRows().scanRows(remaining, false, maxRowCount + 1L, row -> visitRow(row, visitor));
     return nextCursor;
   }
 
@@ -49,8 +54,7 @@ final class BackfillScan {
   }
 
   private boolean visitRow(StoredRow row, RowVisitor visitor) {
-    boolean isFull =
-        rowCount++ == BackfillStep.MAX_ROW_COUNT || rowBytes + memberBytes >= STEP_BYTES;
+    boolean isFull = rowCount++ == maxRowCount || rowBytes + memberBytes >= maxBytes;
     if (isFull || !visitor.visitRow(row)) {
       nextCursor = row.key();
       return false;

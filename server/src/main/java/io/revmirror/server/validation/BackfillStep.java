@@ -25,10 +25,14 @@ public final class BackfillStep {
   private final RowParser parser;
   private final IndexKeyExtractor extractor;
   private final int maxCommitBytes;
-  private final BackfillScan scan = new BackfillScan();
+  private final BackfillScan scan;
 
-  /** Takes an {@code index} that {@link PendingState#findIndexToBackfill} has returned. */
-  public BackfillStep(PendingState pending, IndexDefinition index, int maxCommitBytes) {
+  /**
+   * Takes an {@code index} that {@link PendingState#findIndexToBackfill} has returned. {@code
+   * scale} multiplies the limits on the rows and bytes of the step.
+   */
+  public BackfillStep(PendingState pending, IndexDefinition index, int maxCommitBytes, int scale) {
+    this.scan = new BackfillScan(scale);
     this.pending = pending;
     this.index = index;
     this.parser = new RowParser(List.of(index.spec()));
@@ -39,7 +43,7 @@ public final class BackfillStep {
   /** Returns a commit that advances, completes or fails the build, or advances the upgrade. */
   public ChangeSet buildChangeSet() {
     if (index.isReady()) {
-      return new UpgradeStep(pending, index).buildChangeSet();
+      return new UpgradeStep(pending, index, scan).buildChangeSet();
     }
     long revision = pending.getRevision() + 1;
     IndexSpec spec = index.spec();

@@ -24,12 +24,13 @@ final class UpgradeStep {
   private final IndexDefinition index;
   private final RowParser parser;
   private final IndexKeyExtractor extractor;
-  private final BackfillScan scan = new BackfillScan();
+  private final BackfillScan scan;
   private final List<IndexViolation> violations = new ArrayList<>();
   private final boolean isFirstStep;
   private boolean needsCheck;
 
-  UpgradeStep(PendingState pending, IndexDefinition stored) {
+  UpgradeStep(PendingState pending, IndexDefinition stored, BackfillScan scan) {
+    this.scan = scan;
     this.pending = pending;
     isFirstStep = stored.upgrade().phase() == Phase.PENDING;
     index =

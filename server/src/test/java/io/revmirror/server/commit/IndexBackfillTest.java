@@ -15,6 +15,7 @@ import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.MirrorProgress;
 import io.revmirror.protocol.commit.Write;
 import io.revmirror.server.index.IndexVerifier;
+import io.revmirror.server.validation.BackfillStep;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -61,6 +62,24 @@ class IndexBackfillTest {
           writers.forEach(IndexBackfillTest::submitInsertsAtEnd);
           var _ = leader.submit(1, new MirrorProgress(1, /* isSaturated= */ true));
         }
+        leader.advanceTime(Duration.ofMillis(1));
+        leader.commitNext();
+      }
+
+      assertThat(findIndex(leader).state()).isEqualTo(IndexState.READY);
+    }
+  }
+
+  @Test
+  void backfillTakesLargerStepsWithoutPausesWhileItsWorkerIsDelayed() {
+    try (TestLeader leader = new TestLeader(TestLeader.CONFIG)) {
+      TestSession session = loadRows(leader);
+      int evaluationMillis = 100;
+      leader.setEvaluationTime(Duration.ofMillis(evaluationMillis));
+      var _ = session.beginTransaction().addWrite(new Write.CreateIndex(BY_OWNER)).submit();
+      int stepCount = Math.ceilDiv(ROW_COUNT, BackfillStep.MAX_ROW_COUNT);
+      for (int millis = 0; millis < stepCount * evaluationMillis / 2; millis++) {
+        var _ = session.beginTransaction().putRow("other", "value").submit();
         leader.advanceTime(Duration.ofMillis(1));
         leader.commitNext();
       }

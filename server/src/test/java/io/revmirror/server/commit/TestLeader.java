@@ -68,11 +68,11 @@ final class TestLeader implements History, AutoCloseable {
     return engine.getWriterView();
   }
 
-  /** Returns the mark of every committed batch, in order. */
   ChangeBatch getLastBatch() {
     return history.getLast();
   }
 
+  /** Returns the mark of every committed batch, in order. */
   List<BatchMark> getMarks() {
     return marks;
   }

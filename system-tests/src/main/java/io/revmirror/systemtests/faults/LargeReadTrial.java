@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks P1 and P3 on an external cluster for transactions that are larger than any in the fault
- * test: index reads that are validated as ranges, and commits that a worker evaluates. Each writes a
- * receipt with a checksum of what it read, which must equal the model at the commit's revision.
+ * test: index reads that are validated as ranges, and commits that a worker evaluates. Each writes
+ * a receipt with a checksum of what it read, which must equal the model at the commit's revision.
  *
  * <p>Arguments: endpoints, the directory of an admin certificate, seconds, and a new seed.
  */
