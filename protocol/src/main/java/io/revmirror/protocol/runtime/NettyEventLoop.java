@@ -26,8 +26,7 @@ final class NettyEventLoop implements EventLoop {
         new LoopExecutor(
             threadFactory,
             isPolling
-                ? new PollingStrategy(
-                    this::hasDueTasks, System::nanoTime, ProcessorLoad.ofThisMachine())
+                ? new PollingStrategy(this::hasDueTasks, System::nanoTime)
                 : DefaultSelectStrategyFactory.INSTANCE.newSelectStrategy());
   }
 

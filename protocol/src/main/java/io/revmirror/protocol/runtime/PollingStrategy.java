@@ -8,10 +8,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
- * Polls before a loop sleeps, but only while its events are frequent and the machine has processors
- * to spare. A sleeping loop costs each sender a system call, and on a virtual machine it resumes
- * late and with cold caches. Polling yields the processor to any other runnable thread. See
- * journal/latency-breakdown.md.
+ * Polls before a loop sleeps, but only while its events are frequent. A sleeping loop costs each
+ * sender a system call, and on a virtual machine it resumes late and with cold caches. Polling
+ * yields the processor to any other runnable thread. See journal/latency-breakdown.md.
  */
 final class PollingStrategy implements SelectStrategy {
   private static final long MAX_POLL_NANOS = MICROSECONDS.toNanos(1500);
@@ -20,14 +19,12 @@ final class PollingStrategy implements SelectStrategy {
 
   private final BooleanSupplier hasDueTasks;
   private final LongSupplier clock;
-  private final ProcessorLoad load;
   private long lastIdleNanos;
   private long meanIntervalNanos = MAX_POLL_NANOS;
 
-  PollingStrategy(BooleanSupplier hasDueTasks, LongSupplier clock, ProcessorLoad load) {
+  PollingStrategy(BooleanSupplier hasDueTasks, LongSupplier clock) {
     this.hasDueTasks = hasDueTasks;
     this.clock = clock;
-    this.load = load;
     this.lastIdleNanos = clock.getAsLong();
   }
 
@@ -41,7 +38,6 @@ final class PollingStrategy implements SelectStrategy {
     meanIntervalNanos += (idleNanos - lastIdleNanos - meanIntervalNanos) / SMOOTHING_FACTOR;
     lastIdleNanos = idleNanos;
     while (meanIntervalNanos < MAX_MEAN_INTERVAL_NANOS
-        && load.hasSpareProcessors(idleNanos)
         && clock.getAsLong() - idleNanos < MAX_POLL_NANOS) {
       int readyCount = selectNow.get();
       if (readyCount > 0 || hasDueTasks.getAsBoolean()) {

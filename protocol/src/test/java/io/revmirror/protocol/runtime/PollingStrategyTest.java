@@ -9,12 +9,9 @@ class PollingStrategyTest {
   private static final long POLL_NANOS = 100_000;
 
   private long nowNanos;
-  private double processorLoad;
   private int pollCount;
   private boolean hasDueTasks;
-  private final PollingStrategy strategy =
-      new PollingStrategy(
-          () -> hasDueTasks, () -> nowNanos, new ProcessorLoad(() -> processorLoad, 0));
+  private final PollingStrategy strategy = new PollingStrategy(() -> hasDueTasks, () -> nowNanos);
 
   @Test
   void sleepsAtOnceWhenEventsAreRare() throws Exception {
@@ -41,25 +38,6 @@ class PollingStrategyTest {
 
     assertThat(strategy.calculateStrategy(this::pollNothing, false)).isZero();
     assertThat(pollCount).isOne();
-  }
-
-  @Test
-  void stopsPollingOnABusyMachineUntilItsLoadIsLow() throws Exception {
-    assertThat(pollsAtLoad(0.2)).isTrue();
-    assertThat(pollsAtLoad(0.55)).isTrue();
-    assertThat(pollsAtLoad(0.8)).isFalse();
-    assertThat(pollsAtLoad(0.55)).isFalse();
-    assertThat(pollsAtLoad(0.3)).isTrue();
-  }
-
-  private boolean pollsAtLoad(double load) throws Exception {
-    processorLoad = load;
-    for (int count = 0; count < 60; count++) {
-      runEvents(200_000);
-    }
-    pollCount = 0;
-    strategy.calculateStrategy(this::pollNothing, false);
-    return pollCount > 0;
   }
 
   private void runEvents(long intervalNanos) throws Exception {
