@@ -83,7 +83,7 @@ The second build also had other savings in the commit path, so the shapes compar
 
 ## T9
 
-`bench hot --rate 6000 --seconds 5 --reads count,find --entry-rows 1,10000 --cases saturated,overload,guarded`. Pairs are at saturation and at ten times that. No unrelated transaction failed.
+`bench hot --rate 6000 --seconds 5 --reads count,find --entry-rows 1,10000 --cases saturated,overload,guarded`. Pairs are at saturation and at ten times that. With ca700b5b, no unrelated transaction failed.
 
 | Read, rows | Commits a second | Share of 1/latency | Attempts | Unrelated p99, ms (control) |
 |---|---|---|---|---|
@@ -92,6 +92,7 @@ The second build also had other savings in the commit path, so the shapes compar
 | `find`, 1 | 140, 165 | 100%, 118% | 2.0, 2.4 | 22, 18 (31) |
 | `find`, 10,000 | 101, **68** | 100%, **67%** | 2.0 | 19, **55** (31) |
 | The same, in an earlier run of 6 s without the last three changes | 90, 100 | 106%, 118% | 2.0 | 22, 21 (23) |
+| The same on 0.2.0 | 0, 0.6 | 0%, 1% | 3.1, 3.3 | 47, 88 (23) |
 
 In the bold phase one mirror committed nothing, and the echo's p99 rose from 7 to 12.5 ms, so the hosts may be the cause. It was not repeated.
 Guarded writes reached 5,950 to 5,980 a second, at an unrelated p99 of 23 to 31 ms, and of 88 right after the bold phase.
