@@ -7,9 +7,28 @@
 
 The VMs had 8 vCPUs, shared their hosts with other tenants, and were joined by tunnels. Their steal time differed widely and changed
 within minutes. **We chose the 21 of 33 VMs with the least steal time** for the store and the load, so the figures describe the better machines.
-Five nodes had a VM each, and 60 mirrors ran three to a VM, with TLS and default JVM options. The floor was 6 to 7 ms.
+Five nodes had a VM each, and 60 mirrors ran three to a VM, with TLS and default JVM options. The floor was 5.6 to 7 ms.
 
 Each run below was made once, on the commit named, while the product was still changing.
+
+## T1 for ten minutes, at 7974d064
+
+`fleet --mirrors 60 --records 20000000 --seconds 600 --warm-up-seconds 75 --seed 31`. The round trip was 2.06 ms and a sync 0.47, so the floor was 5.6 ms.
+
+| ms | p50 | p99 | p99.9 | Maximum |
+|---|---|---|---|---|
+| Transactions | 8.1 | 31.7 | 117 | 746 |
+| First attempts | 7.7 | 19.2 | | |
+| Bound: a store without cost, on the echo's round trips | 5.1 | 16.3 | 27.0 | 78 |
+| Bare echo | 2.4 | 9.9 | 17.3 | 64 |
+| Propagation | 18.1 | 28.9 | | 118 |
+
+No transaction failed. The median second had a p99 of 24 ms, and twelve seconds exceeded 60 ms; the worst three had 244, 298 and 471.
+**Leadership moved twice without an injected fault**, which T11 forbids. The first was a transfer from a leader that judged itself slow. The moves were
+362 s apart, as were the seconds with 244 and 471 ms. Whether their hosts were really slow was not examined. Propagation compares clocks, whose
+error bound had grown to 23 ms in this run; short runs had a p99 of 17.5 to 19.6 ms.
+
+A point read took 1.2 µs at the median and 3.1 µs at p99. A mirror used 0.52 core, 0.31 of it for reads, and the largest had 5,193 MB resident.
 
 ## T3, at 0d4eb6a2
 

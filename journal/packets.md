@@ -44,6 +44,23 @@ The interval used to belong to a loop, so a mirror that had just received its ow
 subscriber's last delivery, and a batch wakes a loop only if one of its subscribers waits for it. It was not timed against the old rule. At 6 ms, propagation had a p99
 of 17.5 to 19.6 ms, so the interval for 15 subscribers is 5 ms.
 
-## Polling: kept where processors are spare
+## Polling: kept, also on a busy machine
 
-It gains about 0.5 ms at the median. A node now reads the machine's load each second, stops polling above 65% and resumes below 45%.
+On these VMs it gains only about 0.5 ms at the median. So we made nodes stop polling while their machine was over 65% busy, expecting that to help a
+machine that is short of processors. **We did not measure it there, and it was wrong.** It cut the five nodes from 6.7 to 3.5 cores, which is T5's figure,
+but [on one machine](local-latency.md) the p99 became five times that of 0.2.0.
+
+The scratch build, with five nodes and 60 mirrors on one shared 32-vCPU VM, in three phases with 4 s for each cell:
+
+| Setting | p50 (ms) | p99 (ms) |
+|---|---|---|
+| No polling | 13.4, 10.9, 8.8 | 84, 144, 38 |
+| No polling, no hedging | 10.6, 8.4, 8.6 | 51, 31, 39 |
+| No polling, no piggybacking | 12.7, 8.6, 11.2 | 113, 41, 55 |
+| Only the leader polls | 10.7, 8.1, 11.6 | 86, 49, 75 |
+| **All nodes poll** | 5.1, 4.2, 4.0 | 28, 20, 16 |
+| All poll, no hedging, no piggybacking | 5.0, 4.6, 4.6 | 26, 22, 19 |
+
+The phase before these, 50 s after a cold start, collapsed: over 1% of its transactions failed, and the leader changed four times.
+
+A wake-up is slowest where no processor is idle, and a polling thread yields to any other. The rule was removed, and T5's 3.5 cores are given up for latency.
