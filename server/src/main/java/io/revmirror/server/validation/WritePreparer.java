@@ -46,7 +46,9 @@ public final class WritePreparer {
     CostMeter meter = new CostMeter(CostMeter.MAX_INLINE_NANOS);
     int maxBytes = (int) Math.min(maxCommitBytes, MAX_CHANGE_BYTES_PER_REQUEST_BYTE * requestBytes);
     try (EngineView view = engine.openView()) {
-      CommitDraft draft = new CommitDraft(view, getDeriver(view.getCatalog()), maxBytes, meter);
+      CommitDraft draft =
+          new CommitDraft(
+              new MeteredRows(view, meter), getDeriver(view.getCatalog()), maxBytes, meter);
       RowWrites.executeWrites(writes, view, draft);
       ChangeSet changes = draft.buildChangeSet();
       long costNanos = Math.max(estimatedNanos, meter.getCostNanos());

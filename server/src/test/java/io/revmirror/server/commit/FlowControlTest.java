@@ -49,6 +49,19 @@ class FlowControlTest {
   }
 
   @Test
+  void readingReplacedRowsCountsAsCostWithoutAnIndex() {
+    TestTransaction delete = heavy.beginTransaction();
+    for (int index = 0; index < 4; index++) {
+      light.beginTransaction().putRow("wide/" + index, WIDE_VALUE).expectCommit();
+      delete.deleteRow("wide/" + index);
+    }
+    int initialCount = leader.getEvaluationCount();
+    delete.expectCommit();
+
+    assertThat(leader.getEvaluationCount()).isEqualTo(initialCount + 1);
+  }
+
+  @Test
   void outdatedEvaluationIsRepeatedOnceAndDelaysOnlyWritesToItsRows() {
     leader.setEvaluationTime(EVALUATION_TIME);
     var expensive =
