@@ -64,3 +64,6 @@ The scratch build, with five nodes and 60 mirrors on one shared 32-vCPU VM, in t
 The phase before these, 50 s after a cold start, collapsed: over 1% of its transactions failed, and the leader changed four times.
 
 A wake-up is slowest where no processor is idle, and a polling thread yields to any other. The rule was removed, and T5's 3.5 cores are given up for latency.
+
+One run after the removal, at 507a9bd5, shared that VM with other tests, whose load was not recorded. After 60 s of warm-up it was saturated for another 30 s,
+refused 32,562 transactions and changed its leader once. Once it had recovered, most seconds had a p99 of 13 to 130 ms, with two bursts of up to 1 s.
