@@ -202,7 +202,7 @@ public final class RaftDriver {
     output.logReads().forEach(this::readLog);
 
     leadership.closePipelineIfDeposed();
-    replica.applyEntries(output.committedEntries(), this::onApplied);
+    replica.applyEntries(output.committedEntries(), this::onCommitted, this::onApplied);
     leadership.updatePipeline(quotaMonitor.getRestriction());
     readBarrier.completeReads(output.readIndex(), replica.getPublishedIndex());
     if (readBarrier.hasConfirmedReads()) {
@@ -218,8 +218,11 @@ public final class RaftDriver {
     }
   }
 
-  private void onApplied(ChangeBatch batch) {
+  private void onCommitted(ChangeBatch batch) {
     timeline.recordApply(replica.getAppliedIndex(), batch.getRevision());
+  }
+
+  private void onApplied(ChangeBatch batch) {
     outbox.recordAppliedBatch(batch.getCommitCount());
     leadership.onApplied(batch);
   }

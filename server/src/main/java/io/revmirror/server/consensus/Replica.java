@@ -104,14 +104,18 @@ public final class Replica {
     engineWriter.flush();
   }
 
-  void applyEntries(List<LogEntry> entries, Consumer<ChangeBatch> onApplied) {
+  /** {@code onCommitted} receives each batch before any subscriber can. */
+  void applyEntries(
+      List<LogEntry> entries, Consumer<ChangeBatch> onCommitted, Consumer<ChangeBatch> onApplied) {
     for (LogEntry entry : entries) {
       appliedIndex = entry.index();
       if (entry.type() == EntryType.MEMBERSHIP) {
         membershipIndex = appliedIndex;
       }
       if (entry.type() == EntryType.COMMAND) {
-        applyBatch(ChangeBatch.decode(entry.payload()), onApplied);
+        ChangeBatch batch = ChangeBatch.decode(entry.payload());
+        onCommitted.accept(batch);
+        applyBatch(batch, onApplied);
       } else {
         engineWriter.addEntry(null);
       }

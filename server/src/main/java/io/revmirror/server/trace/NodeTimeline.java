@@ -51,7 +51,7 @@ public final class NodeTimeline {
     }
   }
 
-  /** Records that the entry at {@code index}, which ends at {@code revision}, has been applied. */
+  /** Records that the entry at {@code index}, which ends at {@code revision}, is being applied. */
   public void recordApply(long index, long revision) {
     long nowNanos = environment.nanoTime();
     appendsByRevision.addEvent(revision, appendsByIndex.findTimeOfReaching(index).orElse(nowNanos));
