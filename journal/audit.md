@@ -337,6 +337,118 @@ The audit has no evidence for:
 - Power losses of physical disks, and disks that are really full.
 - The systemd deployment, and the etcd API's limit of 10,000 watchers.
 
+## The audit of 0.3.0
+
+The auditor wrote none of 0.3.0 except the three fixes below. The promises are those listed above, and these new ones:
+
+| Source | Promise | Checked by |
+|---|---|---|
+| guarantees.md | P10 Revocation barrier | The check of that name |
+| guarantees.md | P3 for an index read of over 32 rows, which is validated as a range | `LargeReadTrial` |
+| history.md | A continuous backup outlasts kills and outages, and has every commit | Its export equals the cluster's |
+
+No run and no reading found a wrong answer or a lost write. Three defects cost time or logged a false warning.
+
+### Runs
+
+Every machine was an 8-vCPU VM. All runs had TLS and `--unique-percent 2 --etcd-writers 2`.
+
+| Name | Options of `bin/fault-test` | Machines |
+|---|---|---|
+| Dense | `--rate 6000 --tls --operations` | One for the nodes and all clients |
+| Saturated | `--faults 24 --rate 12000 --fault-delay-seconds 10 --key-space-scale 20 --optimize-clients --tls --operations` | The same, at a load average of 50 to 65 |
+| External | `--endpoints ... --etcd-endpoints ... --key-space-scale 20 --optimize-clients` | One for each of five nodes, and one for each seed's clients |
+
+| Commit | Seed | Run | Faults | Saved transactions | Median saved per second | Result |
+|---|---|---|---|---|---|---|
+| ca700b5b | 3001 | External, 6,000/s for 200 s | 4 power losses | 1,277,539 | 6,464 | Passed |
+| ca700b5b | 3003 | Dense | 60 | 320,814 | 1,063 | Passed |
+| ca700b5b | 3004 | Saturated | 18 of 24 | 327,114 | 1,236 | No violation, but no progress: finding 1 |
+| d7e68827 | 3004, twice | Saturated | 24 each | 324,256; 338,278 | 503; 581 | Passed |
+| d7e68827 | 3110, 3111 and 3113 together | External, 12,000/s each for 75 s | 2 power losses that came too late, after the load | 1,425,376 | 4,484; 4,454; 3,325 | Passed |
+| 505ba9b3 | 3201 | External, 12,000/s for 130 s | 3 power losses | 594,175 | 3,011 | Passed |
+| 505ba9b3 | 3202 | The same cluster at the same time | The same | 880,404 | 5,514 | Passed |
+| 505ba9b3 | 3204 | Dense | 60 | 258,286 | 493 | Passed |
+| 505ba9b3 | 3205 | Saturated | 24 | 667,673 | 1,726 | Passed |
+| 505ba9b3 | 3206 | Dense | 60 | 296,510 | 642 | Passed |
+| 505ba9b3 | 3207 | Dense | 60 | 254,834 | 505 | Passed |
+| 505ba9b3 | 3208 | Dense | 60 | 349,166 | 789 | Passed |
+
+The runs of d7e68827 used its code before a rebase. 505ba9b3 is the final product code, and its runs had these checks:
+
+| Promise | Checks | Violations |
+|---|---|---|
+| P1 Durable | 9,878,071 | 0 |
+| P2 Resolvable | 71,416 | 0 |
+| P3 Serializable | 7,151,454 | 0 |
+| P4 One revision | 13,853,106 | 0 |
+| P5 Monotonic | 6,501,738 | 0 |
+| P6 Own commits | 6,494,913 | 0 |
+| P7 Fresh reads | 2,748,396 | 0 |
+| P8 Bounded staleness | 3,905,066 | 0 |
+| P9 No queueing | 2,823,625 | 0 |
+| P10 Revocation barrier | 6,504,787 | 0 |
+| Notifications | 350,366 | 0 |
+| Unique indexes | 16,829 | 0 |
+| Backups | 84 | 0 |
+| Access control | 1,080 | 0 |
+
+| Commit | First seeds of `bin/simulate` | Seeds | Failed |
+|---|---|---|---|
+| ca700b5b | 3000000 | 9,000 | 3003230: finding 3 |
+| d7e68827 | 3590000, 3620000 | 3,000 each | 0 |
+| 505ba9b3 | 3800000, 3810000, 3820000 | 5,000 each | 0 |
+
+In seeds 3201 and 3202 the leader, then the next leader and a follower, then all five nodes lost power and their markers.
+532,003 writes were refused as `OVERLOADED`; whether by the leader or by the clients' own limit was not recorded. `LargeReadTrial`
+ran beside them with seed 3203 and passed, with 101,583 saved commits and 88,488 reads.
+
+In seed 3001 these lost their unsynced writes and their markers: the leader; the next leader and a follower; all five, two of
+which had been suspended 4 s earlier; and all five, suspended within 10 ms of each other. The auditor stopped the nodes while
+the checker ran, so the command failed in its cleanup and printed no verdict. The figures come from `History.checkPromises` on
+the kept files. Beside that seed ran:
+
+- `LargeReadTrial` with seed 3002, because the fault test reads at most 22 rows in a transaction. All 124,962 saved commits
+  and 109,283 reads agreed with its model. With the update ranges removed from `ReadSet`, it reported 385 of 13,469 reads.
+- `backup --continuous`, killed 12 times. It had no gap, and its export of 1,675,937 rows equaled the cluster's.
+- Imports and deletions of up to 150,000 rows, to cause memory compaction. Its passes were not counted. `verify` passed.
+
+### Findings
+
+1. **Index builds starved on saturated processors.** Seed 3004 waited 90 s for a backfill. A step computes for about 1 ms, but
+   its hand-offs to and from the worker took 20 to 300 ms on average. `ExpensiveLane` also charged that wait as the step's cost, and paused
+   the build for its square. The same seed ran on eight machines with a log line for each step, and then on two with the fix:
+
+   | Variant | Runs that failed the progress check | Seconds paused for each second in a step |
+   |---|---|---|
+   | ca700b5b | 3 of 4 | Mostly 0.5 to 1.1 |
+   | No pause, and only the modeled cost charged to the pacer | 0 of 4, but builds still took up to 73 s under one leader | 0 |
+   | No pause, and a step up to four times as large after one of 20 ms or more (chosen) | 0 of 2 | Not logged |
+
+   Larger steps were not run alone, and their effect on transaction latency was not measured.
+2. **A dial could hang until its timeout.** A client log of seed 3001 showed an exception that escaped from `AddressDialer`,
+   because the channel had closed before its options were set. The inferred cause is a reset during the first TLS write. The
+   connection now closes at once. The fault test ignores warnings, so it would not have failed.
+3. **A false warning of a disk failure.** In simulation seed 3003230 a mirror closed during a load, and a worker then wrote a
+   chunk to the closed spool. The spool now drops it.
+
+### Reading
+
+The auditor read these for wrong answers, and found none: the tree editor and compaction; change layers, evaluations, update
+spaces and read scans; `PlainJsonScanner` and the record decoder; the lanes and leases; the cache log and hedged fetches; leader
+placement; quotas; revocation; the barrier; etcd watches; continuous backup and revert.
+
+No recorded history covers revert, quotas, identity revocation, certificate rotation, the record decoder or a rolling upgrade.
+The audit also has no run with 20 million rows, 60 mirrors or physical disks.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ManualRuntime` | The wall clock returns random times instead of throwing | Justified, and slightly looser: a new reading of that clock fails a test only through its effect. The write path's only reading is the commit time in `Batcher`. |
+| `bench fleet --other-writers` | Accepts revisions that no client acknowledged | Looser, and off by default: a refused commit that took effect shows only if a later read sees it. Only the revert trial uses it. benchmarks.md now states the limit. |
+| `ChangeFeedTest` | Waits 18 ms instead of 10, and 3 ms in two more tests | The same frames and failures are required. The waits are 1.5 times the longest and shortest coalescing interval, in simulated time. |
+| `RegionPrefaulterTest` | Allocates until a region of 8 MiB is added, instead of 40 blocks | As strict: the assertion is unchanged. |
+| `MultiGetTest` | New; its history has only a change of formatting | It asserts exact values and attempt counts. |
+
 ## Findings in the product
 
 1. **Saved ids expired (P2).** Of 12,196 attempts without a definite outcome, 1,332 resolved to `OUTCOME_EXPIRED`
