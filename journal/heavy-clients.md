@@ -94,7 +94,8 @@ The second build also had other savings in the commit path, so the shapes compar
 | The same, in an earlier run of 6 s without the last three changes | 90, 100 | 106%, 118% | 2.0 | 22, 21 (23) |
 | The same on 0.2.0 | 0, 0.6 | 0%, 1% | 3.1, 3.3 | 47, 88 (23) |
 
-In the bold phase one mirror committed nothing, and the echo's p99 rose from 7 to 12.5 ms, so the hosts may be the cause. It was not repeated.
+In the bold phase one mirror committed nothing, and the echo's p99 rose from 7 to 12.5 ms, so the hosts may be the cause. Three repetitions of 10 s at
+505ba9b3 gave 97, 97 and 98 commits a second at saturation, and 103, 100 and 90 at ten times that. The unrelated p99 was 18 to 30 ms against 24, and the least served mirror got at least 24% of the mean.
 Guarded writes reached 5,950 to 5,980 a second, at an unrelated p99 of 23 to 31 ms, and of 88 right after the bold phase.
 
 We guessed that mirrors must refuse a hot transaction before its `find`. At 14 attempts a second in each mirror, with bodies of about 6 ms, that would save 8% of a core. It was not built.

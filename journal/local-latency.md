@@ -110,3 +110,22 @@ overload of a cold fleet, and once its term rose without a fault. Its leader's c
 88 to 100% met a checkpoint. The one complete sweep of 0.2.0 did not reproduce its capacity of 14,000.
 
 etcd was not run: the harness needs 3.5, and the available Debian and conda-forge packages were 3.4.
+
+## With polling restored, at 505ba9b3
+
+The T1 command, three times on another VM of the same kind, without 0.2.0 beside it. No answer was wrong.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| p50, p99 (ms) | 7.5, 505 | 13.8, 2,217 | 8.4, 1,660 |
+| First-attempt p99, propagation p99, bound (ms) | 68, 122, 9.1 | 67, 103, 11.2 | 56, 78, 8.7 |
+| Failed transactions, leader changes | 0, 0 | 280, 0 | 308, 1 |
+| Point-read p99 (µs) | 3.6 | 4.2 | 3.5 |
+| Cores: store, passive mirror | 5.8, 0.097 | 5.4, 0.066 | 5.9, 0.071 |
+| vCPUs' wait for their host (s) | 70 | 32 | 25 |
+
+This host was far more contended than that of the first table, so the two do not compare. But **the regression is not shown to be fixed**, although
+polling [won clearly within one run](packets.md). The best seconds have a p99 of 17 to 30 ms. Every run has bursts in its first 11 seconds, and another that starts in second 21 or 25.
+
+Suspects, none tested: checkpoints, with the leader's collector pauses; hedged fetches, which add load just when everything is late; and the
+2 cores more that the mirrors use, half of it in reads, whose p99 rose from 1.65 to 2.85 µs.

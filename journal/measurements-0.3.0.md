@@ -1,6 +1,6 @@
 # Measurements of 0.3.0 on separate machines
 
-[docs/performance.md](../docs/performance.md) has the results. This file has the runs behind them, including the bad ones. No run had a wrong answer.
+[docs/performance.md](../docs/performance.md) has the results. This file has the runs behind them, including the bad ones. No check found a wrong answer.
 [tracing.md](tracing.md) and [packets.md](packets.md) have the runs that led to the changes.
 
 ## Set-up
@@ -94,7 +94,10 @@ had different JVM options, left from the experiment above.
 60 cold mirrors loaded 20 million records without peers, beside 20 that carried the transactions. All served after 91 s. The transaction p99 was 69 ms
 meanwhile, against about 33. There was no election, and the leader sent no snapshot bytes. The largest mirror had 4,958 MB resident.
 
-Writing the 20 million records into an idle store took 113 to 120 s.
+With `--peers 8000`, at 505ba9b3, the first served after 27 s and all after 50 s. The store sent 856 MB of 40,979, and the leader none. The p99 was 86 ms
+meanwhile and about 22 afterward. Three mirrors loaded on each VM, beside one that carried transactions, whose start delay had a p99 of 10 ms.
+
+Writing the 20 million records into an idle store took 102 to 121 s.
 
 ## Revocation barrier, at 0d4eb6a2
 
@@ -102,3 +105,34 @@ Writing the 20 million records into an idle store took 113 to 120 s.
 |---|---|---|---|
 | 60 | 41 | 25 | |
 | 300 | 69 | 57 | The leader changed and the hot keys saturated, so the transaction p99 was 3 s |
+
+With `--suspend-mirror` and 60 mirrors, at 507a9bd5, the slowest barrier took 1,913 ms, and none failed.
+
+## Backup and revert, at 505ba9b3
+
+`fleet --other-writers` with 60 mirrors, 1 million records and 14 phases of 15 s. No transaction failed.
+
+| Phases | Meanwhile | p50 (ms) | p99 (ms) | Echo p99 (ms) |
+|---|---|---|---|---|
+| 1, 3, 5 | Nothing; the first had a leader change | 9.9, 7.8, 9.2 | 43, 28, 38 | 13, 11, 20 |
+| 2, 4, 6 | `backup --continuous` | 7.5, 9.0, 9.0 | 35, 42, 37 | 16, 20, 16 |
+| 7, 8 | Also imports of 1.5 million rows, and the revert | 10.0, 8.8 | 53, 39 | 12, 11 |
+| 9 to 14 | Nothing | 7.0 to 8.7 | 23 to 30 | 9 to 11 |
+
+`history` named the wrong import's identity and its 1,000,000 changes. `revert` restored 999,000 rows in 17 s and skipped the 1,000 that had been
+changed since. An export then equalled the expected rows. The rows were about 45 bytes and had no index; the import of a million took 8 s.
+
+## Against 0.2.0, at 505ba9b3
+
+`fleet --mirrors 60 --seconds 30 --warm-up-seconds 60`, with one harness, alternately. The first three pairs ran on 16 other, unselected VMs with six mirrors on each of ten. Times in ms.
+
+| Pair | 0.2.0: p50 | p99 | Echo p99 | 0.3.0: p50 | p99 | Echo p99 | Leader changes |
+|---|---|---|---|---|---|---|---|
+| 1 | 8.5 | 35 | 12 | 6.9 | 24 | 24 | 1 |
+| 2 | 9.1 | 59 | 22 | 9.9 | 35 | 9 | 0 |
+| 3 | 12.4 | 126 | 26 | 8.7 | 61 | 23 | 0 |
+| The usual VMs | 15.2 | 1,521 | 15 | 6.9 | 28 | 11 | 1 |
+
+The new version had the lower p99 in each pair, but the network differed within pairs. Only the first pair is known to have completed its final comparison with the
+model; the others were stopped once they had printed their latencies. One more run of 0.3.0 was stopped before that. In the first pair the bound, 39 ms, exceeded the
+measured p99, so it is an estimate: the echo also goes to nodes that the product avoids.
