@@ -123,3 +123,4 @@ the [performance targets](../docs/performance.md).
 - [results-0.2.0](results-0.2.0.md): The figures published for 0.2.0.
 - [local-latency](local-latency.md): Where a transaction's time goes on one machine, and what shortens it.
 - [measurements-0.3.0](measurements-0.3.0.md): The runs of 0.3.0 on separate machines, for which the VMs with the least steal time were chosen.
+- [test-failures-0.3.0](test-failures-0.3.0.md): Tests that failed during 0.3.0, and their causes.

@@ -128,4 +128,5 @@ This host was far more contended than that of the first table, so the two do not
 polling [won clearly within one run](packets.md). The best seconds have a p99 of 17 to 30 ms. Every run has bursts in its first 11 seconds, and another that starts in second 21 or 25.
 
 Suspects, none tested: checkpoints, with the leader's collector pauses; hedged fetches, which add load just when everything is late; and the
-2 cores more that the mirrors use, half of it in reads, whose p99 rose from 1.65 to 2.85 µs.
+2 cores more that the mirrors use, half of it in reads, whose p99 rose from 1.65 to 2.85 µs. The diff shows two more. `SubscriberGroup.onBatch` scans each
+batch on the core loop once for every client loop, where 0.2.0 scanned it on those loops. `BootClock` now looks up a thread local in every clock read, for no measured gain in time.
