@@ -3,12 +3,12 @@ package io.revmirror.bench.fleet;
 import io.revmirror.bench.coordinator.PhaseResult;
 import io.revmirror.bench.echo.EchoClient;
 import io.revmirror.bench.report.Latencies;
+import io.revmirror.bench.worker.MeasuredSamples;
 import io.revmirror.bench.worker.Phase;
 import io.revmirror.bench.worker.PhaseRecorder;
 import io.revmirror.bench.worker.PoissonArrivals;
 import io.revmirror.bench.worker.Worker;
 import io.revmirror.bench.worker.WorkerRole;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 
 /** One mirror's share of the bare TCP exchanges that run beside the transactions. */
@@ -31,15 +31,12 @@ final class EchoLoad {
             recorder.createRandom("echo"),
             Math.min(MAX_MIRROR_RATE, FLEET_RATE / worker.getSetup().roleCount()),
             phase);
-    LongArrayList samples = new LongArrayList();
+    MeasuredSamples samples = new MeasuredSamples(phase);
     while (arrivals.moveToNext() && phase.getElapsedNanos() < phase.durationNanos()) {
       phase.sleepUntil(arrivals.getOffsetNanos());
-      long roundTripNanos = worker.getEchoClient().measureRoundTripNanos();
-      if (phase.isMeasured(arrivals.getOffsetNanos())) {
-        samples.add(roundTripNanos);
-      }
+      samples.addSample(arrivals.getOffsetNanos(), worker.getEchoClient().measureRoundTripNanos());
     }
-    recorder.putValues(ROUND_TRIP_NANOS, samples.toLongArray());
+    recorder.putValues(ROUND_TRIP_NANOS, samples.toArray());
   }
 
   static long[] collectAnsweredNanos(PhaseResult result) {

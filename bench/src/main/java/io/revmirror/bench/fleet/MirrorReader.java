@@ -5,11 +5,11 @@ import io.revmirror.bench.data.TableLayout;
 import io.revmirror.bench.data.ZipfRanks;
 import io.revmirror.bench.driver.TargetMirror;
 import io.revmirror.bench.driver.TargetView;
+import io.revmirror.bench.worker.MeasuredSamples;
 import io.revmirror.bench.worker.Phase;
 import io.revmirror.bench.worker.PhaseRecorder;
 import io.revmirror.bench.worker.RecordingView;
 import io.revmirror.bench.worker.Worker;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -35,8 +35,8 @@ final class MirrorReader {
   private final TargetMirror mirror;
   private final PhaseRecorder recorder;
   private final ZipfRanks ranks;
-  private final LongArrayList pointReadNanos = new LongArrayList();
-  private final LongArrayList lookupNanos = new LongArrayList();
+  private final MeasuredSamples pointReadNanos;
+  private final MeasuredSamples lookupNanos;
 
   private long preparedCount;
   private long readCount;
@@ -47,6 +47,8 @@ final class MirrorReader {
     this.recorder = recorder;
     dataset = worker.getDataset();
     mirror = worker.getMirror();
+    pointReadNanos = new MeasuredSamples(recorder.getPhase());
+    lookupNanos = new MeasuredSamples(recorder.getPhase());
     ranks = new ZipfRanks(recorder.createRandom("reads"), dataset.getRecordCount(), 1);
   }
 
@@ -119,13 +121,11 @@ final class MirrorReader {
     return answered;
   }
 
-  private boolean issueTimedRead(Consumer<TargetView> reader, LongArrayList samples) {
+  private boolean issueTimedRead(Consumer<TargetView> reader, MeasuredSamples samples) {
     Phase phase = recorder.getPhase();
     long startNanos = phase.getElapsedNanos();
     boolean answered = readView(reader);
-    if (phase.isMeasured(startNanos)) {
-      samples.add(phase.getElapsedNanos() - startNanos);
-    }
+    samples.addSample(startNanos, phase.getElapsedNanos() - startNanos);
     return answered;
   }
 
@@ -148,8 +148,8 @@ final class MirrorReader {
 
   /** Passes the timed samples to the recorder. */
   void publishSamples() {
-    recorder.putValues(ReadLoad.POINT_READ_NANOS, pointReadNanos.toLongArray());
-    recorder.putValues(ReadLoad.LOOKUP_NANOS, lookupNanos.toLongArray());
+    recorder.putValues(ReadLoad.POINT_READ_NANOS, pointReadNanos.toArray());
+    recorder.putValues(ReadLoad.LOOKUP_NANOS, lookupNanos.toArray());
     recorder.putValues("valueChecksum", valueChecksum);
   }
 }

@@ -6,9 +6,11 @@ import io.revmirror.bench.worker.Phase;
 import io.revmirror.bench.worker.PhaseRecorder;
 import io.revmirror.bench.worker.Worker;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Paces one mirror's reads on one thread. Every 2 ms it notes the revision that a default read
@@ -43,15 +45,18 @@ public final class ReadLoad {
   private final LongArrayList visibleSinceNanos = new LongArrayList();
   private long visibleRevision;
   private double dueReadCount;
-  private long answeredCount;
   private long tickCount;
+
+  // For each second, those of the warm-up included: see MeasuredSamples.
+  private final long[] answeredCounts;
   private final long[] refusedCounts;
 
   public ReadLoad(Worker worker, PhaseRecorder recorder, double readsPerSecond) {
     this.worker = worker;
     this.recorder = recorder;
     phase = recorder.getPhase();
-    refusedCounts = new long[(int) Math.ceil(phase.getMeasuredSeconds())];
+    answeredCounts = new long[toSecondIndex(phase.durationNanos() - 1) + 1];
+    refusedCounts = new long[answeredCounts.length];
     reader = new MirrorReader(worker, recorder);
     readsPerTick = readsPerSecond * TICK_NANOS / Timing.NANOS_PER_SECOND;
   }
@@ -62,38 +67,46 @@ public final class ReadLoad {
     long tickNanos = TICK_NANOS * worker.getSetup().roleIndex() / worker.getSetup().roleCount();
     while (tickNanos < phase.durationNanos()) {
       phase.sleepUntil(tickNanos);
-      runTick();
+      runTick(tickNanos);
       tickNanos = Math.max(tickNanos + TICK_NANOS, phase.getElapsedNanos() - MAX_BACKLOG_NANOS);
     }
     phase.sleepUntil(phase.durationNanos());
     recordVisibleRevision(worker.waitForFreshRevision());
     reader.publishSamples();
-    recorder.putValues(ANSWERED_COUNT, answeredCount);
-    recorder.putValues(REFUSED_COUNTS, refusedCounts);
+    recorder.putValues(ANSWERED_COUNT, Arrays.stream(dropWarmUp(answeredCounts)).sum());
+    recorder.putValues(REFUSED_COUNTS, dropWarmUp(refusedCounts));
     recorder.putValues(VISIBLE_REVISIONS, visibleRevisions.toLongArray());
     recorder.putValues(VISIBLE_SINCE_NANOS, visibleSinceNanos.toLongArray());
   }
 
-  private void runTick() {
+  private void runTick(long offsetNanos) {
     recordVisibleRevision(reader.pollRevision());
-    long offsetNanos = phase.getElapsedNanos();
     dueReadCount += readsPerTick * phase.getLoadShare(offsetNanos);
     int readCount = (int) dueReadCount;
     dueReadCount -= readCount;
-    boolean isTimed = phase.isMeasured(offsetNanos) && tickCount++ % CPU_SAMPLE_INTERVAL == 0;
+    boolean isTimed = tickCount++ % CPU_SAMPLE_INTERVAL == 0;
     int tickAnsweredCount =
         isTimed ? issueTimedBatch(readCount) : issueBatch(readCount, reader::prepareRead);
-    if (phase.isMeasured(offsetNanos)) {
-      answeredCount += tickAnsweredCount;
+    answeredCounts[toSecondIndex(offsetNanos)] += tickAnsweredCount;
+    refusedCounts[toSecondIndex(offsetNanos)] += readCount - tickAnsweredCount;
+  }
 
-      refusedCounts[phase.toMeasuredSecond(offsetNanos)] += readCount - tickAnsweredCount;
-    }
+  /** Counts from the start of the phase, whose warm-up lasts whole seconds. */
+  private static int toSecondIndex(long offsetNanos) {
+    return (int) (offsetNanos / Timing.NANOS_PER_SECOND);
+  }
+
+  private long[] dropWarmUp(long[] counts) {
+    return Arrays.copyOfRange(counts, toSecondIndex(phase.warmUpNanos()), counts.length);
   }
 
   /** Draws all inputs first, so that the time of the reads excludes the generator. */
   private int issueTimedBatch(int readCount) {
-    Iterator<MirrorReader.PreparedRead> reads =
-        Stream.generate(reader::prepareRead).limit(readCount).toList().iterator();
+    List<MirrorReader.PreparedRead> preparedReads = new ArrayList<>(readCount);
+    while (preparedReads.size() < readCount) {
+      preparedReads.add(reader.prepareRead());
+    }
+    Iterator<MirrorReader.PreparedRead> reads = preparedReads.iterator();
     long initialCpuNanos = CpuMeter.getThreadCpuNanos();
     int batchAnsweredCount = issueBatch(readCount, reads::next);
     recorder

@@ -40,7 +40,7 @@ public final class CommitSeries {
   private final Queue<FailedAttempt> failedAttempts = new ConcurrentLinkedQueue<>();
   private final LongArrayList scheduledNanos = new LongArrayList();
   private final LongArrayList finishedNanos = new LongArrayList();
-  private final LongArrayList startDelayNanos = new LongArrayList();
+  private final MeasuredSamples startDelayNanos;
   private final LongArrayList revisions = new LongArrayList();
   private final IntArrayList attemptCounts = new IntArrayList();
   private final Map<String, Long> failureCounts = new TreeMap<>();
@@ -49,6 +49,7 @@ public final class CommitSeries {
     this.worker = worker;
     this.recorder = recorder;
     this.phase = phase;
+    startDelayNanos = new MeasuredSamples(phase);
   }
 
   /**
@@ -69,7 +70,6 @@ public final class CommitSeries {
       return;
     }
     Submission submission = new Submission(offsetNanos, body, onFinished);
-    boolean isMeasured = phase.isMeasured(offsetNanos);
     long initialCpuNanos = CpuMeter.getThreadCpuNanos();
     long delayNanos = phase.getElapsedNanos() - offsetNanos;
     var _ =
@@ -77,18 +77,16 @@ public final class CommitSeries {
             .getClient()
             .commitTransaction(submission::runAttempt)
             .whenComplete(submission::recordOutcome);
-    if (isMeasured) {
-      recorder.getCpuMeter().addCommitCallSince(initialCpuNanos);
-      addStartDelay(delayNanos);
-    }
+    recorder.getCpuMeter().addCommitCallSince(initialCpuNanos);
+    addStartDelay(offsetNanos, delayNanos);
   }
 
-  private synchronized void addStartDelay(long delayNanos) {
-    startDelayNanos.add(delayNanos);
+  private synchronized void addStartDelay(long offsetNanos, long delayNanos) {
+    startDelayNanos.addSample(offsetNanos, delayNanos);
   }
 
   synchronized long[] getStartDelayNanos() {
-    return startDelayNanos.toLongArray();
+    return startDelayNanos.toArray();
   }
 
   /** One transaction. The client orders its attempts and its completion. */

@@ -32,7 +32,11 @@ public final class CpuMeter {
 
   /** Blocks until {@code phase} ends. */
   CpuUsage measureUsage(Phase phase) throws InterruptedException {
+    // The first call loads classes, which deoptimizes code, so it precedes the warm-up.
+    var _ = Processes.getCpuNanos(ProcessHandle.current());
     phase.sleepUntil(phase.warmUpNanos());
+    readNanos.reset();
+    commitCallNanos.reset();
     long initialTotalNanos = Processes.getCpuNanos(ProcessHandle.current());
     Map<Long, Long> initialNanosByThreadId = new HashMap<>();
     for (long threadId : THREADS.getAllThreadIds()) {

@@ -27,10 +27,10 @@ public record Phase(long seed, long startNanos, long warmUpNanos, long durationN
 
   /** Returns the share of the full load, which rises linearly over two thirds of the warm-up. */
   public double getLoadShare(long offsetNanos) {
-    double rampNanos = warmUpNanos * 2.0 / 3;
-    return offsetNanos >= rampNanos ? 1 : (double) offsetNanos / rampNanos;
+    return Math.min(1, (double) (offsetNanos + 1) / (warmUpNanos * 2.0 / 3));
   }
 
+  /** For reports. Load loops use {@link MeasuredSamples}. */
   public boolean isMeasured(long offsetNanos) {
     return offsetNanos >= warmUpNanos && offsetNanos < durationNanos;
   }
