@@ -48,6 +48,17 @@ began, and a row's `modRevision` tells which rules apply to it.
 Violations are listed in a second pass, and only if the repair met one: during the repair, the first row of a duplicate pair
 is still alone. The list is replicated and holds 20 rows. The pass pauses while it is full, so every violating row is named in turn.
 
+### Queries during the repair
+
+In 0.3.0 the index stayed queryable, so queries omitted rows, and count guards and unique checks passed. It now answers
+`INDEX_NOT_READY` until every row has its entries. Options, compared by reasoning:
+
+| Option | Outcome |
+|---|---|
+| Rebuild it as a new index | Deletes the two later phases, but one old violation fails the build, after which no write is checked for uniqueness. A build also accepts duplicates above its cursor |
+| Refuse until the cursor has passed every row | A row that the index cannot interpret still lacks its entries |
+| Refuse until no such row remains | Chosen. Puts under a unique index wait only for the cursor, or those rows could not be corrected |
+
 ## One parse for all indexes
 
 `RowParser` retains the members whose names some covering index mentions, and only the offsets of scalars. Decoding them

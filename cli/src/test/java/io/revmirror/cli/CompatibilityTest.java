@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -71,14 +72,26 @@ class CompatibilityTest {
     try (EmbeddedCluster cluster = EmbeddedCluster.start(clusterDirectory, 1)) {
       assertThat(runForJson(cluster, "index query by_owner acme").findValuesAsText("key"))
           .containsExactly("d/2", "d/4", "d/1", "d/3");
+      assertThat(getIndexFailures(cluster)).contains("d/1", "d/2", "d/3");
+      JsonNode refusal =
+          CommandRun.startWithJson(cluster.getEndpoints(), "index query by_address shared")
+              .waitForJson(1);
+      assertThat(refusal.get("error").asText()).isEqualTo("INDEX_NOT_READY");
+      runForJson(cluster, "put d/3 {}");
+      waitForIndexes(cluster);
       assertThat(runForJson(cluster, "index query by_address shared").findValuesAsText("key"))
           .containsExactly("d/1", "d/2");
-      assertThat(getIndexFailures(cluster)).contains("d/1", "d/2", "d/3");
       runForJson(cluster, "delete d/1");
-      runForJson(cluster, "put d/3 {}");
       await().untilAsserted(() -> assertThat(getIndexFailures(cluster)).isEmpty());
       runForJson(cluster, "verify");
     }
+  }
+
+  private static void waitForIndexes(EmbeddedCluster cluster) {
+    await()
+        .until(
+            () ->
+                !runForJson(cluster, "index list").findValuesAsText("state").contains("building"));
   }
 
   private static String getIndexFailures(EmbeddedCluster cluster) {
@@ -100,7 +113,10 @@ class CompatibilityTest {
 
   private void assertRecordedContent(EmbeddedCluster cluster) throws IOException {
     assertRecordedArray(runForJson(cluster, "scan", ""), "rows.json", "rows");
-    assertRecordedArray(runForJson(cluster, "index list"), "indexes.json", "indexes");
+    waitForIndexes(cluster);
+    JsonNode catalog = runForJson(cluster, "index list");
+    catalog.get("indexes").forEach(index -> ((ObjectNode) index).remove("entry_count"));
+    assertRecordedArray(catalog, "indexes.json", "indexes");
     assertRecordedArray(runForJson(cluster, "index query by_tag"), "by_tag.json", "rows");
     assertRecordedArray(runForJson(cluster, "index query by_year eu"), "by_year.json", "rows");
     runForJson(cluster, "delete devices/eu/1");

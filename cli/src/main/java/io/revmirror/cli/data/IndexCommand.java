@@ -6,15 +6,17 @@ import io.revmirror.cli.command.Subcommand;
 import io.revmirror.cli.command.TerminalText;
 import io.revmirror.client.CommitResult;
 import io.revmirror.client.ReadResult;
+import io.revmirror.client.Table;
 import io.revmirror.client.View;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.IndexState;
 import io.revmirror.engine.model.Keys;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -34,6 +36,8 @@ final class IndexCommand {
   @Command(name = "create", description = "Create an index and wait until it is ready.")
   static final class CreateCommand extends Subcommand {
     private static final Duration BUILD_TIMEOUT = Duration.ofDays(1);
+
+    record Summary(long revision, long entryCount, long rowCount) {}
 
     @Parameters(paramLabel = "NAME")
     String name;
@@ -62,10 +66,28 @@ final class IndexCommand {
       List<IndexField> parsedFields = fields.stream().map(IndexFieldSyntax::parseField).toList();
       IndexSpec indexSpec = new IndexSpec(name, Keys.fromString(prefix), parsedFields, isUnique);
       getClient().createIndex(indexSpec);
-      long revision = getClient().waitForIndex(name, BUILD_TIMEOUT);
+      getClient().waitForIndex(name, BUILD_TIMEOUT);
+      Summary result = getClient().readFresh(this::countEntries).value();
+      String text =
+          "index %s is ready at revision %d, with %d entries for %d rows"
+              .formatted(name, result.revision(), result.entryCount(), result.rowCount());
       printResult(
-          Map.of("revision", revision),
-          "index %s is ready at revision %d".formatted(name, revision));
+          result, result.entryCount() > 0 ? text : text + "\n" + describeEmptyIndex(result));
+    }
+
+    private Summary countEntries(View view) {
+      return new Summary(
+          view.getRevision(),
+          view.count(Table.RAW.getIndex(name)),
+          view.count(Table.RAW.selectPrefix(prefix)));
+    }
+
+    private String describeEmptyIndex(Summary result) {
+      return TerminalText.escapeControlCharacters(
+          result.rowCount() == 0
+              ? "no row matched: no key starts with '%s'".formatted(prefix)
+              : "no row matched: none has a value at %s; names are case-sensitive"
+                  .formatted(fields.getFirst()));
     }
   }
 
@@ -90,31 +112,40 @@ final class IndexCommand {
         List<String> fields,
         boolean unique,
         String state,
+        @Nullable Long entryCount,
         String failure) {
-      static Description fromDefinition(IndexDefinition definition) {
+      static Description fromDefinition(View view, IndexDefinition definition) {
+        IndexState state = definition.getQueryState();
         IndexSpec spec = definition.spec();
         return new Description(
             spec.name(),
             TerminalText.formatBytes(spec.keyPrefix()),
             spec.fields().stream().map(IndexFieldSyntax::formatField).toList(),
             spec.unique(),
-            definition.state().name().toLowerCase(Locale.ROOT),
+            state.name().toLowerCase(Locale.ROOT),
+            state == IndexState.READY ? view.count(Table.RAW.getIndex(spec.name())) : null,
             definition.failure());
       }
 
       String toLine() {
+        String entries = entryCount == null ? "" : "  " + entryCount + " entries";
         String line =
-            "%s  %s  prefix '%s'  %sfields %s  %s"
-                .formatted(name, state, prefix, unique ? "unique " : "", fields, failure);
+            "%s  %s%s  prefix '%s'  %sfields %s  %s"
+                .formatted(name, state, entries, prefix, unique ? "unique " : "", fields, failure);
         return TerminalText.escapeControlCharacters(line.strip());
       }
     }
 
     @Override
     protected void run() {
-      ReadResult<List<IndexDefinition>> catalog = getClient().read(View::listIndexes);
-      List<Description> indexes =
-          catalog.value().stream().map(Description::fromDefinition).toList();
+      ReadResult<List<Description>> catalog =
+          getClient()
+              .read(
+                  view ->
+                      view.listIndexes().stream()
+                          .map(index -> Description.fromDefinition(view, index))
+                          .toList());
+      List<Description> indexes = catalog.value();
       String text = indexes.stream().map(Description::toLine).collect(joining("\n"));
       printResult(new Result(catalog.revision(), indexes), indexes.isEmpty() ? "no indexes" : text);
     }

@@ -102,8 +102,27 @@ class DataCommandsTest {
     assertThat(runForError(1, "put d/eu/3 {")).contains("INVALID_VALUE", "d/eu/3", "by_year");
     assertThat(runForError(1, "index query by_year eu soon")).contains("'soon'", "/year:integer");
     assertThat(runForJson("index list").at("/indexes/0/state").asText()).isEqualTo("ready");
+    assertThat(runForJson("index list").at("/indexes/0/entry_count").asLong()).isEqualTo(2);
     runForJson("index drop by_year");
     assertThat(runForError(1, "index query by_year eu")).startsWith("INDEX_NOT_FOUND");
+  }
+
+  @Test
+  void indexCreationSaysWhenNoRowMatched() {
+    runForJson("put d/1 {\"owner\":\"acme\"}");
+    assertThat(createIndex("matching", "d/", "/owner"))
+        .contains("1 entries for 1 rows")
+        .doesNotContain("no row matched");
+    assertThat(createIndex("wrong_field", "d/", "/Owner"))
+        .contains("0 entries for 1 rows", "no row matched: none has a value at /Owner");
+    assertThat(createIndex("wrong_prefix", "D/", "/owner"))
+        .contains("no row matched: no key starts with 'D/'");
+  }
+
+  private String createIndex(String name, String prefix, String field) {
+    return CommandRun.start(
+            cluster.getEndpoints(), "index", "create", name, "--prefix", prefix, "--field", field)
+        .waitForOutput();
   }
 
   @Test

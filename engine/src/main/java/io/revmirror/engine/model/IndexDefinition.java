@@ -102,6 +102,22 @@ public record IndexDefinition(
     return state == IndexState.READY;
   }
 
+  /** Returns the state for queries and guards: BUILDING until an upgrade has indexed every row. */
+  public IndexState getQueryState() {
+    return isReady() && upgrade.mayOmitRows() ? IndexState.BUILDING : state;
+  }
+
+  /** Returns why queries and guards fail, unless {@link #getQueryState} is READY. */
+  public String describeUnavailability() {
+    return switch (state) {
+      case BUILDING -> "index " + spec.name() + " is still being built";
+      case READY ->
+          "index %s omits rows until its repair ends; `revmirror status` names any row to correct"
+              .formatted(spec.name());
+      case FAILED -> "the build of index " + spec.name() + " failed: " + failure;
+    };
+  }
+
   @Override
   public boolean equals(Object other) {
     return other instanceof IndexDefinition definition

@@ -38,6 +38,18 @@ public record IndexUpgrade(
     violations = List.copyOf(violations);
   }
 
+  /** Returns whether the repair has yet to reach some rows. */
+  public boolean isRepairPending() {
+    return phase == Phase.PENDING || phase == Phase.REPAIRING;
+  }
+
+  /** Returns whether a row may lack an entry, which a duplicate in a unique index does not. */
+  boolean mayOmitRows() {
+    return phase != Phase.COMPLETE
+        || (!violations.isEmpty()
+            && violations.stream().anyMatch(violation -> violation.indexKey().length == 0));
+  }
+
   static IndexUpgrade readFrom(ByteReader reader) {
     return new IndexUpgrade(
         reader.readEnum(Phase.values()),

@@ -75,7 +75,7 @@ public final class EtcdErrors {
           Status.INVALID_ARGUMENT.withDescription(description);
       case UNIQUE_VIOLATION -> Status.FAILED_PRECONDITION.withDescription(description);
       case LIMIT_EXCEEDED -> Status.RESOURCE_EXHAUSTED.withDescription(description);
-      case NOT_READY, VIEW_EXPIRED, STORAGE_FAILURE ->
+      case NOT_READY, INDEX_NOT_READY, VIEW_EXPIRED, STORAGE_FAILURE ->
           Status.UNAVAILABLE.withDescription(description);
       default -> Status.INTERNAL.withDescription(description);
     };

@@ -27,7 +27,11 @@ public final class IndexStatuses {
             ? coveredRowCount
             : view.countRows(new KeyRange(coveredRange.from(), index.backfillCursor()));
     return new IndexStatus(
-        name, index.state(), indexedRowCount, coveredRowCount, describeUpgrade(index.upgrade()));
+        name,
+        index.getQueryState(),
+        indexedRowCount,
+        coveredRowCount,
+        describeUpgrade(index.upgrade()));
   }
 
   /** A message can quote a field value with a line break. */

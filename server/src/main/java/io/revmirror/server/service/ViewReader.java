@@ -105,16 +105,10 @@ final class ViewReader {
     if (!AccessPolicy.canReadIndex(identity, index)) {
       return AccessPolicy.createPrefixDenial(identity);
     }
-    return switch (index.state()) {
+    return switch (index.getQueryState()) {
       case READY -> read.get();
-      case BUILDING ->
-          new Failure(
-              ErrorCode.INDEX_NOT_READY,
-              "index '" + index.spec().name() + "' is still being built");
-      case FAILED ->
-          new Failure(
-              ErrorCode.INDEX_FAILED,
-              "the build of index '" + index.spec().name() + "' failed: " + index.failure());
+      case BUILDING -> new Failure(ErrorCode.INDEX_NOT_READY, index.describeUnavailability());
+      case FAILED -> new Failure(ErrorCode.INDEX_FAILED, index.describeUnavailability());
     };
   }
 

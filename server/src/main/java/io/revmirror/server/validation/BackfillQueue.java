@@ -5,6 +5,7 @@ import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexUpgrade;
 import io.revmirror.engine.model.IndexUpgrade.Phase;
 import io.revmirror.engine.model.IndexViolation;
+import io.revmirror.protocol.ErrorCode;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -53,6 +54,22 @@ final class BackfillQueue {
     snapshot.recheckIds.addAll(recheckIds);
     snapshot.unfinishedIndexes = unfinishedIndexes;
     return snapshot;
+  }
+
+  /**
+   * Throws a {@link CommitException} if {@code commit} puts a row under a unique index whose repair
+   * has yet to reach some rows, any of which could be its duplicate.
+   */
+  void requireRepairedUniqueIndexes(ChangeSet commit) {
+    for (IndexDefinition index : unfinishedIndexes) {
+      if (index.spec().unique()
+          && index.isReady()
+          && index.upgrade().isRepairPending()
+          && commit.rowChanges().stream()
+              .anyMatch(change -> change.row() != null && index.spec().coversKey(change.key()))) {
+        throw new CommitException(ErrorCode.INDEX_NOT_READY, index.describeUnavailability());
+      }
+    }
   }
 
   boolean needsRecheck(IndexDefinition index) {

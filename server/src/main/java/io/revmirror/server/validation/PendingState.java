@@ -171,6 +171,7 @@ public final class PendingState {
 
   /** Throws a {@link CommitException} if {@code commit} would violate a unique index. */
   public void checkUniqueIndexes(ChangeSet commit) {
+    backfillQueue.requireRepairedUniqueIndexes(commit);
     new IndexCounts(this, commit.memberChanges()).checkUniqueIndexes();
   }
 
@@ -239,12 +240,12 @@ public final class PendingState {
     if (index == null) {
       throw new CommitException(ErrorCode.INDEX_NOT_FOUND, "no index has id " + indexId);
     }
-    return switch (index.state()) {
+    return switch (index.getQueryState()) {
       case READY -> index;
       case BUILDING ->
-          throw new CommitException(
-              ErrorCode.INDEX_NOT_READY, "index " + index.spec().name() + " is still building");
-      case FAILED -> throw new CommitException(ErrorCode.INDEX_FAILED, index.failure());
+          throw new CommitException(ErrorCode.INDEX_NOT_READY, index.describeUnavailability());
+      case FAILED ->
+          throw new CommitException(ErrorCode.INDEX_FAILED, index.describeUnavailability());
     };
   }
 }

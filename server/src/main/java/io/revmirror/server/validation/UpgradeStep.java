@@ -17,7 +17,7 @@ import java.util.List;
 /**
  * The {@link BackfillStep} of a ready index that an earlier version built. It adds the entries that
  * the legacy rules omitted, then lists the rows that violate the index. It never removes a row or a
- * member, and the index stays ready.
+ * member.
  */
 final class UpgradeStep {
   private final PendingState pending;

@@ -36,10 +36,12 @@ public final class WriteValidator {
    */
   public ChangeSet validateWrites(
       List<Guard> guards, List<Write> writes, @Nullable PreparedWrites prepared) {
-    if (prepared != null && guards.isEmpty() && !prepared.changes().changesUniqueIndex()) {
-      return prepared.changes().withRevision(pending.getRevision() + 1);
-    }
-    return pending.readState(() -> evaluateRequest(guards, writes, prepared));
+    ChangeSet changes =
+        prepared != null && guards.isEmpty() && !prepared.changes().changesUniqueIndex()
+            ? prepared.changes().withRevision(pending.getRevision() + 1)
+            : pending.readState(() -> evaluateRequest(guards, writes, prepared));
+    pending.getBackfillQueue().requireRepairedUniqueIndexes(changes);
+    return changes;
   }
 
   private ChangeSet evaluateRequest(

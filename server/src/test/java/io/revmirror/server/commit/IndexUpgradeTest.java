@@ -7,9 +7,11 @@ import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.IndexState;
 import io.revmirror.engine.model.IndexUpgrade.Phase;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.Write;
 import io.revmirror.server.index.IndexVerifier;
@@ -17,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -99,11 +102,12 @@ class IndexUpgradeTest {
   @Test
   void everyViolatingRowIsNamedUntilItIsCorrected() {
     try (TestLeader leader = new TestLeader(TestLeader.CONFIG)) {
-      TestSession session = createLegacyIndexes(leader, BY_ADDRESS.asUnique());
+      TestSession session = createLegacyIndexes(leader);
       List<String> invalidKeys = IntStream.range(10, 60).mapToObj(index -> "d/z" + index).toList();
       TestTransaction load = session.beginTransaction();
       invalidKeys.forEach(key -> load.putRow(key, UNINTERPRETABLE));
       load.putRow("d/a", VALUES.get(0)).putRow("d/b", VALUES.get(1)).expectCommit();
+      session.createIndex(BY_ADDRESS.asUnique());
       leader.getPipeline().setClusterUpgraded(true);
       session.beginTransaction().putRow("other", "").expectCommit();
 
@@ -119,6 +123,7 @@ class IndexUpgradeTest {
 
       List<String> namedKeys = new ArrayList<>();
       for (int round = 0; round < 3; round++) {
+        assertThat(findIndex(leader, BY_ADDRESS).getQueryState()).isEqualTo(IndexState.BUILDING);
         namedKeys.addAll(listViolatingKeys(leader));
         TestTransaction correction = session.beginTransaction();
         listViolatingKeys(leader).forEach(key -> correction.putRow(key, "{}"));
@@ -126,7 +131,41 @@ class IndexUpgradeTest {
       }
       assertThat(namedKeys).isEqualTo(invalidKeys);
       assertThat(listViolatingKeys(leader)).isEmpty();
-      assertThat(findIndex(leader, BY_ADDRESS).upgrade().phase()).isEqualTo(Phase.COMPLETE);
+      assertThat(findIndex(leader, BY_ADDRESS).getQueryState()).isEqualTo(IndexState.READY);
+    }
+  }
+
+  @Test
+  void guardsReadsAndUniqueWritesAreRefusedUntilEveryRowIsRepaired() {
+    try (TestLeader leader = new TestLeader(TestLeader.CONFIG)) {
+      TestSession session = createLegacyIndexes(leader);
+      TestTransaction load = session.beginTransaction();
+      IntStream.range(0, 10 * ROW_COUNT).forEach(index -> load.putRow("d/" + index, "{}"));
+      load.putRow("d/last", VALUES.get(0)).expectCommit();
+      IndexDefinition index = session.createIndex(BY_ADDRESS.asUnique());
+      Guard guard = new Guard.IndexCountAtMost(index.id(), TestTransaction.getEntryRange("x"), 0);
+      List<Supplier<TestTransaction>> transactions =
+          List.of(
+              () -> session.beginTransaction().putRow("d/duplicate", VALUES.get(0)),
+              () -> session.beginTransaction().addGuard(guard).putRow("other", ""),
+              () -> session.beginTransaction().readEntry(index, "x").putRow("other", ""));
+      transactions.forEach(pending -> pending.get().expectFailure(ErrorCode.INDEX_NOT_READY));
+      session.beginTransaction().deleteRow("d/0").putRow("other", "").expectCommit();
+
+      leader.getPipeline().setClusterUpgraded(true);
+      var _ = session.beginTransaction().putRow("other", "").submit();
+      while (findIndex(leader, BY_ADDRESS).upgrade().phase() == Phase.PENDING) {
+        leader.commitNext();
+      }
+      var replies = transactions.stream().map(repairing -> repairing.get().submit()).toList();
+      session.beginTransaction().putRow("other", "").expectCommit();
+      assertThat(replies)
+          .extracting(reply -> ((Failure) reply.join()).code())
+          .containsOnly(ErrorCode.INDEX_NOT_READY);
+
+      transactions.get(0).get().expectFailure(ErrorCode.UNIQUE_VIOLATION);
+      transactions.get(1).get().expectFailure(ErrorCode.GUARD_FAILED);
+      transactions.get(2).get().expectCommit();
     }
   }
 
@@ -150,8 +189,10 @@ class IndexUpgradeTest {
   @Test
   void repairedEntryConflictsWithEarlierReadsAndCountsForGuards() {
     try (TestLeader leader = new TestLeader(TestLeader.CONFIG)) {
-      TestSession session = createLegacyIndexes(leader, BY_OWNER.asUnique());
-      long readRevision = session.beginTransaction().putRow("d/1", "{'owner':'a'}").expectCommit();
+      TestSession session = createLegacyIndexes(leader);
+      session.beginTransaction().putRow("d/1", "{'owner':'a'}").expectCommit();
+      session.createIndex(BY_OWNER.asUnique());
+      long readRevision = leader.getView().getRevision();
       leader.getPipeline().setClusterUpgraded(true);
       session.beginTransaction().putRow("other", "").expectCommit();
       IndexDefinition index = findIndex(leader, BY_OWNER);
@@ -176,14 +217,11 @@ class IndexUpgradeTest {
   }
 
   @Test
-  void updateOfAMemberConflictsOnlyOnceTheUpgradeHasAddedIt() {
+  void updateOfAMemberConflictsOnceTheUpgradeHasAddedIt() {
     try (TestLeader leader = new TestLeader(TestLeader.CONFIG)) {
       TestSession session = createLegacyIndexes(leader, BY_OWNER);
       IndexDefinition index = findIndex(leader, BY_OWNER);
       session.beginTransaction().putRow("d/1", "{'owner':'a'}").expectCommit();
-      TestTransaction legacyReader = session.beginTransaction().readRows(index, "a");
-      session.beginTransaction().putRow("d/1", "{'owner':'a'}").expectCommit();
-      legacyReader.putRow("other", "").expectCommit();
 
       leader.getPipeline().setClusterUpgraded(true);
       session.beginTransaction().putRow("other", "").expectCommit();

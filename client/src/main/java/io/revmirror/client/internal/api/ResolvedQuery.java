@@ -61,15 +61,12 @@ record ResolvedQuery(int space, KeyRange range) {
       throw new RejectedException(
           ErrorCode.INDEX_NOT_FOUND, "index " + indexName + " does not exist");
     }
-    return switch (index.state()) {
+    return switch (index.getQueryState()) {
       case READY -> index;
       case BUILDING ->
-          throw new UnavailableException(
-              ErrorCode.INDEX_NOT_READY, "index " + indexName + " is still being built");
+          throw new UnavailableException(ErrorCode.INDEX_NOT_READY, index.describeUnavailability());
       case FAILED ->
-          throw new RejectedException(
-              ErrorCode.INDEX_FAILED,
-              "the build of index " + indexName + " failed: " + index.failure());
+          throw new RejectedException(ErrorCode.INDEX_FAILED, index.describeUnavailability());
     };
   }
 
