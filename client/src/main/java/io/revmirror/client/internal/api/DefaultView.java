@@ -134,6 +134,7 @@ class DefaultView implements View {
 
   @Override
   public final List<IndexDefinition> listIndexes() {
+    getSource().recordCatalogRead();
     return getSource().getCatalog().definitions();
   }
 

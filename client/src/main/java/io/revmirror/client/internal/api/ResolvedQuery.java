@@ -5,7 +5,6 @@ import io.revmirror.client.UnavailableException;
 import io.revmirror.client.internal.codec.Utf8Codec;
 import io.revmirror.client.internal.read.RowSource;
 import io.revmirror.engine.model.FieldType;
-import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexKeyBuilder;
 import io.revmirror.engine.model.IndexSpec;
@@ -46,7 +45,7 @@ record ResolvedQuery(int space, KeyRange range) {
               Keys.ROW_SPACE,
               narrowRange(query, range, bound -> KeyRange.ofKey(encodeKey(query.table, bound))));
       case DefaultQuery.IndexSelector(String indexName, Object[] values) -> {
-        IndexDefinition index = getReadyIndex(source.getCatalog(), indexName);
+        IndexDefinition index = getReadyIndex(source, indexName);
         yield resolveIndexQuery(
             QueryConversion.convertBounds(query, index.spec().fields(), values.length),
             index,
@@ -55,8 +54,11 @@ record ResolvedQuery(int space, KeyRange range) {
     };
   }
 
-  private static IndexDefinition getReadyIndex(IndexCatalog catalog, String indexName) {
-    IndexDefinition index = catalog.findByName(indexName);
+  private static IndexDefinition getReadyIndex(RowSource source, String indexName) {
+    IndexDefinition index = source.getCatalog().findByName(indexName);
+    if (index == null || !index.isReady()) {
+      source.recordCatalogRead();
+    }
     if (index == null) {
       throw new RejectedException(
           ErrorCode.INDEX_NOT_FOUND, "index " + indexName + " does not exist");

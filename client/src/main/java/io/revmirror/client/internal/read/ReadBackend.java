@@ -44,6 +44,6 @@ public interface ReadBackend {
     return TraceRecorder.NONE;
   }
 
-  /** Returns whether reading from a view blocks on the network. */
+  /** Returns whether views are on store nodes: they are always fresh, and reads block. */
   boolean hasBlockingViews();
 }

@@ -47,7 +47,9 @@ public final class TransactionBuffer implements SourceView {
   private final RequestLimits limits = new RequestLimits();
   private @Nullable Consumer<TransactionId> beforeCommitAction;
   private @Nullable SourceView base;
+
   private long writeValidationRevision;
+  private boolean hasReadCatalog;
   private boolean isClosed;
 
   TransactionBuffer(Supplier<SourceView> viewOpener) {
@@ -67,6 +69,11 @@ public final class TransactionBuffer implements SourceView {
   @Override
   public IndexCatalog getCatalog() {
     return getBase().getCatalog();
+  }
+
+  @Override
+  public void recordCatalogRead() {
+    hasReadCatalog = true;
   }
 
   @Override
@@ -200,6 +207,11 @@ public final class TransactionBuffer implements SourceView {
 
   boolean isReadOnly() {
     return writes.isEmpty() && guards.isEmpty();
+  }
+
+  /** Returns whether a commit makes the leader check everything that the body has observed. */
+  boolean isValidatedByCommit() {
+    return !isReadOnly() && !hasReadCatalog;
   }
 
   CommitPayload buildPayload(RetryTiming timing, String reason) {

@@ -13,6 +13,7 @@ import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.commit.AttemptResult;
 import io.revmirror.client.internal.commit.CommitSubmission;
 import io.revmirror.client.internal.commit.TransactionFuture;
+import io.revmirror.client.internal.read.SourceView;
 import io.revmirror.client.internal.read.StalenessBound;
 import io.revmirror.client.internal.trace.TraceRecorder;
 import io.revmirror.engine.model.Keys;
@@ -24,6 +25,7 @@ import io.revmirror.protocol.trace.TraceStage;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -36,6 +38,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Steps alternate between {@code executor}, which runs application code and completes the
  * result, and the event loop. Only one step runs at a time, and each hand-off orders their memory
  * accesses.
+ *
+ * <p>Safety (P11): the leader validates the reads of an attempt that writes. Any other outcome is
+ * reported only if its view includes every commit saved before the call; otherwise the body runs
+ * again on such a view.
  */
 final class TransactionRun<T extends @Nullable Object> {
   private static final int MAX_EXPIRED_VIEW_RERUNS = 3;
@@ -55,6 +61,12 @@ final class TransactionRun<T extends @Nullable Object> {
   /** Completes the result, once the outcome is known. */
   private volatile @Nullable Runnable finalStep;
 
+  /** Whether new views include every commit saved before the call. */
+  private boolean isFresh;
+
+  /** The revision of this attempt's view, or 0 if it has none or a fresh one. */
+  private long unconfirmedRevision;
+
   private int attemptCount;
   private int expiredViewCount;
   private long bodyNanos;
@@ -70,6 +82,7 @@ final class TransactionRun<T extends @Nullable Object> {
     this.runner = runner;
     this.body = body;
     isBlocking = caller != null;
+    isFresh = runner.backend.hasBlockingViews();
     executor = caller != null ? caller : step -> runner.context.dispatchTask(step, this::abortRun);
     startNanos = runner.context.getNanoTime();
     trace = runner.backend.beginTrace(startNanos);
@@ -124,14 +137,49 @@ final class TransactionRun<T extends @Nullable Object> {
     }
     attemptCount++;
     trace.endStage(TraceStage.CALLER_WAKE_UP);
+    unconfirmedRevision = 0;
     Runnable nextStep;
-    try (TransactionBuffer buffer =
-        new TransactionBuffer(() -> runner.backend.openView(minViewRevision))) {
+    boolean needsFreshView;
+    try (TransactionBuffer buffer = new TransactionBuffer(() -> openView(minViewRevision))) {
       nextStep = runBody(buffer);
+      needsFreshView = !buffer.isValidatedByCommit();
     } catch (Throwable failure) {
       nextStep = () -> onBodyFailed(failure);
+      needsFreshView = !(failure instanceof UnavailableException);
     }
-    nextStep.run();
+    if (needsFreshView && unconfirmedRevision != 0) {
+      confirmView(nextStep);
+    } else {
+      nextStep.run();
+    }
+  }
+
+  private SourceView openView(long minViewRevision) {
+    SourceView view = runner.backend.openView(minViewRevision);
+    unconfirmedRevision = isFresh ? 0 : view.getRevision();
+    return view;
+  }
+
+  /** Runs {@code nextStep} if the store is still at the view's revision, and else the body. */
+  private void confirmView(Runnable nextStep) {
+    CompletableFuture<?> freshness = runner.backend.waitUntilFresh();
+    Futures.addCallback(
+        limitToDeadline(freshness),
+        (_, failure) -> {
+          isFresh = failure == null && freshness.state() == Future.State.SUCCESS;
+          if (!isFresh) {
+            scheduleFailure(
+                failure != null
+                    ? failure
+                    : Failures.fromCode(
+                        ErrorCode.TIMEOUT,
+                        "the store did not confirm its revision within the commit timeout"));
+          } else if (runner.backend.isBehind(unconfirmedRevision + 1)) {
+            executor.execute(nextStep);
+          } else {
+            scheduleAttempt();
+          }
+        });
   }
 
   /** Returns the step that follows once the view is closed. */
