@@ -14,7 +14,9 @@ import java.util.List;
  * @param acknowledgedSequence the session will not resend any sequence up to this one
  * @param unresolvedSequences sequences that were reported to the application as unknown; their
  *     outcomes are retained even if they are not above {@code acknowledgedSequence}
- * @param readRevision the revision at which {@code readKeys} and {@code readRanges} were read
+ * @param readRevision the revision at which {@code readKeys} and {@code readRanges} were read.
+ *     Without reads, the highest revision that the sender has seen, which a store must have reached
+ *     to accept the commit.
  * @param grantToken that of the conflict that this attempt follows, or {@link Conflict#NO_GRANT}
  * @param allowsDelayedReply whether the sender expects to see the commit in its stream, so that
  *     {@link Committed} may be delayed

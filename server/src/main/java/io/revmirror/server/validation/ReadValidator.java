@@ -54,6 +54,13 @@ public final class ReadValidator {
    */
   public @Nullable RecentChange findConflict(
       CommitRequest request, @Nullable ReadScan scan, CostMeter searchMeter) {
+    long readRevision = request.readRevision();
+    if (readRevision > pending.getRevision()) {
+      throw new CommitException(
+          ErrorCode.FUTURE_REVISION,
+          "the client has seen revision %d, but the store is at revision %d; it was replaced or has lost commits"
+              .formatted(readRevision, pending.getRevision()));
+    }
     int readCount = request.readKeys().size() + request.readRanges().size();
     if (readCount == 0) {
       return null;
@@ -63,7 +70,6 @@ public final class ReadValidator {
           ErrorCode.LIMIT_EXCEEDED,
           "the transaction read " + readCount + " keys and ranges, limit " + MAX_READ_COUNT);
     }
-    long readRevision = request.readRevision();
     List<ConflictWindow> windows = requireWindows(readRevision);
     if (scan != null) {
       return completeScan(scan);
@@ -115,14 +121,6 @@ public final class ReadValidator {
   }
 
   private List<ConflictWindow> requireWindows(long readRevision) {
-    if (readRevision > pending.getRevision()) {
-      throw new CommitException(
-          ErrorCode.FUTURE_REVISION,
-          "readRevision "
-              + readRevision
-              + " is above the store's revision "
-              + pending.getRevision());
-    }
     List<ConflictWindow> windows = state.findConflictWindows(readRevision);
     if (windows.isEmpty()) {
       throw createTooOldFailure(readRevision);

@@ -72,7 +72,8 @@ class FailoverTest {
   }
 
   @Test
-  void replacedClusterIsServedOnlyAboveTheOldRevision(@TempDir Path directory) throws IOException {
+  void replacedClusterIsReadAndWrittenOnlyAboveTheOldRevision(@TempDir Path directory)
+      throws IOException {
     AtomicReference<NodeConfig> nodeConfig = new AtomicReference<>();
     try (EmbeddedCluster cluster =
             EmbeddedCluster.start(
@@ -89,6 +90,7 @@ class FailoverTest {
         long lowRevision = writer.put(TEXT, "new", "").revision();
         await().atMost(TIMEOUT).until(() -> mirror.getStatistics().revision() == lowRevision);
         assertFailsWith(ErrorCode.STALE, () -> mirror.waitUntilReady(Duration.ofMillis(300)));
+        assertFailsWith(ErrorCode.FUTURE_REVISION, () -> mirror.put(TEXT, "refused", ""));
         IntStream.range(0, 3).forEach(index -> writer.put(TEXT, "new", "v" + index));
       }
       mirror.waitUntilReady(TIMEOUT);

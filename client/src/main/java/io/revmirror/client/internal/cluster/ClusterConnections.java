@@ -341,7 +341,7 @@ public final class ClusterConnections {
       LOGGER.warn("Cluster {} has been replaced by cluster {}", clusterId, selectedId);
     }
     clusterId = selectedId;
-    inheritedFloor = getRevisionFloor();
+    inheritedFloor = Math.max(getRevisionFloor(), fence.getProbedRevision());
     revisionFloor = context.getConfig().revisionFloors().apply(selectedId);
     fence = new TermFence(this::onLinkChanged);
     discoveryDeadlineNanos = context.getNanoTime() + DISCOVERY_TIMEOUT_NANOS;

@@ -49,6 +49,10 @@ final class TermFence {
     probedRevision = Math.max(probedRevision, revision);
   }
 
+  long getProbedRevision() {
+    return probedRevision;
+  }
+
   long getAcceptedTerm() {
     return acceptedTerm;
   }

@@ -69,13 +69,14 @@ final class ClientSession {
   CommitRequest createRequest(
       TransactionId transactionId,
       CommitPayload payload,
+      long minRevision,
       long grantToken,
       boolean allowsDelayedReply) {
     return new CommitRequest(
         transactionId,
         openSequences.getFirst() - 1,
         List.copyOf(unresolvedSequences),
-        payload.readRevision(),
+        payload.readRevision() == 0 ? minRevision : payload.readRevision(),
         payload.readKeys(),
         payload.readRanges(),
         payload.guards(),

@@ -145,7 +145,8 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
             transactionId,
             payload.writes(),
             revision -> onCommitReply(session, new Committed(revision)));
-    CommitRequest request = session.createRequest(transactionId, payload, grantToken, isStreamed);
+    CommitRequest request =
+        session.createRequest(transactionId, payload, minRevision, grantToken, isStreamed);
     sentRequest = request;
     mayCommit = true;
     sendRequest(

@@ -44,7 +44,7 @@ class ClientSessionTest {
   }
 
   private CommitRequest createRequest() {
-    return session.createRequest(second, PAYLOAD, Conflict.NO_GRANT, false);
+    return session.createRequest(second, PAYLOAD, 0, Conflict.NO_GRANT, false);
   }
 
   private void countTicks(long tickCount) {
