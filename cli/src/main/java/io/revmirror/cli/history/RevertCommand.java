@@ -1,6 +1,8 @@
 package io.revmirror.cli.history;
 
+import com.fasterxml.jackson.core.StreamWriteFeature;
 import io.revmirror.cli.command.CommandException;
+import io.revmirror.cli.command.Json;
 import io.revmirror.cli.command.ProgressTimer;
 import io.revmirror.cli.command.ReasonOption;
 import io.revmirror.cli.command.ShutdownDelay;
@@ -10,13 +12,18 @@ import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.UnavailableException;
 import io.revmirror.client.history.BackupArchive;
 import io.revmirror.client.history.Revert;
+import io.revmirror.client.history.model.PendingRow;
 import io.revmirror.client.history.model.RevertResult;
 import io.revmirror.client.history.model.SkippedRow;
 import io.revmirror.protocol.ErrorCode;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,7 +40,8 @@ public final class RevertCommand extends Subcommand {
       long pendingCount,
       long unchangedCount,
       List<String> skippedKeys,
-      List<SkippedRow.Cause> skippedCauses) {}
+      List<SkippedRow.Cause> skippedCauses,
+      Iterator<PlanRow> pendingRows) {}
 
   @Mixin SelectionOptions options;
 
@@ -42,12 +50,29 @@ public final class RevertCommand extends Subcommand {
   @Option(names = "--yes", description = "Restore the rows instead of previewing them.")
   boolean isConfirmed;
 
+  @Option(
+      names = "--save-plan",
+      paramLabel = "FILE",
+      description = "Write the previewed rows to this new file, one on each line, for review.")
+  @Nullable Path outputPlanFile;
+
+  @Option(
+      names = "--plan",
+      paramLabel = "FILE",
+      description = "Restore only the rows that remain in this file of --save-plan.")
+  @Nullable Path planFile;
+
   @Override
   protected void run() throws IOException {
     if (!options.hasBothBounds()) {
       throw new IllegalArgumentException(
           "revert needs --from-revision or --from-time, and --to-revision or --to-time");
     }
+    if (isConfirmed && outputPlanFile != null) {
+      throw new IllegalArgumentException(
+          "--save-plan is for a preview; apply it with --plan and --yes");
+    }
+    List<PendingRow> reviewedRows = planFile == null ? null : PlanFile.readRows(planFile);
     BackupArchive archive = BackupArchive.open(options.directory);
     UUID expectedClusterId = getInvocation().getExpectedClusterId();
     if (expectedClusterId != null && !expectedClusterId.equals(archive.getClusterId())) {
@@ -62,8 +87,18 @@ public final class RevertCommand extends Subcommand {
             options.createSelection(archive),
             getInvocation().getEndpoints(),
             getInvocation().getTlsConfig())) {
+      if (reviewedRows != null) {
+        revert.retainRows(reviewedRows);
+      }
       RevertResult preview = revert.preview();
-      printOutcome(isConfirmed ? applyRevert(revert, preview.revertedCount()) : preview);
+      if (isConfirmed) {
+        printOutcome(applyRevert(revert, preview.revertedCount()), Stream.empty());
+      } else if (outputPlanFile != null) {
+        PlanFile.writeRows(outputPlanFile, revert.streamPendingRows());
+        printOutcome(preview, Stream.empty());
+      } else {
+        printOutcome(preview, revert.streamPendingRows());
+      }
     }
   }
 
@@ -86,29 +121,48 @@ public final class RevertCommand extends Subcommand {
     }
   }
 
-  private void printOutcome(RevertResult outcome) {
-    List<SkippedRow> skippedRows = outcome.skippedRows();
-    String summary =
-        isConfirmed
-            ? "reverted %d rows by revision %d"
-                .formatted(outcome.revertedCount(), outcome.revision())
-            : "nothing was changed; add --yes to revert %d rows".formatted(outcome.revertedCount());
-    printResult(
-        new Result(
-            outcome.revision(),
-            isConfirmed ? outcome.revertedCount() : 0,
-            isConfirmed ? 0 : outcome.revertedCount(),
-            outcome.unchangedCount(),
-            skippedRows.stream()
-                .map(
-                    row ->
-                        TerminalText.decodeUtf8(row.getRawKey())
-                            .orElseGet(() -> TerminalText.formatBytes(row.getRawKey())))
-                .toList(),
-            skippedRows.stream().map(SkippedRow::getCause).toList()),
-        skippedRows.stream().map(RevertCommand::formatSkippedRow).collect(Collectors.joining())
-            + "%s; %d are skipped, and %d need no change"
-                .formatted(summary, skippedRows.size(), outcome.unchangedCount()));
+  /** Prints {@code pendingRows} one at a time, because there may be millions. */
+  private void printOutcome(RevertResult outcome, Stream<PendingRow> pendingRows)
+      throws IOException {
+    PrintWriter output = getOutput();
+    if (getInvocation().isJson()) {
+      Json.MAPPER
+          .writer()
+          .without(StreamWriteFeature.AUTO_CLOSE_TARGET)
+          .writeValue(output, createResult(outcome, pendingRows));
+      output.println();
+    } else {
+      pendingRows.forEach(row -> output.print("restore\t" + PlanRow.formatColumns(row) + "\n"));
+      outcome.skippedRows().forEach(row -> output.print(formatSkippedRow(row)));
+      output.printf(
+          "%s; %d are skipped, and %d need no change%n",
+          formatSummary(outcome), outcome.skippedRows().size(), outcome.unchangedCount());
+    }
+  }
+
+  private Result createResult(RevertResult outcome, Stream<PendingRow> pendingRows) {
+    return new Result(
+        outcome.revision(),
+        isConfirmed ? outcome.revertedCount() : 0,
+        isConfirmed ? 0 : outcome.revertedCount(),
+        outcome.unchangedCount(),
+        outcome.skippedRows().stream()
+            .map(SkippedRow::getRawKey)
+            .map(key -> TerminalText.decodeUtf8(key).orElseGet(() -> TerminalText.formatBytes(key)))
+            .toList(),
+        outcome.skippedRows().stream().map(SkippedRow::getCause).toList(),
+        pendingRows.map(PlanRow::fromRow).iterator());
+  }
+
+  private String formatSummary(RevertResult outcome) {
+    if (isConfirmed) {
+      return "reverted %d rows by revision %d"
+          .formatted(outcome.revertedCount(), outcome.revision());
+    }
+    return outputPlanFile == null
+        ? "nothing was changed; add --yes to revert %d rows".formatted(outcome.revertedCount())
+        : "nothing was changed; review the %d rows in %s, then pass it as --plan with --yes"
+            .formatted(outcome.revertedCount(), outputPlanFile);
   }
 
   private static String formatSkippedRow(SkippedRow row) {

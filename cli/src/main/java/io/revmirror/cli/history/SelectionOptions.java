@@ -33,13 +33,13 @@ final class SelectionOptions {
   @Option(
       names = "--from-time",
       paramLabel = "TIME",
-      description = "Select the commits after this time, such as 2027-01-08T09:30:00Z.")
+      description = "The earliest commit time to select, such as 2027-01-08T09:30:00Z.")
   @Nullable OffsetDateTime startTime;
 
   @Option(
       names = "--to-time",
       paramLabel = "TIME",
-      description = "Select the commits up to this time.")
+      description = "The latest commit time to select.")
   @Nullable OffsetDateTime endTime;
 
   @Option(names = "--prefix", description = "Select only the keys that start with this.")
@@ -63,9 +63,6 @@ final class SelectionOptions {
   }
 
   ChangeSelection createSelection(BackupArchive archive) throws IOException {
-    if ((firstRevision != null && startTime != null) || (lastRevision != null && endTime != null)) {
-      throw new IllegalArgumentException("pass each bound as a revision or as a time, not as both");
-    }
     if (firstRevision != null && lastRevision != null && lastRevision < firstRevision) {
       throw new IllegalArgumentException(
           "--to-revision %d is below --from-revision %d".formatted(lastRevision, firstRevision));
@@ -74,17 +71,16 @@ final class SelectionOptions {
         ChangeSelection.ALL
             .withKeyPrefix(Keys.fromString(prefix))
             .withIdentity(identity)
-            .withReason(reason);
+            .withReason(reason)
+            .withTimeRange(
+                startTime == null ? null : startTime.toInstant(),
+                endTime == null ? null : endTime.toInstant());
     if (firstRevision != null) {
       selection = selection.withFirstRevision(firstRevision);
-    } else if (startTime != null) {
-      selection = selection.withFirstRevision(archive.findRevisionAt(startTime.toInstant()) + 1);
     }
     if (lastRevision != null) {
       selection = selection.withLastRevision(lastRevision);
-    } else if (endTime != null) {
-      selection = selection.withLastRevision(archive.findRevisionAt(endTime.toInstant()));
     }
-    return selection;
+    return archive.addRevisionBounds(selection);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.revmirror.cli.CommandRun;
 import io.revmirror.client.BulkWriter;
 import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.View;
@@ -20,6 +21,8 @@ import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -212,10 +215,119 @@ class RevertTest extends BackupFixture {
   }
 
   @Test
+  void previewListsBothValuesAndTheEntriesThatARowWouldJoin() {
+    String words = commitJobOnGrants();
+
+    assertThat(runOnBackup(words).waitForJson(0).get("pending_rows"))
+        .map(JsonNode::toString)
+        .first()
+        .isEqualTo(
+            """
+            {"key":"g/1","revision":%s,"current_value":null,"restored_value":"{\\"u\\":\\"ann\\"}",\
+            "joined_entries":[{"index_name":"by_user","values":["ann"]}]}"""
+                .formatted(waitUntilSaved()));
+    assertThat(
+            CommandRun.start(
+                    cluster.getEndpoints(),
+                    (Object[]) (words + " --backup=" + backupDirectory).split(" "))
+                .waitForOutput()
+                .lines())
+        .containsExactly(
+            "restore\tg/1\t(absent)\t->\t{\"u\":\"ann\"}\tjoins by_user [\"ann\"]",
+            "restore\tg/2\t{\"u\":[\"bob\"]}\t->\t{\"u\":[\"ann\",\"bob\"]}\tjoins by_user [\"ann\"]",
+            "restore\tg/3\t{\"u\":\"eve\"}\t->\t(absent)",
+            "restore\tg/4\t{}\t->\t{\"u\":\"bob\"}\tjoins by_user [\"bob\"]",
+            "nothing was changed; add --yes to revert 4 rows; 0 are skipped, and 0 need no change");
+  }
+
+  @Test
+  void appliesOnlyTheReviewedRowsThatAreStillUnchanged() throws IOException {
+    Path planFile = directory.resolve("plan");
+    String words = commitJobOnGrants();
+    runOnBackup(words + " --save-plan=" + planFile).waitForJson(0);
+    Files.write(
+        planFile,
+        Files.readAllLines(planFile).stream().filter(line -> !line.contains("ann")).toList());
+    commitWrites("", "g/3={}");
+
+    for (long revertedCount : new long[] {1, 0}) {
+      JsonNode result = runOnBackup(words + " --yes --plan=" + planFile).waitForJson(0);
+      assertThat(result.get("reverted_count").asLong()).isEqualTo(revertedCount);
+      assertThat(result.get("skipped_causes"))
+          .map(JsonNode::asText)
+          .containsExactly("EXCLUDED", "EXCLUDED", "CHANGED");
+      assertThat(readRows())
+          .isEqualTo(Map.of("g/2", "{\"u\":[\"bob\"]}", "g/3", "{}", "g/4", "{\"u\":\"bob\"}"));
+    }
+  }
+
+  @Test
+  void refusesAnEditedOrMalformedPlanAndNeverOverwritesOne() throws IOException {
+    Path planFile = directory.resolve("plan");
+    String words = commitJobOnGrants();
+    Map<String, String> expectedRows = readRows();
+    runOnBackup(words + " --save-plan=" + planFile).waitForJson(0);
+    String plan = Files.readString(planFile);
+
+    for (String invalidPlan :
+        List.of(
+            plan.replace("ann", "amy"),
+            plan.replace("g/4", "g/5"),
+            plan.replace("revision\":", "revision\":1"),
+            plan.substring(0, plan.length() - 9),
+            plan + "null",
+            plan + "{}")) {
+      Files.writeString(planFile, invalidPlan);
+      assertThat(getErrorCode(runOnBackup(words + " --yes --plan=" + planFile)))
+          .isEqualTo("INVALID_REQUEST");
+    }
+    Files.writeString(planFile, "");
+    assertThat(runOnBackup(words + " --save-plan=" + planFile).waitForJson(1).toString())
+        .contains("exists");
+    runOnBackup(words + " --yes --plan=" + planFile).waitForJson(0);
+    assertThat(readRows()).isEqualTo(expectedRows);
+  }
+
+  @Test
+  void undoesAWholeJobGivenTheTimesThatHistoryPrints() {
+    commitWrites("", "role=viewer");
+    commitWrites("job", "role=admin");
+    commitWrites("job", "role=owner");
+    waitUntilSaved();
+    JsonNode job = runOnBackup("history --with-reason=job").waitForJson(0).get("writers").get(0);
+
+    runOnBackup(
+            "revert --yes --with-reason=job --from-time=%s --to-time=%s"
+                .formatted(job.get("from_time").asText(), job.get("to_time").asText()))
+        .waitForJson(0);
+    assertThat(readRows()).isEqualTo(Map.of("role", "viewer"));
+  }
+
+  @Test
+  void planKeepsKeysAndValuesThatAreNotUtf8() {
+    byte[] key = {-1};
+    client.put(key, new byte[] {-2});
+    client.put(key, new byte[] {-3});
+    String words = "revert --from-revision=3 --to-revision=" + waitUntilSaved();
+    runOnBackup(words + " --save-plan=" + directory.resolve("plan")).waitForJson(0);
+    runOnBackup(words + " --yes --plan=" + directory.resolve("plan")).waitForJson(0);
+    assertThat(client.readFresh(view -> view.get(key)).value()).contains(new byte[] {-2});
+  }
+
+  @Test
   void revertWithABackupWithoutCommitsEnds() {
     JsonNode result = runOnBackup("revert --yes --from-revision=1 --to-revision=1").waitForJson(0);
     assertThat(result.get("revision").asLong()).isEqualTo(1);
     assertThat(result.get("reverted_count").asLong()).isZero();
+  }
+
+  /** Returns the command that previews the revert of the job. */
+  private String commitJobOnGrants() {
+    client.createIndex(IndexSpec.of("by_user", "g/", IndexField.ofJson("/u")));
+    client.waitForIndex("by_user", TIMEOUT);
+    commitWrites("", "g/1={\"u\":\"ann\"}", "g/2={\"u\":[\"ann\",\"bob\"]}", "g/4={\"u\":\"bob\"}");
+    commitWrites("job", "g/1", "g/2={\"u\":[\"bob\"]}", "g/3={\"u\":\"eve\"}", "g/4={}");
+    return "revert --from-revision=%d --to-revision=%<d".formatted(waitUntilSaved());
   }
 
   private void commitRandomWrites(

@@ -6,6 +6,7 @@ import io.revmirror.client.history.model.KeyChange;
 import io.revmirror.client.history.model.WriterActivity;
 import io.revmirror.client.internal.history.ActivityTable;
 import io.revmirror.client.internal.history.ArchiveReader;
+import io.revmirror.client.internal.history.TimeBounds;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.snapshot.ZstdLibrary;
@@ -64,12 +65,20 @@ public final class BackupArchive {
     return reader.findRevisionAt(time);
   }
 
+  /**
+   * Returns {@code selection} with a revision at each end that has only a time. They enclose all
+   * commits in its time range.
+   */
+  public ChangeSelection addRevisionBounds(ChangeSelection selection) throws IOException {
+    return TimeBounds.addRevisions(reader, selection);
+  }
+
   /** Returns the selected changes of the raw {@code key}, oldest first. */
   public List<KeyChange> findHistory(byte[] key, ChangeSelection selection) throws IOException {
     boolean isSelected = Keys.hasPrefix(key, selection.getKeyPrefix());
     return reader
         .<List<KeyChange>>scanChanges(
-            selection.withKeyPrefix(key),
+            addRevisionBounds(selection).withKeyPrefix(key),
             ArrayList::new,
             (changes, cursor) -> {
               if (isSelected && cursor.getKeyLength() == key.length) {
@@ -93,7 +102,7 @@ public final class BackupArchive {
     ActivityTable total = new ActivityTable(separatesReasons, new AtomicInteger());
     reader
         .scanChanges(
-            selection,
+            addRevisionBounds(selection),
             () -> new ActivityTable(separatesReasons, activityCount),
             ActivityTable::addChange)
         .forEach(table -> table.getActivities().forEach(total::addActivity));

@@ -8,6 +8,7 @@ import io.revmirror.client.StoreClient;
 import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.View;
 import io.revmirror.client.history.model.ChangeSelection;
+import io.revmirror.client.history.model.PendingRow;
 import io.revmirror.client.history.model.RevertResult;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
@@ -21,10 +22,12 @@ import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.SystemEnvironment;
 import io.revmirror.protocol.security.TlsConfig;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,7 +70,7 @@ public final class Revert implements AutoCloseable {
    * Finds the rows to restore, without writing. It needs read access to all keys of the cluster
    * that {@code archive} is of.
    *
-   * @param selection must have a first and a last revision, so that a rerun selects the same
+   * @param selection must have a revision or a time at each end, so that a rerun selects the same
    *     changes
    * @param tlsConfig null for nodes on loopback without TLS
    */
@@ -77,11 +80,12 @@ public final class Revert implements AutoCloseable {
       List<Endpoint> endpoints,
       @Nullable TlsConfig tlsConfig)
       throws IOException {
-    if (selection.getFirstRevision().isEmpty() || selection.getLastRevision().isEmpty()) {
-      throw new IllegalArgumentException("selection must have a first and a last revision");
+    ChangeSelection bounded = archive.addRevisionBounds(selection);
+    if (bounded.getFirstRevision().isEmpty() || bounded.getLastRevision().isEmpty()) {
+      throw new IllegalArgumentException("selection must have a revision or a time at each end");
     }
-    long firstRevision = selection.getFirstRevision().getAsLong();
-    long lastRevision = selection.getLastRevision().getAsLong();
+    long firstRevision = bounded.getFirstRevision().getAsLong();
+    long lastRevision = bounded.getLastRevision().getAsLong();
     if (lastRevision < firstRevision) {
       throw new IllegalArgumentException(
           "the selected range has no commit: it lies between revisions %d and %d"
@@ -90,7 +94,7 @@ public final class Revert implements AutoCloseable {
     String reasonPrefix = "revert of " + firstRevision + "-" + lastRevision + ".";
     Revert revert =
         new Revert(
-            RevertPlan.readArchive(archive.getReader(), selection, reasonPrefix),
+            RevertPlan.readArchive(archive.getReader(), bounded, reasonPrefix),
             reasonPrefix,
             new ClusterSelector(endpoints, archive.getClusterId()),
             tlsConfig);
@@ -107,6 +111,24 @@ public final class Revert implements AutoCloseable {
   public RevertResult preview() {
     waitUntilCurrent();
     return plan.createResult(0);
+  }
+
+  /** Returns the rows that {@link #apply} would restore now, in key order. */
+  public Stream<PendingRow> streamPendingRows() {
+    waitUntilCurrent();
+    return plan.streamPendingRows(client.read(View::listIndexes).value());
+  }
+
+  /**
+   * Limits this revert to {@code reviewedRows}, which this or an earlier revert of the same
+   * selection has listed. Any other row is skipped as {@code EXCLUDED}, and a reviewed row that has
+   * changed since is still skipped as {@code CHANGED}.
+   *
+   * @throws IllegalArgumentException if the selection does not give a row's key, revision and
+   *     restored value
+   */
+  public void retainRows(Collection<PendingRow> reviewedRows) {
+    plan.retainRows(reviewedRows);
   }
 
   /**

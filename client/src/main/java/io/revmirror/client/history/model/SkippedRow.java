@@ -14,7 +14,9 @@ public final class SkippedRow {
      */
     UNVERIFIABLE,
     /** The store refuses its earlier value, for example because of a unique index. */
-    REJECTED
+    REJECTED,
+    /** It is not among the reviewed rows. */
+    EXCLUDED
   }
 
   private final byte[] rawKey;

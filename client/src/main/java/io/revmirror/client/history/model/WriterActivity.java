@@ -6,6 +6,8 @@ import java.time.Instant;
  * A period in which one identity changed rows without pausing for a minute.
  *
  * @param reason empty unless the selection names an identity or a reason
+ * @param firstTime the earliest time of its commits
+ * @param lastTime the latest time of its commits
  * @param changeCount the number of puts and deletes
  */
 public record WriterActivity(

@@ -6,6 +6,7 @@ import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,8 +51,7 @@ public final class ActivityTable {
   public void addActivity(WriterActivity next) {
     Author author = new Author(next.identity(), next.reason());
     Integer index = lastIndexesByAuthor.get(author);
-    if (index != null
-        && next.firstTime().isBefore(activities.get(index).lastTime().plus(MAX_PAUSE))) {
+    if (index != null && isNear(activities.get(index), next)) {
       WriterActivity last = activities.get(index);
       activities.set(
           index,
@@ -60,8 +60,8 @@ public final class ActivityTable {
               last.reason(),
               last.firstRevision(),
               next.lastRevision(),
-              last.firstTime(),
-              next.lastTime(),
+              Collections.min(List.of(last.firstTime(), next.firstTime())),
+              Collections.max(List.of(last.lastTime(), next.lastTime())),
               last.changeCount() + next.changeCount()));
     } else if (separatesReasons && activityCount.incrementAndGet() > MAX_ACTIVITY_COUNT) {
       throw Failures.fromCode(
@@ -73,6 +73,12 @@ public final class ActivityTable {
       lastIndexesByAuthor.put(author, activities.size());
       activities.add(next);
     }
+  }
+
+  /** A step of the leader's clock, in either direction, ends a period like a pause. */
+  private static boolean isNear(WriterActivity last, WriterActivity next) {
+    return next.firstTime().isBefore(last.lastTime().plus(MAX_PAUSE))
+        && last.firstTime().isBefore(next.lastTime().plus(MAX_PAUSE));
   }
 
   /** Returns the periods in the order of their first revisions. */

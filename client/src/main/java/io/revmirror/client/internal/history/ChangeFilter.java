@@ -5,6 +5,7 @@ import io.revmirror.client.internal.Failures;
 import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.model.CommitOrigin;
 import io.revmirror.protocol.ErrorCode;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates a {@link ChangeSelection}. */
@@ -14,6 +15,8 @@ public final class ChangeFilter {
   private final byte[] keyPrefix;
   private final @Nullable String identity;
   private final @Nullable String reason;
+  private final @Nullable Instant minTime;
+  private final @Nullable Instant maxTime;
 
   public ChangeFilter(ChangeSelection selection) {
     firstRevision = selection.getFirstRevision().orElse(0);
@@ -21,6 +24,8 @@ public final class ChangeFilter {
     keyPrefix = selection.getKeyPrefix();
     identity = selection.getIdentity().orElse(null);
     reason = selection.getReason().orElse(null);
+    minTime = selection.getMinTime().orElse(null);
+    maxTime = selection.getMaxTime().orElse(null);
   }
 
   /** Throws if the answer depends on an origin that was not recorded. */
@@ -31,7 +36,7 @@ public final class ChangeFilter {
         || cursor.getRevision() > lastRevision) {
       return false;
     }
-    if (identity == null && reason == null) {
+    if (identity == null && reason == null && minTime == null && maxTime == null) {
       return true;
     }
     CommitOrigin origin =
@@ -41,9 +46,11 @@ public final class ChangeFilter {
                 () ->
                     Failures.fromCode(
                         ErrorCode.PRECONDITION_FAILED,
-                        "revision %d has no recorded identity or reason, because the cluster had a 0.2.0 node; select later revisions"
+                        "revision %d has no recorded time, identity or reason, because the cluster had a 0.2.0 node; select later revisions"
                             .formatted(cursor.getRevision())));
     return (identity == null || identity.equals(origin.identity()))
-        && (reason == null || reason.equals(origin.reason()));
+        && (reason == null || reason.equals(origin.reason()))
+        && (minTime == null || !origin.time().isBefore(minTime))
+        && (maxTime == null || !origin.time().isAfter(maxTime));
   }
 }

@@ -1,13 +1,6 @@
 package io.revmirror.client.internal.revert;
 
-import io.revmirror.engine.extract.IndexKeyExtractor;
-import io.revmirror.engine.extract.InvalidValueException;
-import io.revmirror.engine.extract.RowParser;
 import io.revmirror.engine.model.IndexDefinition;
-import io.revmirror.engine.model.IndexSpec;
-import io.revmirror.engine.model.Keys;
-import io.revmirror.engine.model.NullEncoding;
-import io.revmirror.engine.model.StoredRow;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Orders restores so that unique indexes accept them. A restore depends on the one that releases a
@@ -51,39 +43,20 @@ record RestoreOrder(
       List<RowRestore> restores,
       IndexDefinition index,
       Map<RowRestore, List<RowRestore>> dependencies) {
-    IndexKeyExtractor extractor = new IndexKeyExtractor(index);
-    RowParser parser = new RowParser(List.of(index.spec()));
+    EntryFinder finder = new EntryFinder(index);
     Map<ByteBuffer, RowRestore> holdersByEntry = new HashMap<>();
     for (RowRestore restore : restores) {
-      findEntries(extractor, parser, restore.row.key, restore.expectedValue)
+      finder
+          .findUniqueEntries(restore.row.key, restore.expectedValue)
           .forEach(entry -> holdersByEntry.put(entry, restore));
     }
     for (RowRestore restore : restores) {
-      for (ByteBuffer entry :
-          findEntries(extractor, parser, restore.row.key, restore.targetValue)) {
+      for (ByteBuffer entry : finder.findUniqueEntries(restore.row.key, restore.targetValue)) {
         RowRestore holder = holdersByEntry.get(entry);
         if (holder != null && !holder.equals(restore)) {
           dependencies.computeIfAbsent(restore, _ -> new ArrayList<>()).add(holder);
         }
       }
-    }
-  }
-
-  private static List<ByteBuffer> findEntries(
-      IndexKeyExtractor extractor, RowParser parser, byte[] key, byte @Nullable [] value) {
-    IndexSpec spec = extractor.getIndex().spec();
-    if (value == null || !Keys.hasPrefix(key, spec.keyPrefix())) {
-      return List.of();
-    }
-    try {
-      return extractor
-          .extractNewKeys(parser.openNewRow(new StoredRow(key, value, 1, 1, 1)))
-          .stream()
-          .filter(entry -> !NullEncoding.hasNullField(spec, entry))
-          .map(ByteBuffer::wrap)
-          .toList();
-    } catch (InvalidValueException _) {
-      return List.of(); // The store rejects this value, and the row is then reported.
     }
   }
 

@@ -7,6 +7,7 @@ import io.revmirror.client.Table;
 import io.revmirror.client.Transaction;
 import io.revmirror.client.View;
 import io.revmirror.client.history.model.ChangeSelection;
+import io.revmirror.client.history.model.PendingRow;
 import io.revmirror.client.history.model.RevertResult;
 import io.revmirror.client.history.model.SkippedRow;
 import io.revmirror.client.internal.history.ArchiveReader;
@@ -16,11 +17,13 @@ import io.revmirror.client.internal.history.SnapshotEntry;
 import io.revmirror.client.internal.transaction.WriteValidation;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeCursor;
+import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.row.RowSlice;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,6 +35,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -155,6 +159,33 @@ public final class RevertPlan {
         revertedCount,
         rowsByKey.size() - revertedCount - skippedRows.size(),
         skippedRows);
+  }
+
+  /** Returns the rows that need a write now, in key order. */
+  public Stream<PendingRow> streamPendingRows(List<IndexDefinition> indexes) {
+    List<EntryFinder> finders = indexes.stream().map(EntryFinder::new).toList();
+    return listRestores().stream()
+        .sorted(Comparator.comparing(restore -> restore.row.key, Keys.ORDER))
+        .map(restore -> restore.describeRow(finders));
+  }
+
+  /** Skips all other rows, or throws without a change if a row is not one of this plan. */
+  public synchronized void retainRows(Collection<PendingRow> reviewedRows) {
+    Set<RevertedRow> retainedRows = new HashSet<>();
+    for (PendingRow reviewed : reviewedRows) {
+      RevertedRow row = rowsByKey.get(ByteBuffer.wrap(reviewed.rawKey()));
+      if (row == null
+          || row.revision != reviewed.revision()
+          || !Arrays.equals(row.targetValue, reviewed.restoredValue().orElse(null))) {
+        throw new IllegalArgumentException(
+            "the reviewed row %s of revision %d was edited, or is from another selection"
+                .formatted(Keys.toDisplayString(reviewed.rawKey()), reviewed.revision()));
+      }
+      retainedRows.add(row);
+    }
+    rowsByKey.values().stream()
+        .filter(row -> row.needsWrite() && !retainedRows.contains(row))
+        .forEach(row -> row.skipRow(SkippedRow.Cause.EXCLUDED, "not among the reviewed rows"));
   }
 
   /** Returns the writes that remain, with the newest change first. */

@@ -1,6 +1,9 @@
 package io.revmirror.client.internal.revert;
 
 import io.revmirror.client.Transaction;
+import io.revmirror.client.history.model.PendingRow;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The guarded write that restores one row. A null value stands for an absent row. */
@@ -27,6 +30,15 @@ final class RowRestore {
             expectedValue == null ? 0 : expectedValue.length,
             targetValue == null ? 0 : targetValue.length);
     return Math.max(MIN_ROW_BYTES, row.key.length + valueBytes);
+  }
+
+  PendingRow describeRow(List<EntryFinder> finders) {
+    return new PendingRow(
+        row.key.clone(),
+        expectedRevision,
+        Optional.ofNullable(expectedValue).map(byte[]::clone),
+        Optional.ofNullable(targetValue).map(byte[]::clone),
+        finders.stream().flatMap(finder -> finder.findJoinedEntries(this)).toList());
   }
 
   void addTo(Transaction transaction) {
