@@ -74,7 +74,7 @@ during the parse would let a member that a building index cannot decode prevent 
 
 ## Trial with a running 0.2.0 mirror
 
-`cli/src/test/compatibility/upgrade-indexes` upgrades three nodes with 300,000 rows, half of them without a year, and kills
+`cli/src/test/compatibility/upgrade-indexes` (last present in 55b1310) upgrades three nodes with 300,000 rows, half of them without a year, and kills
 the leader after the last restart.
 
 | Reader | `acme` | `acme`, year from 2000 | Shared address |

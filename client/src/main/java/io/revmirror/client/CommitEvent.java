@@ -16,7 +16,7 @@ public abstract class CommitEvent {
   /** Returns the id of the attempt that committed. */
   public abstract TransactionId getTransactionId();
 
-  /** Returns the time, identity and reason, or empty if the cluster still had a 0.2.0 node. */
+  /** Returns the time, identity and reason, or empty if the commit predates version 0.3.0. */
   public abstract Optional<CommitOrigin> getOrigin();
 
   /**

@@ -8,13 +8,11 @@ import org.junit.jupiter.api.Test;
 
 class FailureTest {
   @Test
-  void previousVersionGetsACodeThatItKnows() {
-    Failure failure = new Failure(ErrorCode.QUOTA_EXCEEDED, "cause");
+  void readsTheExactCodeThatThePreviousVersionAppends() {
     ByteWriter writer = new ByteWriter();
-    failure.writeTo(writer);
+    new Failure(ErrorCode.LIMIT_EXCEEDED, "cause").writeTo(writer);
+    writer.writeEnum(ErrorCode.QUOTA_EXCEEDED);
     assertThat(Failure.readFrom(new ByteReader(writer.toByteArray())))
-        .isEqualTo(new Failure(ErrorCode.LIMIT_EXCEEDED, "cause"));
-    failure.writeExtensionTo(writer);
-    assertThat(Failure.readFrom(new ByteReader(writer.toByteArray()))).isEqualTo(failure);
+        .isEqualTo(new Failure(ErrorCode.QUOTA_EXCEEDED, "cause"));
   }
 }

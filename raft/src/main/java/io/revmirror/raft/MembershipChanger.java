@@ -51,11 +51,6 @@ final class MembershipChanger {
   }
 
   long setRevokedNames(List<String> names) {
-    if (!context.getMembership().isUpgraded()) {
-      throw new RefusedException(
-          RefusedException.Reason.INVALID_ARGUMENT,
-          "identities can be revoked only once the rolling upgrade has completed");
-    }
     return proposeMembership(context.getMembership().withRevokedNames(names));
   }
 

@@ -1,5 +1,6 @@
 package io.revmirror.cli.admin;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.revmirror.client.admin.ClusterStatus;
@@ -13,6 +14,7 @@ import io.revmirror.protocol.admin.MirrorStatus;
 import io.revmirror.protocol.admin.NodeRole;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.admin.ReplicaStatus;
+import io.revmirror.protocol.admin.UpgradeState;
 import io.revmirror.protocol.cluster.QuotaStatus;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -30,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * The status of a cluster, as {@code status --json} prints it and the status page reads it.
  *
  * @param revision the leader's, or else the highest of any node
- * @param clusterUpgraded whether the rolling upgrade to 0.3.0 has completed; null if no node knows
+ * @param clusterUpgraded whether the rolling upgrade to 0.4.0 has completed; null if no node knows
  *     the membership
  * @param commitLatency the leader's, over the last seconds
  */
@@ -50,6 +52,7 @@ public record StatusDocument(
    *
    * @param revision the applied revision, or that of the log if the node is recovering or has no
    *     leader and therefore cannot apply it
+   * @param outdated whether the node runs the previous version
    */
   public record Node(
       int id,
@@ -63,6 +66,7 @@ public record StatusDocument(
       @JsonUnwrapped @JsonIgnoreProperties("revision") @Nullable ReplicaStatus replica,
       @Nullable QuotaStatus quota,
       @Nullable String certificateExpiry,
+      @JsonIgnore boolean outdated,
       String detail) {}
 
   /** A mirror and the node that it probes. */
@@ -90,7 +94,7 @@ public record StatusDocument(
         statuses.isEmpty() ? null : storeRevision,
         statuses.stream()
             .filter(status -> !status.topology().members().isEmpty())
-            .map(NodeStatus::clusterUpgraded)
+            .map(status -> status.upgrade() == UpgradeState.COMPLETE)
             .reduce(Boolean::logicalOr)
             .orElse(null),
         leader.map(NodeStatus::commitLatency).orElse(CommitLatency.NONE),
@@ -145,7 +149,7 @@ public record StatusDocument(
 
   private static long getRevision(NodeStatus status) {
     return status.role() == NodeRole.RECOVERING || status.topology().leaderId() == 0
-        ? status.getLogRevision()
+        ? status.log().revision()
         : status.replica().revision();
   }
 
@@ -166,6 +170,7 @@ public record StatusDocument(
             null,
             null,
             null,
+            false,
             report.detail())
         : new Node(
             report.id(),
@@ -181,6 +186,7 @@ public record StatusDocument(
             status.certificateExpiryMillis() == 0
                 ? null
                 : Instant.ofEpochMilli(status.certificateExpiryMillis()).toString(),
+            status.upgrade() == UpgradeState.OUTDATED,
             report.detail());
   }
 }

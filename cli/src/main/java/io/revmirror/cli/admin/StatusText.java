@@ -74,15 +74,15 @@ final class StatusText {
       return "";
     }
     if (status.clusterUpgraded()) {
-      return "\ncluster version 0.3.0: every member is upgraded";
+      return "\ncluster version 0.4.0: every member is upgraded";
     }
     List<Integer> outdatedIds =
         status.nodes().stream()
-            .filter(node -> node.replica() != null && node.log() == null)
+            .filter(StatusDocument.Node::outdated)
             .map(StatusDocument.Node::id)
             .toList();
-    return "\ncluster version 0.2.0: the rolling upgrade has not completed"
-        + (outdatedIds.isEmpty() ? "" : "; nodes " + outdatedIds + " run 0.2.0");
+    return "\ncluster version 0.3.0: the rolling upgrade has not completed"
+        + (outdatedIds.isEmpty() ? "" : "; nodes " + outdatedIds + " run 0.3.0");
   }
 
   private static String formatCertificates(StatusDocument status) {

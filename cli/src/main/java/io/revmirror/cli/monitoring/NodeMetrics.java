@@ -1,7 +1,5 @@
 package io.revmirror.cli.monitoring;
 
-import static java.util.Objects.requireNonNull;
-
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MultiGauge;
@@ -16,6 +14,7 @@ import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.protocol.admin.MirrorStatus;
 import io.revmirror.protocol.admin.NodeRole;
 import io.revmirror.protocol.admin.NodeStatus;
+import io.revmirror.protocol.admin.UpgradeState;
 import io.revmirror.protocol.cluster.QuotaStatus;
 import io.revmirror.server.StoreNode;
 import io.revmirror.server.service.StoreService;
@@ -124,11 +123,12 @@ final class NodeMetrics implements AutoCloseable {
         status -> status.role() == NodeRole.RECOVERING ? 1 : 0);
     registerGauge("term", "Raft term", status -> status.topology().term());
     registerGauge("revision", "Applied revision", status -> status.replica().revision());
-    registerGauge("log.revision", "Revision at the end of the log", NodeStatus::getLogRevision);
+    registerGauge(
+        "log.revision", "Revision at the end of the log", status -> status.log().revision());
     registerGauge(
         "cluster.upgraded",
         "1 once the rolling upgrade has completed",
-        status -> status.clusterUpgraded() ? 1 : 0);
+        status -> status.upgrade() == UpgradeState.COMPLETE ? 1 : 0);
     registerGauge(
         "oldest.revision",
         "Lowest revision from which a stream can resume",
@@ -196,8 +196,7 @@ final class NodeMetrics implements AutoCloseable {
 
   private void registerQuotaGauge(
       String name, String description, ToLongFunction<QuotaStatus> valueGetter) {
-    registerGauge(
-        name, description, status -> valueGetter.applyAsLong(requireNonNull(status.quota())));
+    registerGauge(name, description, status -> valueGetter.applyAsLong(status.quota()));
   }
 
   private void bindService(StoreService service) {

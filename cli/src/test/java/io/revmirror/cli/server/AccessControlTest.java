@@ -324,7 +324,12 @@ class AccessControlTest {
                     allowedWrites,
                     Conflict.NO_GRANT,
                     false)));
-    assertDenied(() -> sendRequest(adminTls, hello, new ForwardedPayload(new byte[0])));
+    assertDenied(
+        () ->
+            sendRequest(
+                adminTls,
+                hello,
+                new ForwardedPayload(new byte[0], new ForwardedPayload.Lease(0, 0), false)));
     assertDenied(
         () ->
             sendRequest(

@@ -8,8 +8,7 @@ import java.util.stream.Stream;
  *
  * <p>The <em>main tree</em> has the id of the index. A compound index keeps the entries that have a
  * null field in a <em>null tree</em>, and views merge the two. Batches and snapshots describe the
- * null tree as an index of its own, so a 0.2.0 mirror stores it and has the same digest, but does
- * not return its rows for a range on the null field (journal/index-nulls.md).
+ * null tree as an index of its own (journal/index-nulls.md).
  */
 public final class IndexTrees {
   private static final int NULL_TREE_FLAG = 1 << 27;

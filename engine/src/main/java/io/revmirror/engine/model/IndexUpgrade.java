@@ -16,7 +16,7 @@ public record IndexUpgrade(
     Phase phase, long startRevision, boolean needsCheck, List<IndexViolation> violations) {
   public static final int MAX_VIOLATION_COUNT = 20;
 
-  /** The state of an index that was created before its cluster was upgraded. */
+  /** The state of an index that was created by version 0.2.0 or earlier. */
   public static final IndexUpgrade PENDING = new IndexUpgrade(Phase.PENDING, 0, false, List.of());
 
   /** The state of an index that has always followed the current rules. */

@@ -8,7 +8,6 @@ import io.revmirror.protocol.cluster.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What one node reports about itself.
@@ -18,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * @param followers empty unless the node leads
  * @param mirrors the mirrors that probe this node
  * @param hotEntries empty unless the node leads
- * @param log null if the node runs 0.2.0
- * @param clusterUpgraded whether the node knows that every member runs 0.3.0 or later
- * @param quota null if the node runs 0.2.0
  * @param writesRestricted whether the node leads and a quota makes it refuse some writes
  * @param checkpointFailureCount the checkpoints that failed since the last one was written
  * @param certificateExpiryMillis the wall-clock expiry of the node's certificate, or 0 if unknown
@@ -39,9 +35,9 @@ public record NodeStatus(
     List<MirrorStatus> mirrors,
     List<IndexStatus> indexes,
     List<HotEntryStatus> hotEntries,
-    @Nullable LogStatus log,
-    boolean clusterUpgraded,
-    @Nullable QuotaStatus quota,
+    LogStatus log,
+    UpgradeState upgrade,
+    QuotaStatus quota,
     boolean writesRestricted,
     int checkpointFailureCount,
     long certificateExpiryMillis,
@@ -61,23 +57,16 @@ public record NodeStatus(
     List<IndexStatus> indexes = reader.readList(IndexStatus::readFrom);
     List<HotEntryStatus> hotEntries = reader.readList(HotEntryStatus::readFrom);
 
-    LogStatus log = null;
-    boolean clusterUpgraded = false;
-    QuotaStatus quota = null;
-    boolean writesRestricted = false;
-    int checkpointFailureCount = 0;
-    long certificateExpiryMillis = 0;
-    List<String> revokedNames = List.of();
-    if (reader.hasRemaining()) {
-      log = LogStatus.readFrom(reader);
-      clusterUpgraded = reader.readBoolean();
-      mirrors.replaceAll(mirror -> mirror.withId(reader.readInt()));
-      quota = QuotaStatus.readFrom(reader);
-      writesRestricted = reader.readBoolean();
-      checkpointFailureCount = reader.readVarInt();
-      certificateExpiryMillis = reader.readVarLong();
-      revokedNames = reader.readList(ByteReader::readString);
-    }
+    LogStatus log = LogStatus.readFrom(reader);
+    reader.readBoolean(); // See writeTo.
+    mirrors.replaceAll(mirror -> mirror.withId(reader.readInt()));
+    QuotaStatus quota = QuotaStatus.readFrom(reader);
+    boolean writesRestricted = reader.readBoolean();
+    int checkpointFailureCount = reader.readVarInt();
+    long certificateExpiryMillis = reader.readVarLong();
+    List<String> revokedNames = reader.readList(ByteReader::readString);
+    UpgradeState upgrade =
+        reader.hasRemaining() ? reader.readEnum(UpgradeState.values()) : UpgradeState.OUTDATED;
     return new NodeStatus(
         clusterId,
         nodeId,
@@ -92,7 +81,7 @@ public record NodeStatus(
         indexes,
         hotEntries,
         log,
-        clusterUpgraded,
+        upgrade,
         quota,
         writesRestricted,
         checkpointFailureCount,
@@ -103,11 +92,6 @@ public record NodeStatus(
   /** Returns whether the node leads and a majority has confirmed its log. */
   public boolean acceptsCommits() {
     return topology.leaderId() == nodeId;
-  }
-
-  /** Returns {@link LogStatus#revision}, or the applied revision if {@code log} is null. */
-  public long getLogRevision() {
-    return log == null ? replica.revision() : log.revision();
   }
 
   @Override
@@ -124,20 +108,18 @@ public record NodeStatus(
     writer.writeList(mirrors, MirrorStatus::writeTo);
     writer.writeList(indexes, IndexStatus::writeTo);
     writer.writeList(hotEntries, HotEntryStatus::writeTo);
-  }
-
-  @Override
-  public void writeExtensionTo(ByteWriter writer) {
-    if (log == null || quota == null) {
-      return;
-    }
     log.writeTo(writer);
-    writer.writeBoolean(clusterUpgraded);
+    writer.writeBoolean(true); // Version 0.3.0 reads this as its own completed upgrade.
     mirrors.forEach(mirror -> writer.writeInt(mirror.id()));
     quota.writeTo(writer);
     writer.writeBoolean(writesRestricted);
     writer.writeVarInt(checkpointFailureCount);
     writer.writeVarLong(certificateExpiryMillis);
     writer.writeList(revokedNames, (name, output) -> output.writeString(name));
+  }
+
+  @Override
+  public void writeExtensionTo(ByteWriter writer) {
+    writer.writeEnum(upgrade);
   }
 }

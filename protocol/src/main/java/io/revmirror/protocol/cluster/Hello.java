@@ -15,13 +15,13 @@ import org.jspecify.annotations.Nullable;
 public record Hello(int version, Kind kind, @Nullable UUID clusterId, int nodeId, String clientName)
     implements Message {
   /** The version of connections from clients. A node also accepts the previous one. */
-  public static final int PROTOCOL_VERSION = 2;
+  public static final int PROTOCOL_VERSION = 3;
 
   /**
    * The version of connections between store nodes. A node also accepts the previous one until the
    * cluster has been upgraded.
    */
-  public static final int PEER_PROTOCOL_VERSION = 3;
+  public static final int PEER_PROTOCOL_VERSION = 4;
 
   /** The version of connections between mirrors. */
   public static final int MIRROR_PROTOCOL_VERSION = 1;

@@ -12,8 +12,7 @@ import java.util.List;
  *
  * @param configuredIds the members in the sender's configuration
  * @param endpoint the sender's own entry there
- * @param processId random for each start of the sender. This and the later fields are 0 from a node
- *     of the previous version.
+ * @param processId random for each start of the sender
  * @param incarnation the sender's own
  * @param recipientIncarnation the recipient's incarnation in the sender's log, which ends at {@code
  *     lastIndex} and {@code lastTerm}
@@ -28,28 +27,20 @@ public record PeerState(
     long lastTerm)
     implements Message {
   public static PeerState readFrom(ByteReader reader) {
-    List<Integer> configuredIds = reader.readList(ByteReader::readVarInt);
-    Endpoint endpoint = Endpoint.readFrom(reader);
-    return reader.hasRemaining()
-        ? new PeerState(
-            configuredIds,
-            endpoint,
-            reader.readLong(),
-            reader.readLong(),
-            reader.readLong(),
-            reader.readVarLong(),
-            reader.readVarLong())
-        : new PeerState(configuredIds, endpoint, 0, 0, 0, 0, 0);
+    return new PeerState(
+        reader.readList(ByteReader::readVarInt),
+        Endpoint.readFrom(reader),
+        reader.readLong(),
+        reader.readLong(),
+        reader.readLong(),
+        reader.readVarLong(),
+        reader.readVarLong());
   }
 
   @Override
   public void writeTo(ByteWriter writer) {
     writer.writeList(configuredIds, (element, output) -> output.writeVarInt(element));
     endpoint.writeTo(writer);
-  }
-
-  @Override
-  public void writeExtensionTo(ByteWriter writer) {
     writer.writeLong(processId).writeLong(incarnation).writeLong(recipientIncarnation);
     writer.writeVarLong(lastIndex).writeVarLong(lastTerm);
   }

@@ -74,8 +74,8 @@ public record CommitRequest(
         reader.readList(Write::readFrom),
         reader.readVarLong(),
         reader.readBoolean(),
-        reader.hasRemaining() ? RetryTiming.readFrom(reader) : RetryTiming.UNKNOWN,
-        reader.hasRemaining() ? readReason(reader) : "");
+        RetryTiming.readFrom(reader),
+        readReason(reader));
   }
 
   private static String readReason(ByteReader reader) {
@@ -85,22 +85,6 @@ public record CommitRequest(
           "reason exceeds " + CommitOrigin.MAX_REASON_BYTES + " bytes");
     }
     return reason;
-  }
-
-  public CommitRequest withGuards(List<Guard> newGuards) {
-    return new CommitRequest(
-        transactionId,
-        acknowledgedSequence,
-        unresolvedSequences,
-        readRevision,
-        readKeys,
-        readRanges,
-        newGuards,
-        writes,
-        grantToken,
-        allowsDelayedReply,
-        timing,
-        reason);
   }
 
   @Override
@@ -116,10 +100,6 @@ public record CommitRequest(
         .writeList(writes, Write::writeTo)
         .writeVarLong(grantToken)
         .writeBoolean(allowsDelayedReply);
-  }
-
-  @Override
-  public void writeExtensionTo(ByteWriter writer) {
     timing.writeTo(writer);
     writer.writeString(reason);
   }

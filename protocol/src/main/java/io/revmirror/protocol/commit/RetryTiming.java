@@ -16,7 +16,7 @@ import io.revmirror.engine.codec.ByteWriter;
  */
 public record RetryTiming(
     int bodyMicros, int latencyMicros, int retryWindowMillis, boolean acceptsPendingRevision) {
-  /** Assumed for a client of the previous version. */
+  /** For a sender that has no measurements and no retry deadline. */
   public static final RetryTiming UNKNOWN = new RetryTiming(0, 0, Integer.MAX_VALUE, false);
 
   public static RetryTiming ofNanos(

@@ -28,7 +28,7 @@ public record Probe(
         reader.readString(),
         reader.readVarLong(),
         reader.readVarLong(),
-        reader.hasRemaining() ? reader.readInt() : 0);
+        reader.readInt());
   }
 
   @Override
@@ -37,11 +37,7 @@ public record Probe(
         .writeVarLong(appliedRevision)
         .writeString(state)
         .writeVarLong(loadedBytes)
-        .writeVarLong(totalBytes);
-  }
-
-  @Override
-  public void writeExtensionTo(ByteWriter writer) {
-    writer.writeInt(mirrorId);
+        .writeVarLong(totalBytes)
+        .writeInt(mirrorId);
   }
 }

@@ -24,18 +24,13 @@ public record ScanRequest(
         KeyRange.readFrom(reader),
         reader.readBoolean(),
         reader.readVarInt(),
-        reader.hasRemaining() && reader.readBoolean());
+        reader.readBoolean());
   }
 
   @Override
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(viewId).writeVarInt(space);
     range.writeTo(writer);
-    writer.writeBoolean(reverse).writeVarInt(limit);
-  }
-
-  @Override
-  public void writeExtensionTo(ByteWriter writer) {
-    writer.writeBoolean(keysOnly);
+    writer.writeBoolean(reverse).writeVarInt(limit).writeBoolean(keysOnly);
   }
 }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *     count. A node has none until a leader starts to admit it.
  * @param isUpgraded whether every member has run the current version. Only entries after such a
  *     membership may use formats that the previous version lacks.
- * @param revokedNames the identities that nodes refuse, sorted; empty until {@code isUpgraded}
+ * @param revokedNames the identities that nodes refuse, sorted
  */
 public record Membership(
     List<Member> members,
@@ -43,8 +43,9 @@ public record Membership(
   /** Stands for the incarnation of a node that no leader has started to admit. */
   public static final long NO_INCARNATION = 0;
 
-  private static final byte FORMAT_VERSION = 3;
-  private static final byte FORMAT_VERSION_BEFORE_UPGRADE = 2;
+  private static final byte FORMAT_VERSION = 4;
+  private static final byte FORMAT_VERSION_BEFORE_UPGRADE = 3;
+  private static final byte FORMAT_VERSION_WITHOUT_NAMES = 2;
   private static final byte FORMAT_VERSION_WITHOUT_INCARNATIONS = 1;
 
   public Membership {
@@ -182,10 +183,8 @@ public record Membership(
     removedIds.forEach(buffer::putInt);
     buffer.putInt(incarnationsById.size());
     incarnationsById.forEach((id, incarnation) -> buffer.putInt(id).putLong(incarnation));
-    if (isUpgraded) {
-      buffer.putInt(revokedNames.size());
-      revokedNames.forEach(name -> writeString(buffer, name));
-    }
+    buffer.putInt(revokedNames.size());
+    revokedNames.forEach(name -> writeString(buffer, name));
     return Arrays.copyOf(buffer.array(), buffer.position());
   }
 
@@ -217,7 +216,7 @@ public record Membership(
           removedIds,
           version == FORMAT_VERSION_WITHOUT_INCARNATIONS ? Map.of() : readIncarnations(buffer),
           version == FORMAT_VERSION,
-          version == FORMAT_VERSION ? readNames(buffer) : List.of());
+          version > FORMAT_VERSION_WITHOUT_NAMES ? readNames(buffer) : List.of());
     } catch (BufferUnderflowException e) {
       throw new IllegalArgumentException(
           "membership of " + bytes.length + " bytes is truncated", e);

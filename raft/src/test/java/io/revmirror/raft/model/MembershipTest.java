@@ -35,10 +35,18 @@ class MembershipTest {
   }
 
   @Test
-  void keepsVersion2UntilTheClusterIsUpgraded() {
-    byte[] bytes = membership.withUpgraded(false).encode();
-    assertThat(bytes[0]).isEqualTo((byte) 2);
-    assertThat(Membership.decode(bytes)).isEqualTo(membership.withUpgraded(false));
+  void decodesVersion2WithoutRevokedNames() {
+    byte[] bytes =
+        HexFormat.of().parseHex("020000000100000007000000016101000000000000000000000000");
+    assertThat(Membership.decode(bytes))
+        .isEqualTo(Membership.of(List.of(new Member(7, "a", true))).withUpgraded(false));
+  }
+
+  @Test
+  void keepsVersion3UntilTheClusterIsUpgraded() {
+    Membership previous = membership.withRevokedNames(List.of("writer")).withUpgraded(false);
+    assertThat(previous.encode()[0]).isEqualTo((byte) 3);
+    assertThat(Membership.decode(previous.encode())).isEqualTo(previous);
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.revmirror.protocol.admin.MirrorStatus;
 import io.revmirror.protocol.admin.NodeRole;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.admin.ReplicaStatus;
+import io.revmirror.protocol.admin.UpgradeState;
 import io.revmirror.protocol.cluster.QuotaStatus;
 import io.revmirror.protocol.security.CertificateStatus;
 import io.revmirror.raft.RaftStatus;
@@ -96,7 +97,7 @@ final class StatusReporter {
             ? driver.getLeadership().requirePipeline().getHotEntries()
             : List.of(),
         createLogStatus(view.getRevision()),
-        driver.getHandle().isClusterUpgraded(),
+        driver.getHandle().isClusterUpgraded() ? UpgradeState.COMPLETE : UpgradeState.PENDING,
         quota,
         !refusalCause.isEmpty(),
         driver.getStorage().getCheckpointFailureCount(),

@@ -129,9 +129,7 @@ public final class Batcher {
       open.raiseMark(BatchMark.CHECKPOINT);
     }
     byte[] originSection = origins.finishSection(environment.currentTimeMillis());
-    // A node of the previous version cannot decode metadata that has the section.
-    ChangeBatch batch =
-        open.build(clockMillis, pending.isClusterUpgraded() ? originSection : new byte[0]);
+    ChangeBatch batch = open.build(clockMillis, originSection);
     checkpoints.recordBatch(batch, open.getMark() != BatchMark.NONE, clockMillis);
     long proposalNanos = environment.nanoTime();
     spacing.recordProposal(proposalNanos, batch.getCommitCount());

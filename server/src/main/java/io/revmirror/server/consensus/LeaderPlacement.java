@@ -71,9 +71,6 @@ final class LeaderPlacement {
   }
 
   void tick(long revision, long nowNanos, long totalWorkNanos) {
-    if (!raft.getMembership().isUpgraded()) {
-      return; // A node of the previous version answers no ping, and would count as slow.
-    }
     tickCount++;
     int utilizationPercent = utilization.countTick(nowNanos, totalWorkNanos);
     holdBusyLeader(nodeId, utilizationPercent);

@@ -159,13 +159,13 @@ final class PeerConnection implements ConnectionHandler {
     } else if (isEstablished) {
       ageTicks++;
       ticksSinceHeartbeat++;
-      sendHeartbeatAfter(usesPreviousVersion() ? HEARTBEAT_TICKS : 2 * HEARTBEAT_TICKS);
+      sendHeartbeatAfter(2 * HEARTBEAT_TICKS);
     }
   }
 
-  /** Sends {@code ping}, unless one is outstanding or the peer could not answer it. */
+  /** Sends {@code ping}, unless one is outstanding. */
   void sendPing(PeerPing ping) {
-    if (isEstablished && !isPingOutstanding && !usesPreviousVersion()) {
+    if (isEstablished && !isPingOutstanding) {
       isPingOutstanding = true;
       pingSentNanos = context.getNanoTime();
       pingSentTick = ageTicks;

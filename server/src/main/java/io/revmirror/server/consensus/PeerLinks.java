@@ -110,13 +110,9 @@ final class PeerLinks implements PeerConnection.Listener {
       PeerLink link = links.get(outbound.recipientId());
       PeerConnection connection = link == null ? null : link.selectConnection();
       if (connection != null) {
-        RaftMessage message =
-            connection.usesPreviousVersion()
-                ? RaftMessageCodec.convertToPreviousVersion(outbound.message())
-                : outbound.message();
         connection.sendMessage(
             payloadsByMessage.computeIfAbsent(
-                message, _ -> new RaftPayload(RaftMessageCodec.encode(message))));
+                outbound.message(), message -> new RaftPayload(RaftMessageCodec.encode(message))));
       }
     }
   }
@@ -226,9 +222,7 @@ final class PeerLinks implements PeerConnection.Listener {
             lastPosition.index(),
             lastPosition.term()));
     connection.sendMessage(digestMonitor.createHeartbeat());
-    if (!connection.usesPreviousVersion()) {
-      connection.sendMessage(quotaMonitor.createStatus());
-    }
+    connection.sendMessage(quotaMonitor.createStatus());
   }
 
   private PeerLink getOrCreateLink(int peerId) {

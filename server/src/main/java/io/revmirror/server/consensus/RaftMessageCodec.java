@@ -75,13 +75,6 @@ public final class RaftMessageCodec {
     return writer.toByteArray();
   }
 
-  /** Returns {@code message} without the fields that the previous protocol version lacks. */
-  static RaftMessage convertToPreviousVersion(RaftMessage message) {
-    return message instanceof VoteRequest request
-        ? request.withRecipientIncarnation(Membership.NO_INCARNATION)
-        : message;
-  }
-
   /** Reverses {@link #encode}, or throws a {@code MalformedDataException}. */
   public static RaftMessage decode(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);

@@ -43,9 +43,7 @@ public final class IndexStatuses {
     List<String> parts = new ArrayList<>();
     upgrade.violations().forEach(violation -> parts.add(toSingleLine(violation.message())));
     switch (upgrade.phase()) {
-      case PENDING ->
-          parts.add("omits null fields and paths through arrays until every node is upgraded");
-      case REPAIRING -> parts.add("adding the entries that an earlier version omitted");
+      case PENDING, REPAIRING -> parts.add("adding the entries that an earlier version omitted");
       case CHECKING -> parts.add("further rows may violate the index");
       case COMPLETE -> {}
     }

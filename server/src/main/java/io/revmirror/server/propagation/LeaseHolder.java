@@ -14,10 +14,6 @@ final class LeaseHolder {
   private long expiryNanos;
   private long resendNanos;
   private long floor;
-
-  /** False for a 0.2.0 mirror, which cannot decode a request. */
-  private boolean hasReported;
-
   private long requestedFloor;
 
   LeaseHolder(long nowNanos) {
@@ -40,7 +36,6 @@ final class LeaseHolder {
   }
 
   void raiseFloor(long revision) {
-    hasReported = true;
     floor = Math.max(floor, revision);
   }
 
@@ -55,7 +50,7 @@ final class LeaseHolder {
 
   /** Keeps at most one request outstanding. An overdue one is repeated on another channel. */
   void requestFloor(long revision, long nowNanos) {
-    if (!hasReported || getMinReadableRevision(nowNanos) >= revision || channels.isEmpty()) {
+    if (getMinReadableRevision(nowNanos) >= revision || channels.isEmpty()) {
       return;
     }
     if (requestedFloor > floor) {

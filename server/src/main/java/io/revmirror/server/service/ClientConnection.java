@@ -76,12 +76,8 @@ final class ClientConnection {
     views = new ConnectionViews(store, connection, clientId);
   }
 
-  void handleRequest(long requestId, Message received) {
+  void handleRequest(long requestId, Message request) {
     connection.getEventLoop().checkThread();
-    Message request =
-        connection.usesPreviousVersion()
-            ? PreviousVersionRequests.excludeNulls(received)
-            : received;
     Failure denial = accessPolicy.checkRequest(request);
     if (denial != null) {
       store.getAuditLog().logReply(connection, denial);
@@ -170,9 +166,7 @@ final class ClientConnection {
     List<String> names = raft.getRevokedNames();
     if (raft.isRevoked(connection.getIdentity())) {
       connection.close();
-    } else if (!names.equals(pushedRevokedNames)
-        && connection.getIdentity().canReadAll()
-        && !connection.usesPreviousVersion()) {
+    } else if (!names.equals(pushedRevokedNames) && connection.getIdentity().canReadAll()) {
       pushedRevokedNames = names;
       connection.send(Connection.PUSH_REQUEST_ID, new RevokedIdentities(names));
     }

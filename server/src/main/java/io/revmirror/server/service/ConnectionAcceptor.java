@@ -58,7 +58,7 @@ public final class ConnectionAcceptor {
         && !(hello.hasPreviousVersion() && acceptsPreviousVersion)) {
       return new Failure(
           ErrorCode.UNSUPPORTED_VERSION,
-          "protocol version %d is not supported; node %d uses version %d"
+          "protocol version %d is not supported: node %d uses version %d; upgrade the older program"
               .formatted(hello.version(), nodeId, hello.getCurrentVersion()));
     }
     if ((hello.clusterId() != null || hello.kind() == Hello.Kind.PEER)

@@ -80,7 +80,7 @@ final class LeaderForwarder {
 
   CompletableFuture<byte[]> callLeader(long clientId, byte[] request) {
     long chargedBytes = request.length + CALL_OVERHEAD_BYTES;
-    ForwardedCall call = new ForwardedCall(new ForwardedPayload(request));
+    ForwardedCall call = new ForwardedCall(request);
     var _ = call.result.whenComplete((_, _) -> budget.addBytes(clientId, -chargedBytes));
     if (budget.addBytes(clientId, chargedBytes) > SMALL_CLIENT_BYTES
         && !budget.isWithinShare(clientId)) {
@@ -100,9 +100,8 @@ final class LeaderForwarder {
     if (topology.leaderId() != context.getNodeId()) {
       receiver.accept(
           new Failure(ErrorCode.NOT_LEADER, "node " + context.getNodeId() + " is not the leader"));
-    } else if (lease != null
-        && (lease.term() != newLease.term()
-            || newLease.issueNanos() - lease.issueNanos() > LEASE_NANOS)) {
+    } else if (lease.term() != newLease.term()
+        || newLease.issueNanos() - lease.issueNanos() > LEASE_NANOS) {
       receiver.accept(new ForwardedPayload(new byte[0], newLease, true));
     } else {
       FailureReplies.sendWhenDone(
@@ -114,11 +113,11 @@ final class LeaderForwarder {
   }
 
   private final class ForwardedCall {
-    final ForwardedPayload request;
+    final byte[] request;
     final CompletableFuture<byte[]> result = new CompletableFuture<>();
     final long startNanos = context.getNanoTime();
 
-    ForwardedCall(ForwardedPayload request) {
+    ForwardedCall(byte[] request) {
       this.request = request;
     }
 
@@ -128,16 +127,15 @@ final class LeaderForwarder {
       if (leader == null) {
         scheduleRetry("no leader is known");
       } else if (leader.id() == context.getNodeId()) {
-        handleForwarded(request, this::onReply);
+        Lease lease = new Lease(topology.term(), context.getNanoTime());
+        handleForwarded(new ForwardedPayload(request, lease, false), this::onReply);
       } else {
         Lease lease = latestLease;
         long expiryNanos =
             context.getNanoTime() + LEASE_NANOS + Procedure.TIMEOUT_NANOS + CLOCK_DRIFT_NANOS;
         DiskTasks.handleResult(
             connections.call(
-                leader.endpoint(),
-                new ForwardedPayload(request.bytes(), lease, false),
-                CALL_TIMEOUT_NANOS),
+                leader.endpoint(), new ForwardedPayload(request, lease, false), CALL_TIMEOUT_NANOS),
             loop,
             this::onReply,
             exception -> onNoReply(RpcException.from(exception), lease.term(), expiryNanos));
@@ -156,9 +154,7 @@ final class LeaderForwarder {
     }
 
     void onPayload(ForwardedPayload reply) {
-      if (reply.lease() != null) {
-        latestLease = reply.lease();
-      }
+      latestLease = reply.lease();
       if (!reply.isLeaseExpired()) {
         result.complete(reply.bytes());
       } else if (context.getNanoTime() - startNanos < CALL_TIMEOUT_NANOS) {

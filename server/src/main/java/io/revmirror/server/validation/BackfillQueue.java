@@ -80,10 +80,10 @@ final class BackfillQueue {
    * Starts every upgrade first, because new writes follow the current rules only from then on.
    * Builds come next, because applications wait for them.
    */
-  @Nullable IndexDefinition findNextIndex(boolean isClusterUpgraded) {
+  @Nullable IndexDefinition findNextIndex() {
     IndexDefinition next = null;
     for (IndexDefinition index : unfinishedIndexes) {
-      if (isClusterUpgraded && index.upgrade().phase() == Phase.PENDING) {
+      if (index.upgrade().phase() == Phase.PENDING) {
         return index;
       }
       if (hasWork(index) && (next == null || (next.isReady() && !index.isReady()))) {
@@ -97,8 +97,7 @@ final class BackfillQueue {
     IndexUpgrade upgrade = index.upgrade();
     return !index.isReady()
         || switch (upgrade.phase()) {
-          case PENDING -> false;
-          case REPAIRING -> true;
+          case PENDING, REPAIRING -> true;
           case CHECKING ->
               upgrade.violations().size() < IndexUpgrade.MAX_VIOLATION_COUNT || needsRecheck(index);
           case COMPLETE -> needsRecheck(index);

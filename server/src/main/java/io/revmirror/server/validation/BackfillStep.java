@@ -47,7 +47,7 @@ public final class BackfillStep {
     }
     long revision = pending.getRevision() + 1;
     IndexSpec spec = index.spec();
-    if (index.upgrade().phase() == IndexUpgrade.Phase.PENDING && pending.isClusterUpgraded()) {
+    if (index.upgrade().phase() == IndexUpgrade.Phase.PENDING) {
       // Nothing has read the index yet, so its build restarts under the current rules.
       IndexDefinition restarted =
           IndexDefinition.ofBuilding(pending.getCatalog().nextIndexId(), spec, spec.keyPrefix());

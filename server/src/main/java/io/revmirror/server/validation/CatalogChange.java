@@ -1,13 +1,11 @@
 package io.revmirror.server.validation;
 
 import io.revmirror.engine.batch.ChangeBatchBuilder;
-import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.IndexState;
 import io.revmirror.engine.model.IndexTrees;
-import io.revmirror.engine.model.IndexUpgrade;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
 import io.revmirror.protocol.ErrorCode;
@@ -23,7 +21,7 @@ public record CatalogChange(@Nullable IndexDefinition dropped, @Nullable IndexDe
   static final CatalogChange NONE = new CatalogChange(null, null);
 
   /** Starts a build. It replaces a failed index of that name; an identical index is a no-op. */
-  static CatalogChange ofCreate(IndexCatalog catalog, IndexSpec spec, boolean isClusterUpgraded) {
+  static CatalogChange ofCreate(IndexCatalog catalog, IndexSpec spec) {
     IndexDefinition existing = catalog.findByName(spec.name());
     if (existing != null && existing.state() != IndexState.FAILED) {
       if (existing.spec().equals(spec)) {
@@ -38,16 +36,8 @@ public record CatalogChange(@Nullable IndexDefinition dropped, @Nullable IndexDe
           "cannot create index %s: the limit is %d indexes"
               .formatted(spec.name(), Limits.MAX_INDEX_COUNT));
     }
-    if (!isClusterUpgraded
-        && spec.fields().stream().anyMatch(field -> field.type() == FieldType.INSTANT)) {
-      throw new CommitException(
-          ErrorCode.PRECONDITION_FAILED,
-          "index " + spec.name() + " has an instant field, which needs every node to be upgraded");
-    }
-    IndexDefinition created =
-        IndexDefinition.ofBuilding(catalog.nextIndexId(), spec, spec.keyPrefix());
     return new CatalogChange(
-        existing, isClusterUpgraded ? created : created.withUpgrade(IndexUpgrade.PENDING));
+        existing, IndexDefinition.ofBuilding(catalog.nextIndexId(), spec, spec.keyPrefix()));
   }
 
   static CatalogChange ofDrop(IndexCatalog catalog, String name) {

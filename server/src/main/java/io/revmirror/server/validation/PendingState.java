@@ -129,7 +129,7 @@ public final class PendingState {
 
   /** Returns the index that needs the next {@link BackfillStep}, or null if none does. */
   public @Nullable IndexDefinition findIndexToBackfill() {
-    return backfillQueue.findNextIndex(isClusterUpgraded);
+    return backfillQueue.findNextIndex();
   }
 
   BackfillQueue getBackfillQueue() {

@@ -61,8 +61,7 @@ public final class WriteValidator {
   private ChangeSet executeWrites(List<Write> writes) {
     Write onlyWrite = writes.size() == 1 ? writes.getFirst() : null;
     if (onlyWrite instanceof Write.CreateIndex create) {
-      return toChangeSet(
-          CatalogChange.ofCreate(pending.getCatalog(), create.spec(), pending.isClusterUpgraded()));
+      return toChangeSet(CatalogChange.ofCreate(pending.getCatalog(), create.spec()));
     }
     if (onlyWrite instanceof Write.DropIndex drop) {
       return toChangeSet(CatalogChange.ofDrop(pending.getCatalog(), drop.name()));

@@ -186,7 +186,7 @@ class ClusterOperationsTest {
                 DefaultNodeReport.getStatus(getReport(1)),
                 DefaultNodeReport.getStatus(getReport(2))))
         .allMatch(status -> status.replica().revision() < savedRevision)
-        .anyMatch(status -> status.getLogRevision() >= savedRevision);
+        .anyMatch(status -> status.log().revision() >= savedRevision);
     try (RawClient client = new RawClient(cluster.getNode(1).getEndpoint())) {
       assertThat(
               Stream.<Message>of(new Probe(0, "", 0, 0), new CatalogRequest(1), new Subscribe(1, 0))

@@ -26,14 +26,11 @@ class CommitPipelineTest {
   }
 
   @Test
-  void batchesHaveOriginsOnlyOnceEveryNodeCanDecodeThem() {
-    for (boolean isUpgraded : new boolean[] {false, true}) {
-      leader.getPipeline().setClusterUpgraded(isUpgraded);
-      session.beginTransaction().putRow("key", "value").expectCommit();
-      assertThat(OriginSection.readOrigins(leader.getLastBatch()))
-          .map(Optional::isPresent)
-          .containsExactly(isUpgraded);
-    }
+  void batchesHaveOrigins() {
+    session.beginTransaction().putRow("key", "value").expectCommit();
+    assertThat(OriginSection.readOrigins(leader.getLastBatch()))
+        .map(Optional::isPresent)
+        .containsExactly(true);
   }
 
   @Test

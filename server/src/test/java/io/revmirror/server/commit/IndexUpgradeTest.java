@@ -1,30 +1,42 @@
 package io.revmirror.server.commit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.revmirror.engine.batch.ChangeBatchBuilder;
+import io.revmirror.engine.extract.IndexKeyExtractor;
+import io.revmirror.engine.extract.RowParser;
 import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.IndexState;
+import io.revmirror.engine.model.IndexUpgrade;
 import io.revmirror.engine.model.IndexUpgrade.Phase;
 import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.StoredRow;
+import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.Guard;
-import io.revmirror.protocol.commit.Write;
 import io.revmirror.server.index.IndexVerifier;
+import io.revmirror.server.state.BatchMark;
+import io.revmirror.server.state.BatchMetadata;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Upgrades indexes that were built by the legacy rules while the cluster was not upgraded. */
+/** Upgrades indexes that version 0.2.0 built by the legacy rules. */
 class IndexUpgradeTest {
   private static final int ROW_COUNT = 3000;
   private static final IndexSpec BY_OWNER =
@@ -50,16 +62,15 @@ class IndexUpgradeTest {
     for (long seed = 0; seed < 4; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
       try (TestLeader leader = new TestLeader(TestLeader.CONFIG)) {
-        TestSession session = createLegacyIndexes(leader, BY_OWNER, BY_ADDRESS);
-        TestTransaction load = session.beginTransaction();
-        for (int index = 0; index < ROW_COUNT; index++) {
-          load.putRow("d/" + index, VALUES.get(index % VALUES.size()));
-        }
-        load.expectCommit();
+        TestSession session =
+            inheritLegacyIndexes(
+                leader,
+                createRows(ROW_COUNT, index -> VALUES.get(index % VALUES.size())),
+                BY_OWNER,
+                BY_ADDRESS);
         assertThat(countMembers(leader, BY_OWNER)).isEqualTo(ROW_COUNT / VALUES.size());
         assertThat(countMembers(leader, BY_ADDRESS)).isEqualTo(ROW_COUNT / VALUES.size());
 
-        leader.getPipeline().setClusterUpgraded(true);
         while (findIndex(leader, BY_ADDRESS).upgrade().phase().compareTo(Phase.REPAIRING) <= 0) {
           submitRandomWrites(session, random);
           leader.advanceTime(Duration.ofMillis(20));
@@ -86,29 +97,13 @@ class IndexUpgradeTest {
   }
 
   @Test
-  void instantFieldNeedsAnUpgradedCluster() {
-    IndexSpec spec = IndexSpec.of("by_time", "d/", IndexField.ofJson("/at", FieldType.INSTANT));
-    try (TestLeader leader = new TestLeader(TestLeader.CONFIG)) {
-      TestSession session = createLegacyIndexes(leader);
-      session
-          .beginTransaction()
-          .addWrite(new Write.CreateIndex(spec))
-          .expectFailure(ErrorCode.PRECONDITION_FAILED);
-      leader.getPipeline().setClusterUpgraded(true);
-      assertThat(session.createIndex(spec).spec()).isEqualTo(spec);
-    }
-  }
-
-  @Test
   void everyViolatingRowIsNamedUntilItIsCorrected() {
     try (TestLeader leader = new TestLeader(TestLeader.CONFIG)) {
-      TestSession session = createLegacyIndexes(leader);
       List<String> invalidKeys = IntStream.range(10, 60).mapToObj(index -> "d/z" + index).toList();
-      TestTransaction load = session.beginTransaction();
-      invalidKeys.forEach(key -> load.putRow(key, UNINTERPRETABLE));
-      load.putRow("d/a", VALUES.get(0)).putRow("d/b", VALUES.get(1)).expectCommit();
-      session.createIndex(BY_ADDRESS.asUnique());
-      leader.getPipeline().setClusterUpgraded(true);
+      Map<String, String> rows = new HashMap<>(Map.of("d/a", VALUES.get(0), "d/b", VALUES.get(1)));
+      invalidKeys.forEach(key -> rows.put(key, UNINTERPRETABLE));
+      TestSession session = inheritLegacyIndexes(leader, rows, BY_ADDRESS.asUnique());
+
       session.beginTransaction().putRow("other", "").expectCommit();
 
       assertThat(listViolatingKeys(leader)).startsWith("d/a", "d/b", "d/z10").hasSize(20);
@@ -138,27 +133,23 @@ class IndexUpgradeTest {
   @Test
   void guardsReadsAndUniqueWritesAreRefusedUntilEveryRowIsRepaired() {
     try (TestLeader leader = new TestLeader(TestLeader.CONFIG)) {
-      TestSession session = createLegacyIndexes(leader);
-      TestTransaction load = session.beginTransaction();
-      IntStream.range(0, 10 * ROW_COUNT).forEach(index -> load.putRow("d/" + index, "{}"));
-      load.putRow("d/last", VALUES.get(0)).expectCommit();
-      IndexDefinition index = session.createIndex(BY_ADDRESS.asUnique());
+      Map<String, String> rows = createRows(10 * ROW_COUNT, _ -> "{}");
+      rows.put("d/last", VALUES.get(0));
+      TestSession session = inheritLegacyIndexes(leader, rows, BY_ADDRESS.asUnique());
+      IndexDefinition index = findIndex(leader, BY_ADDRESS);
       Guard guard = new Guard.IndexCountAtMost(index.id(), TestTransaction.getEntryRange("x"), 0);
       List<Supplier<TestTransaction>> transactions =
           List.of(
               () -> session.beginTransaction().putRow("d/duplicate", VALUES.get(0)),
               () -> session.beginTransaction().addGuard(guard).putRow("other", ""),
               () -> session.beginTransaction().readEntry(index, "x").putRow("other", ""));
-      transactions.forEach(pending -> pending.get().expectFailure(ErrorCode.INDEX_NOT_READY));
-      session.beginTransaction().deleteRow("d/0").putRow("other", "").expectCommit();
-
-      leader.getPipeline().setClusterUpgraded(true);
-      var _ = session.beginTransaction().putRow("other", "").submit();
+      List<CompletableFuture<Message>> replies = new ArrayList<>();
+      transactions.forEach(pending -> replies.add(pending.get().submit()));
       while (findIndex(leader, BY_ADDRESS).upgrade().phase() == Phase.PENDING) {
         leader.commitNext();
       }
-      var replies = transactions.stream().map(repairing -> repairing.get().submit()).toList();
-      session.beginTransaction().putRow("other", "").expectCommit();
+      transactions.forEach(repairing -> replies.add(repairing.get().submit()));
+      session.beginTransaction().deleteRow("d/0").putRow("other", "").expectCommit();
       assertThat(replies)
           .extracting(reply -> ((Failure) reply.join()).code())
           .containsOnly(ErrorCode.INDEX_NOT_READY);
@@ -172,12 +163,12 @@ class IndexUpgradeTest {
   @Test
   void rowWithTooManyNewEntriesIsNamedAndCanBeDeleted() {
     try (TestLeader leader = new TestLeader(TestLeader.CONFIG)) {
-      TestSession session = createLegacyIndexes(leader, BY_ADDRESS);
       String key = "d/" + "k".repeat(3000);
       List<String> emails =
           IntStream.range(0, 1000).mapToObj(index -> "{'address':'" + index + "'}").toList();
-      session.beginTransaction().putRow(key, "{'emails':" + emails + "}").expectCommit();
-      leader.getPipeline().setClusterUpgraded(true);
+      TestSession session =
+          inheritLegacyIndexes(leader, Map.of(key, "{'emails':" + emails + "}"), BY_ADDRESS);
+
       session.beginTransaction().putRow("other", "").expectCommit();
 
       assertThat(listViolatingKeys(leader)).containsExactly(key);
@@ -189,11 +180,10 @@ class IndexUpgradeTest {
   @Test
   void repairedEntryConflictsWithEarlierReadsAndCountsForGuards() {
     try (TestLeader leader = new TestLeader(TestLeader.CONFIG)) {
-      TestSession session = createLegacyIndexes(leader);
-      session.beginTransaction().putRow("d/1", "{'owner':'a'}").expectCommit();
-      session.createIndex(BY_OWNER.asUnique());
+      TestSession session =
+          inheritLegacyIndexes(leader, Map.of("d/1", "{'owner':'a'}"), BY_OWNER.asUnique());
       long readRevision = leader.getView().getRevision();
-      leader.getPipeline().setClusterUpgraded(true);
+
       session.beginTransaction().putRow("other", "").expectCommit();
       IndexDefinition index = findIndex(leader, BY_OWNER);
 
@@ -217,13 +207,11 @@ class IndexUpgradeTest {
   }
 
   @Test
-  void updateOfAMemberConflictsOnceTheUpgradeHasAddedIt() {
+  void updateOfARepairedMemberConflicts() {
     try (TestLeader leader = new TestLeader(TestLeader.CONFIG)) {
-      TestSession session = createLegacyIndexes(leader, BY_OWNER);
+      TestSession session = inheritLegacyIndexes(leader, Map.of("d/1", "{'owner':'a'}"), BY_OWNER);
       IndexDefinition index = findIndex(leader, BY_OWNER);
-      session.beginTransaction().putRow("d/1", "{'owner':'a'}").expectCommit();
 
-      leader.getPipeline().setClusterUpgraded(true);
       session.beginTransaction().putRow("other", "").expectCommit();
       TestTransaction reader = session.beginTransaction().readRows(index, "a");
       session.beginTransaction().putRow("d/1", "{'owner':'a'}").expectCommit();
@@ -234,14 +222,12 @@ class IndexUpgradeTest {
   @Test
   void unfinishedLegacyBuildRestartsUnderTheCurrentRules() {
     try (TestLeader leader = new TestLeader(TestLeader.CONFIG)) {
-      TestSession session = createLegacyIndexes(leader);
-      TestTransaction load = session.beginTransaction();
-      IntStream.range(0, 10 * ROW_COUNT)
-          .forEach(index -> load.putRow("d/" + index, "{'owner':'a'}"));
-      load.expectCommit();
-      var _ = session.beginTransaction().addWrite(new Write.CreateIndex(BY_OWNER)).submit();
-      leader.commitNext();
-      leader.getPipeline().setClusterUpgraded(true);
+      TestSession session =
+          inheritLegacyState(
+              leader,
+              createRows(10 * ROW_COUNT, _ -> "{'owner':'a'}"),
+              List.of(IndexDefinition.ofBuilding(1, BY_OWNER, BY_OWNER.keyPrefix())));
+
       session.beginTransaction().putRow("other", "").expectCommit();
 
       assertThat(findIndex(leader, BY_OWNER)).isEqualTo(IndexDefinition.ofReady(2, BY_OWNER));
@@ -249,10 +235,56 @@ class IndexUpgradeTest {
     }
   }
 
-  private static TestSession createLegacyIndexes(TestLeader leader, IndexSpec... specs) {
-    leader.getPipeline().setClusterUpgraded(false);
+  private static Map<String, String> createRows(int rowCount, IntFunction<String> valueFactory) {
+    return IntStream.range(0, rowCount)
+        .boxed()
+        .collect(toMap(index -> "d/" + index, valueFactory::apply));
+  }
+
+  private static TestSession inheritLegacyIndexes(
+      TestLeader leader, Map<String, String> rows, IndexSpec... specs) {
+    return inheritLegacyState(
+        leader,
+        rows,
+        IntStream.range(0, specs.length)
+            .mapToObj(index -> IndexDefinition.ofReady(index + 1, specs[index]))
+            .toList());
+  }
+
+  /** Commits {@code rows} with their legacy entries in the ready {@code indexes}. */
+  private static TestSession inheritLegacyState(
+      TestLeader leader, Map<String, String> rows, List<IndexDefinition> indexes) {
     TestSession session = new TestSession(leader);
-    Stream.of(specs).forEach(session::createIndex);
+    long revision = leader.getView().getRevision() + 1;
+    ChangeBatchBuilder builder =
+        new ChangeBatchBuilder(revision - 1, leader.getView().getHistoryHash());
+    builder.beginCommit(TransactionId.NONE);
+    List<IndexDefinition> legacyIndexes =
+        indexes.stream().map(index -> index.withUpgrade(IndexUpgrade.PENDING)).toList();
+    legacyIndexes.forEach(builder::putIndex);
+    RowParser parser = new RowParser(indexes.stream().map(IndexDefinition::spec).toList());
+    rows.forEach(
+        (key, value) -> {
+          StoredRow row =
+              new StoredRow(
+                  key.getBytes(UTF_8),
+                  value.replace('\'', '"').getBytes(UTF_8),
+                  revision,
+                  revision,
+                  1);
+          builder.putRow(row.key(), row.value(), revision, 1);
+          for (IndexDefinition index : legacyIndexes) {
+            if (index.isReady()) {
+              new IndexKeyExtractor(index)
+                  .extractNewKeys(parser.openNewRow(row))
+                  .forEach(indexKey -> builder.addIndexMember(index.id(), indexKey, row.key()));
+            }
+          }
+        });
+    leader.inheritBatch(
+        builder
+            .endCommit()
+            .build(new BatchMetadata(0, BatchMark.NONE, 0, List.of()).encode(new byte[0])));
     return session;
   }
 

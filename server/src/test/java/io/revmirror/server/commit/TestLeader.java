@@ -142,6 +142,12 @@ final class TestLeader implements History, AutoCloseable {
     startTerm();
   }
 
+  /** Commits {@code batch} as an entry of an earlier leader, and starts a new term. */
+  void inheritBatch(ChangeBatch batch) {
+    proposed.addFirst(batch);
+    changeLeader(1);
+  }
+
   /** Continues as a node that has restarted from a checkpoint of the committed state. */
   void restartFromCheckpoint() {
     state = copyState();

@@ -70,20 +70,17 @@ class PeerLinksTest {
   }
 
   @Test
-  void dialFallsBackAndOmitsWhatThePreviousVersionLacks() throws IOException {
+  void dialFallsBackToThePreviousVersion() throws IOException {
     startNode(false);
-
-    assertThat(listener.waitForVoteRequest().recipientIncarnation())
-        .isEqualTo(Membership.NO_INCARNATION);
-    assertThat(listener.waitForMessage(PeerState.class).recipientIncarnation()).isZero();
-    assertThat(listener.getMessages(Hello.class).map(Hello::version)).startsWith(3, 2);
+    assertThat(listener.waitForVoteRequest().recipientIncarnation()).isEqualTo(LOGGED_INCARNATION);
+    assertThat(listener.getMessages(Hello.class).map(Hello::version)).startsWith(4, 3);
   }
 
   @Test
   void callFallsBackToThePreviousVersion() {
     new RawClient(peerEndpoint).close();
 
-    assertThat(listener.getMessages(Hello.class).map(Hello::version)).containsExactly(2, 1);
+    assertThat(listener.getMessages(Hello.class).map(Hello::version)).containsExactly(3, 2);
   }
 
   @Test
@@ -91,7 +88,20 @@ class PeerLinksTest {
     startNode(false);
     Recorder peer = dialNode(PEER_HELLO.withPreviousVersion(), 0, 0);
 
-    assertThat(peer.waitForMessage(PeerState.class).recipientIncarnation()).isZero();
+    assertThat(peer.waitForMessage(PeerState.class).recipientIncarnation())
+        .isEqualTo(LOGGED_INCARNATION);
+  }
+
+  @Test
+  void refusesVersionsBeforeThePreviousOne() throws IOException {
+    startNode(false);
+    for (Hello hello :
+        List.of(
+            new Hello(2, Hello.Kind.PEER, CLUSTER_ID, 2, ""),
+            new Hello(1, Hello.Kind.CLIENT, null, 0, ""))) {
+      assertThat(dialNode(hello, 0, 0).waitForMessage(Failure.class).code())
+          .isEqualTo(ErrorCode.UNSUPPORTED_VERSION);
+    }
   }
 
   @Test
@@ -102,7 +112,7 @@ class PeerLinksTest {
             dialNode(PEER_HELLO.withPreviousVersion(), 0, 0).waitForMessage(Failure.class).code())
         .isEqualTo(ErrorCode.UNSUPPORTED_VERSION);
     await().atMost(TIMEOUT).until(() -> listener.getMessages(Hello.class).count() >= 3);
-    assertThat(listener.getMessages(Hello.class).map(Hello::version)).containsOnly(3);
+    assertThat(listener.getMessages(Hello.class).map(Hello::version)).containsOnly(4);
     new RawClient(node.getEndpoint(), null, Hello.forClient(null, "").withPreviousVersion())
         .close();
   }

@@ -30,7 +30,6 @@ class ProbeLeasesTest {
     assertThat(confirmedRevisions).isEmpty();
     runtime.advanceTime(Duration.ofMillis(60));
     assertThat(confirmedRevisions).containsExactly(5L);
-    assertThat(requests).as("messages that a 0.2.0 mirror cannot decode").isEmpty();
   }
 
   @Test

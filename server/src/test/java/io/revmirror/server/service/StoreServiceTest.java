@@ -96,8 +96,7 @@ class StoreServiceTest {
     try (EngineView view = follower.openLinearizableView().join()) {
       assertThat(view.getRow(KEY)).isNull();
     }
-    assertThat(deliverToLeader(null).bytes())
-        .as("reply to the previous version")
+    assertThat(deliverToLeader(deliverToLeader(new Lease(0, 0)).lease()).bytes())
         .containsExactly(7);
   }
 

@@ -7,7 +7,7 @@ import java.util.Optional;
 /**
  * One put or delete of a key.
  *
- * @param origin empty if the cluster still had a 0.2.0 node
+ * @param origin empty if the commit predates version 0.3.0
  * @param value empty for a deletion
  */
 public record KeyChange(long revision, Optional<CommitOrigin> origin, Optional<byte[]> value) {

@@ -11,6 +11,7 @@ import io.revmirror.protocol.admin.LogStatus;
 import io.revmirror.protocol.admin.NodeRole;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.admin.ReplicaStatus;
+import io.revmirror.protocol.admin.UpgradeState;
 import io.revmirror.protocol.admin.VerifyReply;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.Topology;
@@ -92,7 +93,7 @@ class StatusChecksTest {
             List.of(),
             List.of(),
             new LogStatus(1, LOG_REVISION, LOG_REVISION),
-            true,
+            UpgradeState.COMPLETE,
             null,
             false,
             0,
