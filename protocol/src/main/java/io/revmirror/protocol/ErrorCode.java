@@ -89,5 +89,7 @@ public enum ErrorCode {
   /** An administrative operation is not allowed in the current state of the cluster. */
   PRECONDITION_FAILED,
   /** The write needs room, and the store has reached its memory or disk quota. */
-  QUOTA_EXCEEDED
+  QUOTA_EXCEEDED,
+  /** The commit reached the leader after its deadline. A client that still waits sends it again. */
+  REQUEST_EXPIRED
 }

@@ -12,6 +12,7 @@ import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.cluster.Welcome;
+import io.revmirror.protocol.commit.CommitWindow;
 import io.revmirror.protocol.read.DelayProbe;
 import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.read.ProbeReply;
@@ -88,7 +89,12 @@ public final class ScriptedNode implements ConnectionHandler {
   public void announceLeader(long term, int leaderId) {
     Topology topology = new Topology(term, leaderId, welcome.topology().members());
     welcome = new Welcome(welcome.clusterId(), member.id(), topology);
-    getRequests(Hello.class).forEach(hello -> hello.connection().send(0, topology));
+    pushMessage(topology);
+  }
+
+  /** Pushes {@code message} on every connection. */
+  public void pushMessage(Message message) {
+    getRequests(Hello.class).forEach(hello -> hello.connection().send(0, message));
   }
 
   /** Appends and streams a batch of one commit. */
@@ -130,7 +136,10 @@ public final class ScriptedNode implements ConnectionHandler {
       return;
     }
     switch (message) {
-      case Hello _ -> request.sendReply(welcome);
+      case Hello _ -> {
+        request.sendReply(welcome);
+        connection.send(0, new CommitWindow(CommitWindow.MAX_SIZE, 0));
+      }
       case Probe _ -> request.sendReply(state);
       case DelayProbe _ -> request.sendReply(new DelayProbe(state.revision()));
       case Subscribe subscribe -> {

@@ -14,7 +14,9 @@ public final class CommitMessages {
           new MessageType<>(34, Conflict.class, Conflict::readFrom),
           new MessageType<>(35, ResolveRequest.class, ResolveRequest::readFrom),
           new MessageType<>(36, Resolved.class, Resolved::readFrom),
-          new MessageType<>(37, MirrorProgress.class, MirrorProgress::readFrom));
+          new MessageType<>(37, MirrorProgress.class, MirrorProgress::readFrom),
+          new MessageType<>(38, CommitWindow.class, CommitWindow::readFrom),
+          new MessageType<>(39, CommitDeferred.class, CommitDeferred::readFrom));
 
   private CommitMessages() {}
 }

@@ -7,6 +7,7 @@ import io.revmirror.engine.model.CommitOrigin;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.Message;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One commit attempt. The reply is {@link Committed}, {@link Conflict} or a failure.
@@ -21,6 +22,7 @@ import java.util.List;
  * @param allowsDelayedReply whether the sender expects to see the commit in its stream, so that
  *     {@link Committed} may be delayed
  * @param reason see {@link CommitOrigin#reason}
+ * @param admission null from a client of the previous version
  */
 public record CommitRequest(
     TransactionId transactionId,
@@ -34,7 +36,8 @@ public record CommitRequest(
     long grantToken,
     boolean allowsDelayedReply,
     RetryTiming timing,
-    String reason)
+    String reason,
+    @Nullable Admission admission)
     implements Message {
   public CommitRequest(
       TransactionId transactionId,
@@ -59,7 +62,8 @@ public record CommitRequest(
         grantToken,
         allowsDelayedReply,
         RetryTiming.UNKNOWN,
-        "");
+        "",
+        null);
   }
 
   public static CommitRequest readFrom(ByteReader reader) {
@@ -75,7 +79,8 @@ public record CommitRequest(
         reader.readVarLong(),
         reader.readBoolean(),
         RetryTiming.readFrom(reader),
-        readReason(reader));
+        readReason(reader),
+        reader.hasRemaining() ? Admission.readFrom(reader) : null);
   }
 
   private static String readReason(ByteReader reader) {
@@ -102,5 +107,12 @@ public record CommitRequest(
         .writeBoolean(allowsDelayedReply);
     timing.writeTo(writer);
     writer.writeString(reason);
+  }
+
+  @Override
+  public void writeExtensionTo(ByteWriter writer) {
+    if (admission != null) {
+      admission.writeTo(writer);
+    }
   }
 }

@@ -5,6 +5,7 @@ import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.commit.Admission;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.ReadRange;
@@ -27,6 +28,7 @@ import io.revmirror.server.validation.PreparedWrites;
 import io.revmirror.server.validation.ReadScan;
 import io.revmirror.server.validation.ReadValidator;
 import io.revmirror.server.validation.WriteValidator;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommitHandler {
   private static final int MAX_UNRESOLVED_SEQUENCES = 1 << 16;
+  private static final Failure EXPIRED =
+      new Failure(ErrorCode.REQUEST_EXPIRED, "the commit's timeout had passed at the leader");
 
   private final PendingState pending;
   private final PendingSessions sessions;
@@ -47,6 +51,7 @@ final class CommitHandler {
   private final LeaseManager leases;
   private final HotEntries hotEntries;
   private final int maxCommitBytes;
+  private final LongSupplier nanoClock;
 
   CommitHandler(
       ReplicatedState state,
@@ -55,7 +60,9 @@ final class CommitHandler {
       Batcher batcher,
       LeaseManager leases,
       HotEntries hotEntries,
-      CommitConfig config) {
+      CommitConfig config,
+      LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
     this.pending = pending;
     this.sessions = sessions;
     this.batcher = batcher;
@@ -247,9 +254,17 @@ final class CommitHandler {
       boolean isDeferred = mayDefer && leases.tryDeferWrite(request, changes, this);
       mayDefer = false;
       if (isDeferred) {
+        receiver.onDeferred();
         return;
       }
       pending.requireUnlocked(changes);
+      // P9: this is the only step that accepts a commit, however long the request has travelled or
+      // waited.
+      Admission admission = request.admission();
+      if (admission != null && admission.isExpired(nanoClock.getAsLong())) {
+        receiver.accept(EXPIRED);
+        return;
+      }
       sessions.commit(
           request.transactionId(), requester.author().withReason(request.reason()), changes);
       replyAfterCommit(new Committed(pending.getRevision()), receiver);

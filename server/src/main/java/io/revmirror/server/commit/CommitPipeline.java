@@ -101,7 +101,8 @@ public final class CommitPipeline {
         new LeaseManager(pending, batcher, environment, coreLoop, scheduler::enqueueWithPriority);
     this.hotEntries = new HotEntries(pending);
     this.commitHandler =
-        new CommitHandler(state, pending, sessions, batcher, leases, hotEntries, config);
+        new CommitHandler(
+            state, pending, sessions, batcher, leases, hotEntries, config, environment::nanoTime);
     this.resolver = new OutcomeResolver(pending, sessions, batcher, history, coreLoop);
   }
 

@@ -100,6 +100,7 @@ public final class LeaseManager {
       long timeoutNanos =
           Math.min(MAX_WAIT_NANOS, estimate.deadlineNanos() - estimate.arrivalNanos());
       waiter.setTimeout(coreLoop.schedule(timeoutNanos, () -> onWaitTimeout(waiter)));
+      receiver.onDeferred();
     }
   }
 
@@ -211,7 +212,7 @@ public final class LeaseManager {
       grantLease(lockRequest, revision);
       return;
     }
-    waiter.receiver.announceRetry(revision);
+
     batcher.awaitRevision(
         revision, BatchWaiter.of(() -> grantLease(lockRequest, revision), waiter.receiver));
   }

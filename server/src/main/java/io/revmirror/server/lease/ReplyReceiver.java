@@ -6,9 +6,6 @@ import java.util.function.Consumer;
 /** Receives the one reply to a request, on the core loop. */
 @FunctionalInterface
 public interface ReplyReceiver extends Consumer<Message> {
-  /**
-   * Tells that the reply will ask for a retry at {@code revision}, which has not committed yet. A
-   * mirror can then request that revision from its source while it is being replicated.
-   */
-  default void announceRetry(long revision) {}
+  /** Tells that the request waits for a hot entry. */
+  default void onDeferred() {}
 }

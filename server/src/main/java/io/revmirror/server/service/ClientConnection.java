@@ -9,6 +9,7 @@ import io.revmirror.protocol.admin.MirrorStatus;
 import io.revmirror.protocol.admin.RevocationRequest;
 import io.revmirror.protocol.cluster.ForwardedPayload;
 import io.revmirror.protocol.cluster.RevokedIdentities;
+import io.revmirror.protocol.commit.Admission;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.MirrorProgress;
 import io.revmirror.protocol.commit.OpenSession;
@@ -52,6 +53,7 @@ final class ClientConnection {
   private final Requester requester;
   private final ProbeTracker probes;
   private final InFlightRequests inFlight;
+  private final WindowAdvertiser window;
   private final AccessPolicy accessPolicy;
   private final ConnectionViews views;
   private final ConnectionTimeline timeline = new ConnectionTimeline();
@@ -64,7 +66,9 @@ final class ClientConnection {
       Connection connection,
       long clientId,
       String clientName,
-      InFlightRequests inFlight) {
+      InFlightRequests inFlight,
+      WindowAdvertiser window) {
+    this.window = window;
     this.store = store;
     this.connection = connection;
     this.requester = Requester.of(clientId, connection.getIdentity());
@@ -74,6 +78,12 @@ final class ClientConnection {
     dispatcher = store.getCommitDispatcher();
     accessPolicy = new AccessPolicy(connection.getIdentity(), store::getCatalog);
     views = new ConnectionViews(store, connection, clientId);
+  }
+
+  /** Sends what a client needs after the handshake. */
+  void onAccepted() {
+    applyRevocations();
+    window.onConnected(getNanoTime());
   }
 
   void handleRequest(long requestId, Message request) {
@@ -162,7 +172,7 @@ final class ClientConnection {
   }
 
   /** Closes the connection of a revoked identity, and tells a possible mirror whom to refuse. */
-  void applyRevocations() {
+  private void applyRevocations() {
     List<String> names = raft.getRevokedNames();
     if (raft.isRevoked(connection.getIdentity())) {
       connection.close();
@@ -191,6 +201,10 @@ final class ClientConnection {
     long requestBytes = RequestSizes.estimateBytes(commit);
     boolean isAdmitted = inFlight.canAdmit(requestBytes);
     long startNanos = getNanoTime();
+    Admission admission = commit.admission();
+    if (admission != null) {
+      window.onRequest(admission, startNanos);
+    }
     AtomicLong submittedNanos = new AtomicLong(startNanos);
     long sequence = commit.transactionId().sequence();
     Consumer<Message> receiver =

@@ -19,6 +19,7 @@ public final class ClientRegistry {
   private final Map<Long, ClientConnection> clientsById = new ConcurrentSkipListMap<>();
   private final Map<Integer, String> peerNamesById = new ConcurrentSkipListMap<>();
   private final AtomicLong lastClientId = new AtomicLong();
+  private final WindowAllocator windowAllocator = new WindowAllocator();
   private final MemoryBudget requestBudget = new MemoryBudget(REQUEST_BUDGET_BYTES);
 
   /** Sends the current topology to every client. */
@@ -60,7 +61,8 @@ public final class ClientRegistry {
             connection,
             clientId,
             clientName,
-            new InFlightRequests(connection, clientId, requestBudget, store.getAuditLog()));
+            new InFlightRequests(connection, clientId, requestBudget, store.getAuditLog()),
+            new WindowAdvertiser(connection, clientId, windowAllocator));
     clientsById.put(clientId, client);
     return client;
   }

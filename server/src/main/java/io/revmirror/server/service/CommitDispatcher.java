@@ -1,6 +1,7 @@
 package io.revmirror.server.service;
 
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.commit.CommitDeferred;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.server.commit.Requester;
@@ -42,12 +43,21 @@ final class CommitDispatcher {
       @Nullable PreparedWrites prepared,
       Runnable onSubmitted,
       Consumer<Message> receiver) {
-    ReplyReceiver batchedReceiver = replyBatcher.createReceiver(connection, receiver);
+    ReplyReceiver batchedReceiver =
+        replyBatcher.createReceiver(connection, receiver, createDeferralNotice(request));
     Consumer<RaftDriver> task =
         driver -> {
           onSubmitted.run();
           driver.getLeadership().submitRequest(requester, request, prepared, batchedReceiver);
         };
     raft.executeOnCoreLoop(task);
+  }
+
+  private static @Nullable Message createDeferralNotice(Message request) {
+    return request instanceof CommitRequest commit
+            && commit.admission() != null
+            && commit.admission().isBusy()
+        ? new CommitDeferred(commit.transactionId())
+        : null;
   }
 }

@@ -146,7 +146,7 @@ public final class ConnectionAcceptor {
       }
       connection.send(requestId, new Welcome(store.getClusterId(), nodeId, store.getTopology()));
       if (client != null) {
-        client.applyRevocations();
+        client.onAccepted();
       }
       if (hello.kind() == Hello.Kind.PEER) {
         store.getClients().recordPeerName(hello.nodeId(), connection.getIdentity().name());

@@ -3,13 +3,13 @@ package io.revmirror.server.service;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.runtime.EventLoop;
-import io.revmirror.protocol.stream.StreamDemand;
 import io.revmirror.server.lease.ReplyReceiver;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands the replies of one core-loop iteration to each client loop as one task. Waking a thread
@@ -25,8 +25,10 @@ final class ReplyBatcher {
 
   /**
    * Returns a receiver that passes the reply to {@code sender} on the loop of {@code connection}.
+   * If the request is deferred, it pushes {@code deferralNotice}.
    */
-  ReplyReceiver createReceiver(Connection connection, Consumer<Message> sender) {
+  ReplyReceiver createReceiver(
+      Connection connection, Consumer<Message> sender, @Nullable Message deferralNotice) {
     return new ReplyReceiver() {
       @Override
       public void accept(Message reply) {
@@ -34,10 +36,12 @@ final class ReplyBatcher {
       }
 
       @Override
-      public void announceRetry(long revision) {
-        StreamDemand demand = new StreamDemand(revision, 0);
-        addReply(
-            connection.getEventLoop(), () -> connection.send(Connection.PUSH_REQUEST_ID, demand));
+      public void onDeferred() {
+        if (deferralNotice != null) {
+          addReply(
+              connection.getEventLoop(),
+              () -> connection.send(Connection.PUSH_REQUEST_ID, deferralNotice));
+        }
       }
     };
   }

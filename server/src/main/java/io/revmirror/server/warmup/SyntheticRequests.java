@@ -6,6 +6,7 @@ import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.commit.Admission;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.Guard;
@@ -14,18 +15,23 @@ import io.revmirror.protocol.commit.ResolveRequest;
 import io.revmirror.protocol.commit.RetryTiming;
 import io.revmirror.protocol.commit.Write;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** The requests of one session: an index, then typical transactions and a few resolutions. */
 final class SyntheticRequests {
   private static final int INDEX_ID = 1;
   private static final int ROW_COUNT = 61;
   private static final int OWNER_COUNT = 7;
+  private static final long TIMEOUT_NANOS = TimeUnit.HOURS.toNanos(1);
   private static final RetryTiming TIMING = new RetryTiming(50, 3000, 4000, true);
 
   private final long sessionId;
+  private final LongSupplier nanoClock;
   private long sequence;
 
-  SyntheticRequests(long sessionId) {
+  SyntheticRequests(long sessionId, LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
     this.sessionId = sessionId;
   }
 
@@ -90,6 +96,7 @@ final class SyntheticRequests {
         grantToken,
         true,
         TIMING,
-        "");
+        "",
+        new Admission(nanoClock.getAsLong() + TIMEOUT_NANOS, false));
   }
 }

@@ -23,6 +23,7 @@ import io.revmirror.server.validation.PreparedWrites;
 import io.revmirror.server.validation.WritePreparer;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,12 +50,14 @@ public final class WritePathWarmUp {
   private final WritePreparer preparer = new WritePreparer(CONFIG.maxCommitBytes());
   private final CoreLoop loop;
   private final CommitPipeline pipeline;
+  private final LongSupplier nanoClock;
   private final int maxRoundCount;
   private int roundCount;
   private int pendingReplyCount;
 
   private WritePathWarmUp(Environment environment, int maxRoundCount) {
     this.maxRoundCount = maxRoundCount;
+    nanoClock = environment::nanoTime;
     loop =
         new CoreLoop(
             environment.createEventLoop("warm-up"),
@@ -88,7 +91,8 @@ public final class WritePathWarmUp {
   }
 
   private void createIndex(Message sessionReply) {
-    SyntheticRequests requests = new SyntheticRequests(((SessionOpened) sessionReply).sessionId());
+    SyntheticRequests requests =
+        new SyntheticRequests(((SessionOpened) sessionReply).sessionId(), nanoClock);
     submitRequest(requests.createIndexRequest(), _ -> waitForIndex(requests));
   }
 

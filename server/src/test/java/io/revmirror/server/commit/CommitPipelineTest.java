@@ -8,6 +8,7 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.server.state.BatchMark;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -46,6 +47,17 @@ class CommitPipelineTest {
     assertThat(smallRevision).isLessThan(((Committed) bulkReplies.get(5).resultNow()).revision());
     TestTransaction.assertFailure(bulkReplies.getLast().resultNow(), ErrorCode.OVERLOADED);
     assertThat(leader.getValue("bulk/39")).isNull();
+  }
+
+  @Test
+  void requestIsAcceptedOnlyBeforeItsDeadlineAndKeepsItsId() {
+    TestTransaction late =
+        session.beginTransaction().putRow("a", "").expireAfter(Duration.ofSeconds(1));
+    leader.advanceTime(Duration.ofSeconds(1));
+    late.expectFailure(ErrorCode.REQUEST_EXPIRED);
+    assertThat(leader.getValue("a")).isNull();
+
+    assertThat(late.expireAfter(Duration.ofSeconds(1)).expectCommit()).isEqualTo(2);
   }
 
   @Test

@@ -121,6 +121,17 @@ class RetryLeaseTest {
   }
 
   @Test
+  void deferredWriteIsNotAcceptedAfterItsDeadline() {
+    submitConflicts(1);
+    var write = addDevice(session.beginTransaction()).expireAfter(Duration.ofMillis(5)).submit();
+
+    leader.advanceTime(Duration.ofSeconds(1));
+
+    assertFailure(write.resultNow(), ErrorCode.REQUEST_EXPIRED);
+    assertThat(leader.commitNext()).isFalse();
+  }
+
+  @Test
   void grantDoesNotSkipValidation() {
     Conflict conflict = (Conflict) submitConflicts(1).getFirst().resultNow();
     addDevice(session.beginTransactionAt(staleRevision).readEntry(byOwner, "acme"))

@@ -10,6 +10,7 @@ import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.commit.Admission;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Conflict;
@@ -17,6 +18,7 @@ import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.protocol.commit.RetryTiming;
 import io.revmirror.protocol.commit.Write;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +36,7 @@ final class TestTransaction {
   private final List<Write> writes = new ArrayList<>();
   private long acknowledgedSequence;
   private RetryTiming timing = RetryTiming.UNKNOWN;
+  private Admission admission;
   private long grantToken = Conflict.NO_GRANT;
   private List<Long> unresolvedSequences = List.of();
 
@@ -90,6 +93,11 @@ final class TestTransaction {
 
   TestTransaction reportTiming(RetryTiming retryTiming) {
     timing = retryTiming;
+    return this;
+  }
+
+  TestTransaction expireAfter(Duration timeout) {
+    admission = new Admission(leader.getRuntime().nanoTime() + timeout.toNanos(), false);
     return this;
   }
 
@@ -154,6 +162,7 @@ final class TestTransaction {
         grantToken,
         false,
         timing,
-        "");
+        "",
+        admission);
   }
 }

@@ -62,7 +62,7 @@ public final class ClusterConnections {
   private final List<NodeLink> configuredLinks;
   private final Map<Endpoint, NodeLink> discoveredLinks = new LinkedHashMap<>();
   private final List<Runnable> changeHandlers = new ArrayList<>();
-  private BiConsumer<RpcConnection, Message> pushHandler = (_, _) -> {};
+  private final List<BiConsumer<RpcConnection, Message>> pushHandlers = new ArrayList<>();
 
   private List<NodeLink> connectedLinks = List.of();
   private volatile @Nullable UUID clusterId;
@@ -110,9 +110,9 @@ public final class ClusterConnections {
     changeHandlers.add(handler);
   }
 
-  /** Sets the handler of the pushes that do not describe the cluster. */
-  public void setPushHandler(BiConsumer<RpcConnection, Message> handler) {
-    pushHandler = handler;
+  /** Adds a handler of the pushes that do not describe the cluster. */
+  public void addPushHandler(BiConsumer<RpcConnection, Message> handler) {
+    pushHandlers.add(handler);
   }
 
   /** Thread-safe. */
@@ -430,7 +430,7 @@ public final class ClusterConnections {
         context,
         endpoint,
         this::onLinkChanged,
-        (source, message) -> pushHandler.accept(source, message));
+        (source, message) -> pushHandlers.forEach(handler -> handler.accept(source, message)));
   }
 
   private Stream<NodeLink> streamLinks() {

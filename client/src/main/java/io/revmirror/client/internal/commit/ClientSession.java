@@ -1,8 +1,10 @@
 package io.revmirror.client.internal.commit;
 
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.commit.Admission;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.rpc.RpcConnection;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,7 +20,10 @@ final class ClientSession {
 
   private final long sessionId;
   private final UUID clusterId;
-  private final LinkedHashSet<Long> openSequences = new LinkedHashSet<>();
+
+  /** The attempts above the watermark, each with what to run if the leader defers it. */
+  private final LinkedHashMap<Long, Runnable> openSequences = new LinkedHashMap<>();
+
   private final Set<Long> unresolvedSequences = new LinkedHashSet<>();
   private final AnnouncedAttempts announcedAttempts = new AnnouncedAttempts();
   private long lastSequence;
@@ -45,9 +50,16 @@ final class ClientSession {
     isExpired = true;
   }
 
-  TransactionId beginAttempt() {
-    openSequences.add(++lastSequence);
+  TransactionId beginAttempt(Runnable onDeferred) {
+    openSequences.put(++lastSequence, onDeferred);
     return new TransactionId(sessionId, lastSequence);
+  }
+
+  void onDeferred(TransactionId transactionId) {
+    Runnable action = openSequences.get(transactionId.sequence());
+    if (action != null && transactionId.sessionId() == sessionId) {
+      action.run();
+    }
   }
 
   void endAttempt(TransactionId transactionId, boolean isOutcomeKnown) {
@@ -71,10 +83,11 @@ final class ClientSession {
       CommitPayload payload,
       long minRevision,
       long grantToken,
-      boolean allowsDelayedReply) {
+      boolean allowsDelayedReply,
+      Admission admission) {
     return new CommitRequest(
         transactionId,
-        openSequences.getFirst() - 1,
+        openSequences.firstEntry().getKey() - 1,
         List.copyOf(unresolvedSequences),
         payload.readRevision() == 0 ? minRevision : payload.readRevision(),
         payload.readKeys(),
@@ -84,7 +97,8 @@ final class ClientSession {
         grantToken,
         allowsDelayedReply,
         payload.timing(),
-        payload.reason());
+        payload.reason(),
+        admission);
   }
 
   /** Records that the store has replicated the unresolved sequences of {@code request}. */

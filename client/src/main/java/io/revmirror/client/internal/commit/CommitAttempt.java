@@ -12,6 +12,7 @@ import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.commit.Admission;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Conflict;
@@ -39,6 +40,8 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
   private final LongSupplier revisionFloor;
   private final SessionOpener sessionOpener;
   private final StreamedOutcomes streamedOutcomes;
+  private final LeaderWindow window;
+  private final TransactionSlots slots;
   private final EventLoop loop;
   private final CommitPayload payload;
   private final long grantToken;
@@ -57,12 +60,15 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
       ClusterConnections cluster,
       SessionOpener sessionOpener,
       StreamedOutcomes streamedOutcomes,
+      LeaderWindow window,
       CommitSubmission submission,
       CompletableFuture<AttemptResult> future) {
     super(context, cluster, submission.deadlineNanos(), future);
     this.revisionFloor = cluster::getRevisionFloor;
     this.sessionOpener = sessionOpener;
     this.streamedOutcomes = streamedOutcomes;
+    this.window = window;
+    this.slots = submission.slots();
     this.loop = context.getLoop();
     this.payload = submission.payload();
     this.callResult = submission.callResult();
@@ -116,7 +122,7 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
       return;
     }
     minRevision = revisionFloor.getAsLong();
-    registration = new Registration(session, session.beginAttempt());
+    registration = new Registration(session, session.beginAttempt(slots::onDeferred));
     if (idAnnouncer != null) {
       isAnnouncing = true;
       Futures.addCallback(
@@ -136,6 +142,10 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
 
   private void sendCommit(
       RpcConnection leader, ClientSession session, TransactionId transactionId) {
+    Admission admission = window.createAdmission(leader, deadlineNanos);
+    if (admission == null) {
+      return;
+    }
     if (!callResult.tryMarkSent(transactionId)) {
       abort(Failures.fromCode(ErrorCode.CLOSED, "the future was cancelled or has timed out"));
       return;
@@ -146,7 +156,8 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
             payload.writes(),
             revision -> onCommitReply(session, new Committed(revision)));
     CommitRequest request =
-        session.createRequest(transactionId, payload, minRevision, grantToken, isStreamed);
+        session.createRequest(
+            transactionId, payload, minRevision, grantToken, isStreamed, admission);
     sentRequest = request;
     mayCommit = true;
     sendRequest(
@@ -185,6 +196,7 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
       session.markExpired();
     }
     switch (failure.getCode()) {
+      case REQUEST_EXPIRED -> advance();
       case SESSION_EXPIRED, REVISION_TOO_OLD ->
           finishAttempt(new AttemptResult.Aborted(Failures.fromRpc(failure)));
       // That includes TRANSACTION_FENCED: whoever resolved the id may repeat the work itself.

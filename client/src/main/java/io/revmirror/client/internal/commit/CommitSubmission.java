@@ -16,5 +16,6 @@ public record CommitSubmission(
     CommitPayload payload,
     long grantToken,
     long deadlineNanos,
+    TransactionSlots slots,
     TransactionFuture<?> callResult,
     @Nullable Function<TransactionId, CompletableFuture<?>> idAnnouncer) {}

@@ -24,13 +24,13 @@ abstract class LeaderCall<T> {
   private static final long REPLY_TIMEOUT_NANOS = SECONDS.toNanos(4);
 
   final CompletableFuture<T> future;
+  final long deadlineNanos;
 
   private final ClientContext context;
   private final ClusterConnections cluster;
-  private final long deadlineNanos;
+
   private @Nullable RpcConnection pendingLeader;
   private long requestCount;
-  private boolean isStarted;
 
   LeaderCall(
       ClientContext context,
@@ -99,11 +99,6 @@ abstract class LeaderCall<T> {
     return leader != null && leader.equals(pendingLeader) && nowNanos - deadlineNanos < 0;
   }
 
-  final void start() {
-    isStarted = true;
-    advance();
-  }
-
   /** Makes what progress is possible now. Called at each tick and change of the cluster. */
   final void advance() {
     context.checkLoopThread();
@@ -123,7 +118,7 @@ abstract class LeaderCall<T> {
               "the leader at "
                   + leader.getEndpoint()
                   + " gave no result within the commit timeout"));
-    } else if (isStarted && !leader.equals(pendingLeader)) {
+    } else if (!leader.equals(pendingLeader)) {
       sendNextRequest(leader);
     }
   }

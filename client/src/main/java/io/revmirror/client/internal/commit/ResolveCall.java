@@ -22,9 +22,9 @@ final class ResolveCall extends LeaderCall<CommitOutcome> {
       ClientContext context,
       ClusterConnections cluster,
       TransactionId transactionId,
+      long deadlineNanos,
       CompletableFuture<CommitOutcome> future) {
-    super(
-        context, cluster, context.getNanoTime() + context.getConfig().commitTimeoutNanos(), future);
+    super(context, cluster, deadlineNanos, future);
     this.transactionId = transactionId;
   }
 

@@ -1,66 +1,206 @@
 package io.revmirror.client.internal.commit;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.Failures;
+import io.revmirror.protocol.ErrorCode;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the bytes that a client has at the leader, so that the leader never has to stop reading
- * its connection. Further calls wait here, unsent, and can therefore be refused. Loop-confined.
+ * Bounds the work that a client has in progress. Further calls wait in order, before they have read
+ * anything. A call is refused on arrival if its expected wait exceeds a quarter of its timeout, and
+ * otherwise once it has waited for half of it.
+ *
+ * <p>Thread-safe. Waiting calls are admitted and refused on the loop, outside the lock.
  */
 final class SendWindow {
-  private record WaitingCall(long byteCount, long refusalNanos, Runnable start, Runnable refusal) {}
+  /** A call's part of the window. */
+  final class Slot {
+    /** Completes when the call may proceed, or fails with the refusal. */
+    final CompletableFuture<@Nullable Void> admission = new CompletableFuture<>();
 
-  private final Queue<WaitingCall> waitingCalls = new ArrayDeque<>();
-  private final long capacityBytes;
-  private long usedBytes;
-  private boolean isStartingCalls;
+    private final long size;
+    private final long timeoutNanos;
+    private long arrivalNanos;
+    private long admittedSizeAtArrival;
+    private long admissionTick;
+    private boolean isCounted;
+    private boolean isSent;
 
-  SendWindow(long capacityBytes) {
-    this.capacityBytes = capacityBytes;
+    private Slot(long size, long timeoutNanos) {
+      this.size = size;
+      this.timeoutNanos = timeoutNanos;
+    }
+
+    boolean isAdmitted() {
+      return admission.state() == Future.State.SUCCESS;
+    }
+
+    /** Counts the slot until {@link #release}, even if that exceeds the capacity. */
+    void markSent() {
+      synchronized (SendWindow.this) {
+        isSent = true;
+        setCounted(true);
+      }
+    }
+
+    void release() {
+      synchronized (SendWindow.this) {
+        setCounted(false);
+        if (waitingSlots.isEmpty()) {
+          return;
+        }
+      }
+      if (context.getLoop().isInEventLoop()) {
+        admitWaitingSlots();
+      } else {
+        context.getLoop().execute(SendWindow.this::admitWaitingSlots);
+      }
+    }
+
+    private void setCounted(boolean counted) {
+      if (counted != isCounted) {
+        isCounted = counted;
+        usedSize += counted ? size : -size;
+      }
+    }
+  }
+
+  private final ClientContext context;
+  private final Queue<Slot> waitingSlots = new ArrayDeque<>();
+
+  /** The slots admitted during this tick and the previous one. */
+  private final Queue<Slot> recentSlots = new ArrayDeque<>();
+
+  private long capacity;
+  private long usedSize;
+  private long waitingSize;
+  private long admittedSize;
+  private long tickCount;
+
+  SendWindow(ClientContext context, long capacity) {
+    this.context = context;
+    this.capacity = capacity;
+    context.addComponent(this::onTick, () -> refuseWaitingSlots(context::createClosedFailure));
+  }
+
+  synchronized Slot requestSlot(long size, long timeoutNanos) {
+    Slot slot = new Slot(size, timeoutNanos);
+    if (context.isClosed()) {
+      slot.admission.completeExceptionally(context.createClosedFailure());
+    } else if (waitingSlots.isEmpty() && usedSize < capacity) {
+      admitSlot(slot);
+      slot.admission.complete(null);
+    } else {
+      enqueueSlot(slot, context.getNanoTime());
+    }
+    return slot;
+  }
+
+  synchronized long getUsedSize() {
+    return usedSize;
+  }
+
+  void setCapacity(long newCapacity) {
+    synchronized (this) {
+      capacity = newCapacity;
+    }
+    admitWaitingSlots();
+  }
+
+  void refuseWaitingSlots(Supplier<RevmirrorException> cause) {
+    removeWaitingSlots(_ -> true)
+        .forEach(slot -> slot.admission.completeExceptionally(cause.get()));
+  }
+
+  private void enqueueSlot(Slot slot, long nowNanos) {
+    long expectedNanos = estimateWaitNanos(slot.timeoutNanos, nowNanos);
+    if (expectedNanos > slot.timeoutNanos / 4) {
+      slot.admission.completeExceptionally(createRefusal(slot));
+      return;
+    }
+    slot.arrivalNanos = nowNanos;
+    slot.admittedSizeAtArrival = admittedSize;
+    waitingSize += slot.size;
+    waitingSlots.add(slot);
   }
 
   /**
-   * Runs {@code start} once the window has room, or else {@code refusal} at {@code refusalNanos}. A
-   * started call must end with {@link #releaseBytes}.
+   * Extrapolates the rate of admissions since the oldest waiting call arrived. Over less than an
+   * eighth of the timeout, that would take a failover for overload.
    */
-  void addCall(long byteCount, long refusalNanos, Runnable start, Runnable refusal) {
-    waitingCalls.add(new WaitingCall(byteCount, refusalNanos, start, refusal));
-    startCalls();
-  }
-
-  /** Counts a call that starts without waiting. */
-  void reserveBytes(long byteCount) {
-    usedBytes += byteCount;
-  }
-
-  void releaseBytes(long byteCount) {
-    usedBytes -= byteCount;
-    startCalls();
-  }
-
-  void refuseOverdueCalls(long nowNanos) {
-    Predicate<WaitingCall> isOverdue = call -> nowNanos - call.refusalNanos() >= 0;
-    List<WaitingCall> overdueCalls = waitingCalls.stream().filter(isOverdue).toList();
-    waitingCalls.removeIf(isOverdue);
-    overdueCalls.forEach(call -> call.refusal().run());
-  }
-
-  /** A call may fail, and release its bytes, while it starts. That must not recurse. */
-  private void startCalls() {
-    if (isStartingCalls) {
-      return;
+  private long estimateWaitNanos(long timeoutNanos, long nowNanos) {
+    Slot oldest = waitingSlots.peek();
+    if (oldest == null || nowNanos - oldest.arrivalNanos < timeoutNanos / 8) {
+      return 0;
     }
-    isStartingCalls = true;
-    try {
-      while (usedBytes < capacityBytes && !waitingCalls.isEmpty()) {
-        WaitingCall call = waitingCalls.remove();
-        reserveBytes(call.byteCount());
-        call.start().run();
+    double admittedSince = (double) Math.max(1, admittedSize - oldest.admittedSizeAtArrival);
+    return (long) (waitingSize / admittedSince * (double) (nowNanos - oldest.arrivalNanos));
+  }
+
+  private void admitSlot(Slot slot) {
+    slot.setCounted(true);
+    slot.admissionTick = tickCount;
+    admittedSize += slot.size;
+    recentSlots.add(slot);
+  }
+
+  private void admitWaitingSlots() {
+    for (Slot slot = pollAdmittedSlot(); slot != null; slot = pollAdmittedSlot()) {
+      slot.admission.complete(null);
+    }
+  }
+
+  private synchronized @Nullable Slot pollAdmittedSlot() {
+    Slot slot = usedSize < capacity ? waitingSlots.poll() : null;
+    if (slot != null) {
+      waitingSize -= slot.size;
+      admitSlot(slot);
+    }
+    return slot;
+  }
+
+  private void onTick() {
+    releaseSlowSlots();
+    long nowNanos = context.getNanoTime();
+    removeWaitingSlots(slot -> nowNanos - slot.arrivalNanos > slot.timeoutNanos / 2)
+        .forEach(slot -> slot.admission.completeExceptionally(createRefusal(slot)));
+    admitWaitingSlots();
+  }
+
+  /** A body that takes longer than a tick, or blocks, must not keep the others from starting. */
+  private synchronized void releaseSlowSlots() {
+    while (!recentSlots.isEmpty() && recentSlots.element().admissionTick < tickCount) {
+      Slot slot = recentSlots.remove();
+      if (!slot.isSent) {
+        slot.setCounted(false);
       }
-    } finally {
-      isStartingCalls = false;
     }
+    tickCount++;
+  }
+
+  private synchronized List<Slot> removeWaitingSlots(Predicate<Slot> condition) {
+    List<Slot> removed = new ArrayList<>();
+    waitingSlots.removeIf(slot -> condition.test(slot) && removed.add(slot));
+    removed.forEach(slot -> waitingSize -= slot.size);
+    return removed;
+  }
+
+  private static RevmirrorException createRefusal(Slot slot) {
+    return Failures.fromCode(
+        ErrorCode.OVERLOADED,
+        "the wait behind this client's other commits would take much of the timeout of "
+            + NANOSECONDS.toMillis(slot.timeoutNanos)
+            + " ms");
   }
 }

@@ -2,6 +2,7 @@ package io.revmirror.client.internal.commit;
 
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
+import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.commit.OpenSession;
 import io.revmirror.protocol.commit.SessionOpened;
 import io.revmirror.protocol.rpc.RpcConnection;
@@ -35,6 +36,12 @@ final class SessionOpener {
       openSession(leader);
     }
     return null;
+  }
+
+  void onDeferred(TransactionId transactionId) {
+    if (session != null) {
+      session.onDeferred(transactionId);
+    }
   }
 
   void countTick() {

@@ -87,7 +87,7 @@ public final class MirrorSync
             context, state.traceListeners, cluster::getLeader, follower::getConnection);
     context.addComponent(this::onTick, this::onClose);
     cluster.addChangeHandler(this::reconcileCopy);
-    cluster.setPushHandler(this::onPush);
+    cluster.addPushHandler(this::onPush);
   }
 
   public StreamedOutcomes getStreamedOutcomes() {
@@ -227,10 +227,8 @@ public final class MirrorSync
   }
 
   private void onPush(RpcConnection connection, Message message) {
-    switch (message) {
-      case StreamDemand demand -> streamedOutcomes.addDemand(demand);
-      case FloorRequest(long revision) -> onFloorRequested(connection, revision);
-      default -> {}
+    if (message instanceof FloorRequest(long revision)) {
+      onFloorRequested(connection, revision);
     }
   }
 

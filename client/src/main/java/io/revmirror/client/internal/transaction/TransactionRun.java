@@ -13,6 +13,7 @@ import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.commit.AttemptResult;
 import io.revmirror.client.internal.commit.CommitSubmission;
 import io.revmirror.client.internal.commit.TransactionFuture;
+import io.revmirror.client.internal.commit.TransactionSlots;
 import io.revmirror.client.internal.read.SourceView;
 import io.revmirror.client.internal.read.StalenessBound;
 import io.revmirror.client.internal.trace.TraceRecorder;
@@ -55,6 +56,7 @@ final class TransactionRun<T extends @Nullable Object> {
   private final long minRevision;
   private final String reason;
   private final TraceRecorder trace;
+  private final TransactionSlots slots;
   private final TransactionFuture<CommitResult<T>> result = new TransactionFuture<>();
   private final AtomicBoolean isCounted = new AtomicBoolean();
 
@@ -94,14 +96,17 @@ final class TransactionRun<T extends @Nullable Object> {
                 .orElse(runner.context.getConfig().commitTimeoutNanos());
     minRevision = options.getMinRevision();
     reason = options.getReason();
+    slots = runner.sender.requestSlots(deadlineNanos - startNanos);
   }
 
   CompletableFuture<CommitResult<T>> start(boolean mayRunInline) {
     long floor = Math.max(minRevision, runner.backend.getRevisionFloor());
-    if (mayRunInline && !runner.backend.isBehind(floor)) {
+    if (mayRunInline
+        && slots.getAdmission().state() == Future.State.SUCCESS
+        && !runner.backend.isBehind(floor)) {
       runAttempt(floor);
     } else {
-      scheduleAttempt();
+      waitForAdmission();
     }
     if (!result.isDone()) {
       runner.context.enforceDeadline(
@@ -110,6 +115,18 @@ final class TransactionRun<T extends @Nullable Object> {
           isBlocking ? cause -> executor.execute(() -> abortRun(cause)) : this::abortRun);
     }
     return result;
+  }
+
+  private void waitForAdmission() {
+    Futures.addCallback(
+        slots.getAdmission(),
+        (_, refusal) -> {
+          if (refusal == null) {
+            scheduleAttempt();
+          } else {
+            scheduleFailure(refusal);
+          }
+        });
   }
 
   private void scheduleAttempt() {
@@ -162,6 +179,7 @@ final class TransactionRun<T extends @Nullable Object> {
 
   /** Runs {@code nextStep} if the store is still at the view's revision, and else the body. */
   private void confirmView(Runnable nextStep) {
+    slots.releaseSlots();
     CompletableFuture<?> freshness = runner.backend.waitUntilFresh();
     Futures.addCallback(
         limitToDeadline(freshness),
@@ -195,8 +213,10 @@ final class TransactionRun<T extends @Nullable Object> {
     if (buffer.isReadOnly()) {
       long revision = buffer.getRevision();
       buffer.checkStaleness();
-      return () ->
-          result.complete(new CommitResult<>(value, revision, TransactionId.NONE, attemptCount));
+      return () -> {
+        slots.releaseSlots();
+        result.complete(new CommitResult<>(value, revision, TransactionId.NONE, attemptCount));
+      };
     }
     submissionNanos = runner.context.getNanoTime();
     bodyNanos = submissionNanos - bodyStartNanos;
@@ -212,15 +232,23 @@ final class TransactionRun<T extends @Nullable Object> {
             buffer.buildPayload(timing, reason),
             grantToken,
             deadlineNanos,
+            slots,
             result,
             action == null
                 ? null
                 : id -> CompletableFuture.runAsync(() -> action.accept(id), executor));
     trace.endBody();
-    return () ->
-        Futures.addCallback(
-            runner.sender.submitAttempt(submission),
-            (outcome, failure) -> onAttemptEnded(value, outcome, failure));
+    return () -> submitAttempt(value, submission);
+  }
+
+  private void submitAttempt(T value, CommitSubmission submission) {
+    if (slots.tryMarkSent(submission.payload())) {
+      Futures.addCallback(
+          runner.sender.submitAttempt(submission),
+          (outcome, failure) -> onAttemptEnded(value, outcome, failure));
+    } else {
+      waitForAdmission();
+    }
   }
 
   private void onBodyFailed(Throwable failure) {
@@ -235,6 +263,9 @@ final class TransactionRun<T extends @Nullable Object> {
 
   private void onAttemptEnded(
       T value, @Nullable AttemptResult outcome, @Nullable Throwable failure) {
+    if (!(outcome instanceof AttemptResult.Saved)) {
+      slots.releaseSlots();
+    }
     switch (outcome) {
       case null -> scheduleFailure(requireNonNull(failure));
       case AttemptResult.Saved saved -> {
@@ -247,7 +278,11 @@ final class TransactionRun<T extends @Nullable Object> {
         runAfter(
             runner
                 .makeVisible(saved.revision(), saved.transactionId().sessionId())
-                .thenRun(() -> trace.endAttempt(saved.transactionId())),
+                .thenRun(
+                    () -> {
+                      slots.releaseSlots();
+                      trace.endAttempt(saved.transactionId());
+                    }),
             () -> {
               trace.endTransaction(saved.revision());
               completeTransaction(value, saved);
@@ -318,6 +353,7 @@ final class TransactionRun<T extends @Nullable Object> {
   }
 
   private void failTransaction(Throwable failure) {
+    slots.releaseSlots();
     if (failure instanceof RevmirrorException && !isCounted.getAndSet(true)) {
       runner.failureCount.increment();
     }

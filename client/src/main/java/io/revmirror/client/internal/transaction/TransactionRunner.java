@@ -87,9 +87,9 @@ public final class TransactionRunner {
    * held up only if the wait has timed out.
    */
   CompletableFuture<?> makeVisible(long revision, long ownSessionId) {
-    CompletableFuture<?> visibility = backend.waitForOwnCommit(revision, ownSessionId);
-    sender.trackVisibility(visibility);
-    return visibility.thenRun(() -> backend.raiseRevisionFloor(revision));
+    return backend
+        .waitForOwnCommit(revision, ownSessionId)
+        .thenRun(() -> backend.raiseRevisionFloor(revision));
   }
 
   synchronized void recordLatency(long latencyNanos) {

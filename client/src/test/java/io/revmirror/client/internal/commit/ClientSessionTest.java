@@ -3,6 +3,7 @@ package io.revmirror.client.internal.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.commit.Admission;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.RetryTiming;
@@ -16,8 +17,8 @@ class ClientSessionTest {
       new CommitPayload(0, List.of(), List.of(), List.of(), List.of(), 0, RetryTiming.UNKNOWN, "");
 
   private final ClientSession session = new ClientSession(7, new UUID(0, 1));
-  private final TransactionId first = session.beginAttempt();
-  private final TransactionId second = session.beginAttempt();
+  private final TransactionId first = session.beginAttempt(() -> {});
+  private final TransactionId second = session.beginAttempt(() -> {});
 
   @Test
   void unknownOutcomeIsListedUntilARequestWithItHasCommitted() {
@@ -44,7 +45,8 @@ class ClientSessionTest {
   }
 
   private CommitRequest createRequest() {
-    return session.createRequest(second, PAYLOAD, 0, Conflict.NO_GRANT, false);
+    return session.createRequest(
+        second, PAYLOAD, 0, Conflict.NO_GRANT, false, new Admission(0, false));
   }
 
   private void countTicks(long tickCount) {

@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.commit;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,7 +14,9 @@ import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.commit.CommitDeferred;
 import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.commit.CommitWindow;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.OpenSession;
@@ -194,12 +197,74 @@ class CommitAttemptTest {
     assertThat(cluster.getMessages(OpenSession.class)).hasSize(2);
   }
 
+  @Test
+  void deadlineIsOnTheLeadersClockAndAnExpiredRequestIsResentWithANewReading() {
+    submitAttempt(null);
+    // The node's clock read 0 a second before the call, and 2.5% of the interval is deducted.
+    assertThat(cluster.getMessages(CommitRequest.class).getLast().admission().deadlineNanos())
+        .isBetween(MILLISECONDS.toNanos(10_700), MILLISECONDS.toNanos(10_725));
+
+    cluster.getNode(1).pushMessage(new CommitWindow(CommitWindow.MAX_SIZE, SECONDS.toNanos(100)));
+    sendReply(1, CommitRequest.class, new Failure(ErrorCode.REQUEST_EXPIRED, ""));
+
+    CommitRequest resent = cluster.getMessages(CommitRequest.class).get(1);
+    assertThat(resent.transactionId()).isEqualTo(getSentId());
+    assertThat(resent.admission().deadlineNanos())
+        .isBetween(MILLISECONDS.toNanos(109_600), MILLISECONDS.toNanos(109_653));
+  }
+
+  @Test
+  void attemptThatWaitsForAHotEntryLeavesTheAdvertisedWindow() {
+    cluster.getNode(1).pushMessage(new CommitWindow(1, 0));
+    submitAttempt(null);
+    CompletableFuture<?> admission = sender.requestSlots(SECONDS.toNanos(10)).getAdmission();
+    cluster.runTwoTicks();
+    assertThat(admission).isNotDone();
+
+    cluster.getNode(1).pushMessage(new CommitDeferred(getSentId()));
+    cluster.runTwoTicks();
+
+    assertThat(admission).isCompleted();
+  }
+
+  @Test
+  void waitingTransactionsAreRefusedWithoutAMajority() {
+    cluster.getNode(1).pushMessage(new CommitWindow(1, 0));
+    submitAttempt(null);
+    CompletableFuture<?> admission = sender.requestSlots(SECONDS.toNanos(60)).getAdmission();
+
+    cluster.announceLeader(2, 0);
+    cluster.scheduler.runFor(ClusterConnections.MAX_FAILOVER_NANOS);
+
+    assertThat(admission.exceptionNow()).hasFieldOrPropertyWithValue("code", ErrorCode.NO_QUORUM);
+  }
+
+  @Test
+  void largeRequestsWaitForTheirOwnWindowAndLetSmallOnesPass() {
+    cluster.getNode(1).pushMessage(new CommitWindow(1, 0));
+    cluster.runTwoTicks();
+    CommitPayload large =
+        new CommitPayload(
+            0, List.of(), List.of(), List.of(), List.of(), 4 << 20, RetryTiming.UNKNOWN, "");
+    TransactionSlots first = sender.requestSlots(SECONDS.toNanos(10));
+    assertThat(first.tryMarkSent(large)).isTrue();
+    TransactionSlots second = sender.requestSlots(SECONDS.toNanos(10));
+    assertThat(second.tryMarkSent(large)).isFalse();
+
+    assertThat(sender.requestSlots(SECONDS.toNanos(10)).getAdmission()).isCompleted();
+    first.releaseSlots();
+    cluster.runTwoTicks();
+    assertThat(second.tryMarkSent(large)).isTrue();
+  }
+
   private void submitAttempt(@Nullable Function<TransactionId, CompletableFuture<?>> idAnnouncer) {
     long deadlineNanos = cluster.context.getNanoTime() + SECONDS.toNanos(10);
+    TransactionSlots slots = sender.requestSlots(SECONDS.toNanos(10));
+    assertThat(slots.tryMarkSent(PAYLOAD)).isTrue();
     attempt =
         sender.submitAttempt(
             new CommitSubmission(
-                PAYLOAD, Conflict.NO_GRANT, deadlineNanos, callResult, idAnnouncer));
+                PAYLOAD, Conflict.NO_GRANT, deadlineNanos, slots, callResult, idAnnouncer));
     cluster.runTwoTicks();
   }
 

@@ -1,0 +1,36 @@
+package io.revmirror.server.service;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.revmirror.protocol.commit.CommitWindow;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Divides a fixed number of transactions among the busy clients. That bounds every queue between a
+ * body and its visibility, wherever the bottleneck is, and with it the age of reads. The size does
+ * not depend on any measured delay, so it cannot oscillate. Thread-safe.
+ */
+final class WindowAllocator {
+  /** Enough for 100,000 transactions a second at a latency of 10 ms, after rounding down. */
+  private static final int TOTAL_SIZE = 2048;
+
+  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+
+  private final Set<Long> busyClientIds = new HashSet<>();
+  private int previousBusyCount;
+  private long interval;
+
+  /** Returns the size of each client's window, a power of two so that it rarely changes. */
+  synchronized int allocateWindow(long busyClientId, long nowNanos) {
+    long currentInterval = Math.floorDiv(nowNanos, INTERVAL_NANOS);
+    if (busyClientIds.isEmpty() || currentInterval > interval) {
+      previousBusyCount = currentInterval == interval + 1 ? busyClientIds.size() : 0;
+      interval = currentInterval;
+      busyClientIds.clear();
+    }
+    busyClientIds.add(busyClientId);
+    int share = TOTAL_SIZE / Math.max(previousBusyCount, busyClientIds.size());
+    return Math.clamp(Integer.highestOneBit(share), CommitWindow.MIN_SIZE, CommitWindow.MAX_SIZE);
+  }
+}
