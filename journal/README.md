@@ -23,6 +23,7 @@ the [performance targets](../docs/performance.md).
 - [background-priority](background-priority.md): Threads that write or load chunks yield often, instead of running at a lower priority.
 - [quotas](quotas.md): Each node reports its memory and disk limits, and the leader refuses growing writes before they are exhausted.
 - [history](history.md): Batches carry each commit's origin; history and revert work from a continuous backup.
+- [backup-faults](backup-faults.md): A backup trusts no single wall clock, outlasts lost files and a full disk, and records the revoked identities.
 
 ## Engine and indexes
 

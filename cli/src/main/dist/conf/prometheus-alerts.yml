@@ -57,6 +57,20 @@ groups:
         annotations:
           summary: "Mirror {{ $labels.mirror }} on {{ $labels.host }} refuses default reads, or is suspended or partitioned."
 
+      - alert: RevmirrorBackupLags
+        expr: revmirror_backups_max_lag_revisions > clamp_min(delta(revmirror_revision[1m]), 0)
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "A continuous backup of {{ $labels.job }} is over a minute behind, or has lost files. Its output has the cause."
+
+      - alert: RevmirrorBackupMissing
+        expr: sum by (job) (revmirror_backups) == 0 and max by (job) (max_over_time(revmirror_backups[7d])) > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "The continuous backup of {{ $labels.job }} has stopped, or cannot write to its disk."
+
       - alert: RevmirrorIndexBuildFailed
         expr: count by (job, index) (revmirror_index_build_ratio{state="FAILED"} and on (job, instance) revmirror_ready == 1) > 0
         labels: { severity: warning }

@@ -1,8 +1,11 @@
 package io.revmirror.server;
 
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.revmirror.engine.snapshot.SnapshotManifest;
+import java.util.Arrays;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 
@@ -13,6 +16,8 @@ import java.util.random.RandomGenerator;
  * commits a million revisions a second, so that exceeds every revision of the old cluster, also of
  * one that was itself restored from the same backup. The last 32 bits identify the backup, so nodes
  * cannot found one cluster from different files.
+ *
+ * <p>If the clock is behind the backup's revision, the timestamp is a day after that revision.
  */
 public final class RestoredClusterId {
   private static final int VERSION = 7;
@@ -21,7 +26,10 @@ public final class RestoredClusterId {
 
   public static UUID generateId(
       SnapshotManifest backup, long currentTimeMillis, RandomGenerator random) {
-    long timeAndVersion = (currentTimeMillis << 16) | (VERSION << 12) | random.nextLong(1 << 12);
+    long backupMillis = MICROSECONDS.toMillis(backup.revision());
+    long timeMillis =
+        currentTimeMillis > backupMillis ? currentTimeMillis : backupMillis + DAYS.toMillis(1);
+    long timeAndVersion = (timeMillis << 16) | (VERSION << 12) | random.nextLong(1 << 12);
     long variantAndRandom = Long.MIN_VALUE | (random.nextLong(1 << 30) << 32);
     return new UUID(
         timeAndVersion, variantAndRandom | Integer.toUnsignedLong(computeFingerprint(backup)));
@@ -35,13 +43,13 @@ public final class RestoredClusterId {
     }
     long firstRevision = MILLISECONDS.toMicros(clusterId.getMostSignificantBits() >>> 16);
     if (firstRevision <= backup.revision()) {
-      throw new IllegalArgumentException(
-          "cluster id " + clusterId + " is older than the backup; check the system clock");
+      throw new IllegalArgumentException("cluster id " + clusterId + " is older than the backup");
     }
     return firstRevision;
   }
 
   private static int computeFingerprint(SnapshotManifest backup) {
-    return Long.hashCode(backup.revision() ^ backup.historyHash() ^ backup.digest());
+    return Long.hashCode(backup.revision() ^ backup.historyHash() ^ backup.digest())
+        ^ Arrays.hashCode(backup.attachment());
   }
 }

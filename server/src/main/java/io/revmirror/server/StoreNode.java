@@ -1,6 +1,7 @@
 package io.revmirror.server;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.DiskTasks;
@@ -8,6 +9,7 @@ import io.revmirror.engine.disk.SnapshotFile;
 import io.revmirror.engine.snapshot.ZstdLibrary;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.admin.NodeStatus;
+import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.runtime.Listener;
@@ -94,7 +96,8 @@ public final class StoreNode implements AutoCloseable {
   }
 
   /**
-   * Like {@link #format}, but the new cluster starts with the content of {@code backupFile}.
+   * Like {@link #format}, but the new cluster starts with the content and the revoked identities of
+   * {@code backupFile}.
    *
    * @param clusterId from {@link RestoredClusterId#generateId}
    * @return the first revision of the new cluster
@@ -103,14 +106,18 @@ public final class StoreNode implements AutoCloseable {
       throws IOException {
     ZstdLibrary.requireLoaded();
     long firstRevision;
+    RevokedIdentities revocations;
     try (SnapshotFile backup = SnapshotFile.open(disk, backupFile)) {
       firstRevision = RestoredClusterId.getFirstRevision(clusterId, backup.getManifest());
+      revocations =
+          requireNonNullElse(
+              RevokedIdentities.fromBackup(backup.getManifest()), RevokedIdentities.NONE);
     }
     NodeStorage.restore(
         config.storage(),
         disk,
         new NodeIdentity(clusterId, config.nodeId()),
-        createFoundingMembership(config),
+        createFoundingMembership(config).withRevokedNames(revocations.names()),
         backupFile,
         firstRevision);
     return firstRevision;

@@ -28,15 +28,21 @@ class RestoredClusterIdTest {
   void refusesTheIdOfAnotherBackupOrOfTheOldCluster() {
     assertThatThrownBy(() -> RestoredClusterId.getFirstRevision(clusterId, createManifest(501)))
         .hasMessageContaining("this backup");
+    assertThatThrownBy(
+            () ->
+                RestoredClusterId.getFirstRevision(
+                    clusterId, backup.withAttachment(new byte[] {1})))
+        .hasMessageContaining("this backup");
     assertThatThrownBy(() -> RestoredClusterId.getFirstRevision(backup.clusterId(), backup))
         .hasMessageContaining("this backup");
   }
 
   @Test
-  void refusesAClockThatIsBehindTheBackup() {
-    UUID earlyId = RestoredClusterId.generateId(backup, 0, new Random(1));
-    assertThatThrownBy(() -> RestoredClusterId.getFirstRevision(earlyId, backup))
-        .hasMessageContaining("system clock");
+  void startsAboveABackupThatIsAheadOfTheClock() {
+    SnapshotManifest laterBackup = createManifest(2000 * TIME_MILLIS);
+    UUID id = RestoredClusterId.generateId(laterBackup, TIME_MILLIS, new Random(1));
+    assertThat(RestoredClusterId.getFirstRevision(id, laterBackup))
+        .isEqualTo(laterBackup.revision() + 86_400_000_000L);
   }
 
   private static SnapshotManifest createManifest(long revision) {

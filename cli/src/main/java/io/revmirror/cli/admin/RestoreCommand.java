@@ -7,6 +7,7 @@ import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.engine.disk.SnapshotFile;
 import io.revmirror.engine.snapshot.SnapshotManifest;
+import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.server.NodeConfig;
 import io.revmirror.server.RestoredClusterId;
 import io.revmirror.server.StoreNode;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,7 +31,11 @@ import picocli.CommandLine.Parameters;
       "Run it on each founding node with the same file and revision: on the first without --cluster-id, on the others with the id that it printed."
     })
 public final class RestoreCommand extends NodeCommand {
-  record Result(UUID clusterId, long backupRevision, long revision) {}
+  record Result(
+      UUID clusterId,
+      long backupRevision,
+      long revision,
+      @Nullable List<String> revokedIdentities) {}
 
   @Parameters(
       paramLabel = "FILE",
@@ -75,8 +81,18 @@ public final class RestoreCommand extends NodeCommand {
             ? clusterId
             : RestoredClusterId.generateId(backup, System.currentTimeMillis(), new SecureRandom());
     long revision = StoreNode.restore(config, disk, restoredId, backupFile);
+    RevokedIdentities revocations = RevokedIdentities.fromBackup(backup);
+    if (revocations == null) {
+      getErrorOutput()
+          .println(
+              "warning: a backup from before 0.4.0 lacks the revoked identities; revoke them again before clients can connect");
+    }
     printResult(
-        new Result(restoredId, backup.revision(), revision),
+        new Result(
+            restoredId,
+            backup.revision(),
+            revision,
+            revocations == null ? null : revocations.names()),
         "restored revision %d as revision %d on node %d of the new cluster %s"
             .formatted(backup.revision(), revision, config.nodeId(), restoredId));
   }

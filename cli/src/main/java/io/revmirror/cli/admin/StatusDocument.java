@@ -44,6 +44,7 @@ public record StatusDocument(
     CommitLatency commitLatency,
     List<Node> nodes,
     List<AttachedMirror> mirrors,
+    List<AttachedMirror> backups,
     List<IndexStatus> indexes,
     List<HotEntryStatus> hotEntries,
     List<String> revokedIdentities) {
@@ -88,6 +89,17 @@ public record StatusDocument(
             .map(StatusDocument::getRevision)
             .orElseGet(
                 () -> statuses.stream().mapToLong(StatusDocument::getRevision).max().orElse(0));
+    List<AttachedMirror> streams =
+        mergeReports(
+            statuses.stream()
+                .flatMap(
+                    status ->
+                        status.mirrors().stream()
+                            .map(
+                                mirror ->
+                                    new AttachedMirror(
+                                        status.nodeId(), mirror.evaluateAt(storeRevision))))
+                .toList());
     return new StatusDocument(
         newest.map(NodeStatus::clusterId).orElse(null),
         leader.map(NodeStatus::nodeId).orElse(null),
@@ -99,16 +111,8 @@ public record StatusDocument(
             .orElse(null),
         leader.map(NodeStatus::commitLatency).orElse(CommitLatency.NONE),
         cluster.nodes().stream().map(StatusDocument::toNode).toList(),
-        mergeReports(
-            statuses.stream()
-                .flatMap(
-                    status ->
-                        status.mirrors().stream()
-                            .map(
-                                mirror ->
-                                    new AttachedMirror(
-                                        status.nodeId(), mirror.evaluateAt(storeRevision))))
-                .toList()),
+        streams.stream().filter(report -> !report.mirror().savesBackup()).toList(),
+        streams.stream().filter(report -> report.mirror().savesBackup()).toList(),
         newest.map(NodeStatus::indexes).orElse(List.of()),
         leader.map(NodeStatus::hotEntries).orElse(List.of()),
         newest.map(NodeStatus::revokedNames).orElse(List.of()));

@@ -51,6 +51,15 @@ final class StatusText {
                 status.mirrors(),
                 StatusText::getMirrorCells),
             formatTable(
+                List.of("BACKUP", "NODE", "SAVED REVISION", "LAG"),
+                status.backups(),
+                backup ->
+                    List.of(
+                        backup.mirror().address(),
+                        backup.nodeId(),
+                        backup.mirror().revision(),
+                        backup.mirror().lagRevisions())),
+            formatTable(
                 List.of("INDEX", "STATE", "ROWS"),
                 status.indexes(),
                 index ->

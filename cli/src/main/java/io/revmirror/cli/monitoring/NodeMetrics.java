@@ -21,6 +21,7 @@ import io.revmirror.server.service.StoreService;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -153,12 +154,23 @@ final class NodeMetrics implements AutoCloseable {
     registerGauge(
         "mirrors.max.lag.revisions",
         "Largest lag of a mirror behind this node",
-        status ->
-            status.mirrors().stream()
-                .filter(MirrorStatus::holdsCopy)
-                .mapToLong(MirrorStatus::lagRevisions)
-                .max()
-                .orElse(0));
+        status -> getMaxLag(status, MirrorStatus::holdsCopy));
+    registerGauge(
+        "backups",
+        "Continuous backups that stream from this node",
+        status -> status.mirrors().stream().filter(MirrorStatus::savesBackup).count());
+    registerGauge(
+        "backups.max.lag.revisions",
+        "Most revisions that a continuous backup on this node cannot restore yet",
+        status -> getMaxLag(status, MirrorStatus::savesBackup));
+  }
+
+  private static long getMaxLag(NodeStatus status, Predicate<MirrorStatus> filter) {
+    return status.mirrors().stream()
+        .filter(filter)
+        .mapToLong(MirrorStatus::lagRevisions)
+        .max()
+        .orElse(0);
   }
 
   private void registerResourceGauges() {

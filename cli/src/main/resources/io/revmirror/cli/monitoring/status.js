@@ -15,7 +15,8 @@
  * @typedef {{cluster_id: string | null, leader_id: number | null, revision: number | null,
  *   cluster_upgraded: boolean | null,
  *   commit_latency: {p50_micros: number, p99_micros: number}, nodes: NodeStatus[],
- *   mirrors: MirrorStatus[], indexes: IndexStatus[], hot_entries: HotEntry[]}} ClusterStatus
+ *   mirrors: MirrorStatus[], backups: MirrorStatus[], indexes: IndexStatus[],
+ *   hot_entries: HotEntry[]}} ClusterStatus
  * @typedef {{timeMillis: number, rate: number, p50: number, p99: number}} Sample
  */
 
@@ -183,7 +184,7 @@ function renderTables(status) {
   );
   renderTable(
     "mirrors",
-    status.mirrors,
+    [...status.mirrors, ...status.backups],
     (mirror) => mirror.state === "READY" || mirror.state === "WATCHING",
     (mirror) => ({
       Mirror: mirror.name,

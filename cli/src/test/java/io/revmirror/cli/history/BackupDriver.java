@@ -7,6 +7,7 @@ import io.revmirror.client.View;
 import io.revmirror.client.history.ContinuousBackup;
 import io.revmirror.client.history.model.BackupSchedule;
 import io.revmirror.client.internal.history.ArchiveWriter;
+import io.revmirror.client.internal.history.BackupClock;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
@@ -61,14 +62,18 @@ public final class BackupDriver {
     UUID clusterId = UUID.randomUUID();
     long startMillis = System.currentTimeMillis();
     try (ArchiveWriter writer =
-            ArchiveWriter.open(disk, directory, clusterId, BackupSchedule.DEFAULT);
+            ArchiveWriter.open(
+                disk,
+                directory,
+                clusterId,
+                BackupSchedule.DEFAULT,
+                new BackupClock(System::currentTimeMillis, System::nanoTime));
         Engine empty = Engine.createEmpty(1, 0);
         EngineView view = empty.openView()) {
-      SnapshotFileWriter.writeView(
-              disk, writer.getDownloadPath(), view, clusterId, Runnable::run, 1)
-          .join();
-      try (SnapshotFile file = SnapshotFile.open(disk, writer.getDownloadPath())) {
-        writer.addSnapshot(file.getManifest(), startMillis);
+      Path downloadPath = writer.beginDownload();
+      SnapshotFileWriter.writeView(disk, downloadPath, view, clusterId, Runnable::run, 1).join();
+      try (SnapshotFile file = SnapshotFile.open(disk, downloadPath)) {
+        writer.addSnapshot(file.getManifest());
       }
       List<CommitAuthor> authors =
           IntStream.range(10, 70)

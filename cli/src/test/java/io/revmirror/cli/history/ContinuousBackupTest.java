@@ -10,8 +10,12 @@ import io.revmirror.client.history.BackupArchive;
 import io.revmirror.client.history.ContinuousBackup;
 import io.revmirror.client.history.model.BackupSchedule;
 import io.revmirror.client.history.model.HistoryGap;
+import io.revmirror.client.internal.history.CatalogFile;
+import io.revmirror.engine.disk.LocalDisk;
+import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +23,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ContinuousBackupTest extends BackupFixture {
   @Test
@@ -89,6 +95,81 @@ class ContinuousBackupTest extends BackupFixture {
     assertThat(runCommand("export").waitForOutput()).isEqualTo(expectedExport);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"file", "backup --revision=2"})
+  void restoreKeepsTheRevokedIdentities(String source) throws IOException {
+    commitWrites("", "a=1");
+    runCommand("identity revoke reinstated-job").waitForJson(0);
+    runCommand("identity revoke stolen-job").waitForJson(0);
+    waitUntilRevoked("reinstated-job", "stolen-job");
+    backup.close();
+    runCommand("identity reinstate reinstated-job").waitForJson(0);
+    startBackup(BackupSchedule.DEFAULT);
+    waitUntilRevoked("stolen-job");
+    runCommand("backup", directory.resolve("file")).waitForJson(0);
+    backup.close();
+    cluster.close();
+
+    Path restored = directory.resolve("restored");
+    runCommand(
+            "restore --node-id=1 --members=1=127.0.0.1:7400 " + directory + "/" + source,
+            "--data-dir",
+            restored.resolve("node-1/data"),
+            "--marker-dir",
+            restored.resolve("markers"))
+        .waitForJson(0);
+    cluster = EmbeddedCluster.start(restored, 1);
+    assertThat(runCommand("status").waitForJson(0).get("revoked_identities"))
+        .map(JsonNode::asText)
+        .containsExactly("stolen-job");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"*.snapshot", "*.segment", "*"})
+  void recoversFromLostFilesAndReportsTheGap(String glob) throws IOException {
+    commitWrites("", "a=1");
+    waitUntilSaved();
+    Path trash = directory.resolve("trash");
+    if (glob.equals("*")) {
+      Files.move(backupDirectory, trash);
+    } else {
+      try (DirectoryStream<Path> files = Files.newDirectoryStream(backupDirectory, glob)) {
+        Files.move(files.iterator().next(), trash);
+      }
+    }
+    await().atMost(TIMEOUT).until(() -> !backup.listGaps().isEmpty());
+    commitWrites("", "a=2");
+    long revision = waitUntilSaved();
+
+    assertThat(runOnBackup("export").waitForOutput())
+        .isEqualTo(runCommand("export").waitForOutput());
+    assertThat(BackupArchive.open(backupDirectory).listGaps())
+        .hasSize(1)
+        .isEqualTo(backup.listGaps());
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () -> {
+              JsonNode status = runCommand("status").waitForJson(0);
+              assertThat(status.get("mirrors")).isEmpty();
+              assertThat(status.at("/backups/0/revision").asLong()).isEqualTo(revision);
+              assertThat(status.at("/backups/0/lag_revisions").asLong(-1)).isZero();
+            });
+  }
+
+  @Test
+  void stoppingWithoutARestorableStateIsAnError() throws IOException {
+    cluster.close();
+    Files.delete(backupDirectory.resolve("0000000000000000001.snapshot"));
+    backup.close();
+    assertThat(backup.getCompletion().exceptionNow()).hasMessageContaining("cannot be restored");
+
+    cluster = EmbeddedCluster.start(directory.resolve("cluster"), 1);
+    startBackup(BackupSchedule.DEFAULT);
+    await().atMost(TIMEOUT).until(() -> backup.getSavedRevision() == 1);
+    assertThat(backup.listGaps()).isEmpty();
+  }
+
   @Test
   void timeAfterTheLastCommitOfAnIdleStoreBecomesAvailable() {
     long revision = commitWrites("", "a=1");
@@ -147,5 +228,15 @@ class ContinuousBackupTest extends BackupFixture {
     runOnBackup("revert --yes --from-revision=5 --to-revision=5").waitForJson(0);
     assertThat(readRows()).isEqualTo(Map.of("a", "4"));
     assertThat(ContinuousBackup.readSchedule(backupDirectory)).isEqualTo(schedule);
+  }
+
+  private void waitUntilRevoked(String... names) {
+    RevokedIdentities expected = new RevokedIdentities(List.of(names));
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                expected.equals(
+                    CatalogFile.readCatalog(new LocalDisk(), backupDirectory).revocations()));
   }
 }

@@ -3,13 +3,14 @@ package io.revmirror.client.history;
 import io.revmirror.client.Row;
 import io.revmirror.client.Table;
 import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.history.Catalog;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.engine.disk.SnapshotFileWriter;
 import io.revmirror.engine.model.KeyRange;
+import io.revmirror.protocol.cluster.RevokedIdentities;
 import java.nio.file.Path;
-import java.util.UUID;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
 
@@ -17,12 +18,12 @@ import java.util.function.Consumer;
 public final class ArchivedState implements AutoCloseable {
   private final Engine engine;
   private final EngineView view;
-  private final UUID clusterId;
+  private final Catalog catalog;
 
-  ArchivedState(Engine engine, UUID clusterId) {
+  ArchivedState(Engine engine, Catalog catalog) {
     this.engine = engine;
     this.view = engine.openView();
-    this.clusterId = clusterId;
+    this.catalog = catalog;
   }
 
   /** Returns the revision of this state. */
@@ -53,16 +54,22 @@ public final class ArchivedState implements AutoCloseable {
         });
   }
 
-  /** Writes or replaces {@code backupFile} in the format of {@code AdminClient.backup}. */
+  /**
+   * Writes or replaces {@code backupFile} in the format of {@code AdminClient.backup}. It has the
+   * identities that were revoked at the end of the backup, also for an earlier revision.
+   */
   public void saveSnapshot(Path backupFile) {
+    RevokedIdentities revocations = catalog.revocations();
     Futures.joinFuture(
         SnapshotFileWriter.writeView(
             new LocalDisk(),
             backupFile,
             view,
-            clusterId,
+            catalog.clusterId(),
+            revocations == null ? new byte[0] : revocations.encodeAttachment(),
             ForkJoinPool.commonPool(),
-            ForkJoinPool.getCommonPoolParallelism()));
+            ForkJoinPool.getCommonPoolParallelism(),
+            () -> false));
   }
 
   @Override

@@ -34,7 +34,10 @@ public final class BackupArchive {
     this.reader = reader;
   }
 
-  /** Opens {@code directory}, and checks that no file is missing or truncated. */
+  /**
+   * Opens {@code directory}, even if files are lost. {@link #listGaps} has the revisions that need
+   * them.
+   */
   public static BackupArchive open(Path directory) throws IOException {
     ZstdLibrary.requireLoaded();
     return new BackupArchive(ArchiveReader.open(new LocalDisk(), directory));
@@ -55,12 +58,17 @@ public final class BackupArchive {
     return reader.catalog().getLastRevision();
   }
 
-  /** Returns the ranges of commits that the backup lacks. */
+  /**
+   * Returns the revisions that the backup never saved, or that need a missing or truncated file.
+   */
   public List<HistoryGap> listGaps() {
     return reader.catalog().listGaps();
   }
 
-  /** Returns the revision before the first commit whose time is after {@code time}. */
+  /**
+   * Returns the last revision that was committed at or before {@code time}. It fails with {@code
+   * PRECONDITION_FAILED} if wrong clocks leave that uncertain.
+   */
   public long findRevisionAt(Instant time) throws IOException {
     return reader.findRevisionAt(time);
   }
@@ -111,7 +119,7 @@ public final class BackupArchive {
 
   /** Loads the rows and indexes of {@code revision}, into as much memory as a mirror takes. */
   public ArchivedState loadState(long revision) throws IOException {
-    return new ArchivedState(reader.loadEngine(revision), getClusterId());
+    return new ArchivedState(reader.loadEngine(revision), reader.catalog());
   }
 
   ArchiveReader getReader() {

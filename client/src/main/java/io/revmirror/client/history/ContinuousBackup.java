@@ -8,12 +8,13 @@ import io.revmirror.client.UnavailableException;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.history.model.BackupSchedule;
 import io.revmirror.client.history.model.HistoryGap;
+import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.admin.DefaultNodeReport;
 import io.revmirror.client.internal.history.ArchiveWriter;
+import io.revmirror.client.internal.history.BackupClock;
 import io.revmirror.client.internal.history.BatchStream;
-import io.revmirror.client.internal.history.Catalog;
-import io.revmirror.client.internal.history.SnapshotEntry;
+import io.revmirror.client.internal.history.CatalogFile;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.LocalDisk;
@@ -21,6 +22,7 @@ import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.engine.snapshot.ZstdLibrary;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.admin.MirrorStatus;
 import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.SystemEnvironment;
@@ -28,9 +30,12 @@ import io.revmirror.protocol.security.TlsConfig;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -43,40 +48,52 @@ import org.slf4j.LoggerFactory;
  *
  * <p>It resumes where an earlier run ended or crashed, and outlasts outages of the cluster. If the
  * cluster has dropped commits that it has not saved, it logs an error, records a {@link HistoryGap}
- * and continues from a new snapshot.
+ * and continues from a new snapshot. It does the same if files vanish. On a full disk it keeps
+ * expiring old files and tries again.
  */
 public final class ContinuousBackup implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ContinuousBackup.class);
   private static final long SAVE_INTERVAL_MILLIS = 200;
   private static final long RECONNECT_DELAY_MILLIS = 500;
+  private static final long RETRY_DELAY_MILLIS = 5000;
   private static final long SNAPSHOT_RETRY_MILLIS = 60_000;
+  private static final long MIN_CHECK_INTERVAL_MILLIS = 1000;
+  private static final long CHECK_INTERVAL_MILLIS_PER_SEGMENT = 10;
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration SNAPSHOT_TIMEOUT = Duration.ofMinutes(10);
 
   /** The only node that still has the history may just be reconnecting. */
   private static final int REFUSALS_BEFORE_GAP = 3;
 
+  private static final Set<ErrorCode> RETRYABLE_CODES =
+      Set.of(ErrorCode.COMPACTED, ErrorCode.SNAPSHOT_UNAVAILABLE, ErrorCode.CLOSED);
+
   private final Environment environment;
   private final AdminClient admin;
   private final ClusterSelector selector;
   private final ArchiveWriter writer;
-  private final BackupSchedule schedule;
+  private final BackupClock clock;
+  private final Path directory;
   private final CompletableFuture<@Nullable Void> closeRequest = new CompletableFuture<>();
   private final CompletableFuture<@Nullable Void> completion = new CompletableFuture<>();
   private @Nullable CompletableFuture<SnapshotManifest> download;
-  private long minSnapshotTimeMillis;
+  private long snapshotFailureMillis = -SNAPSHOT_RETRY_MILLIS;
+  private long nextCheckMillis;
+  private int refusalCount;
 
   private ContinuousBackup(
       Environment environment,
       AdminClient admin,
       ClusterSelector selector,
       ArchiveWriter writer,
-      BackupSchedule schedule) {
+      BackupClock clock,
+      Path directory) {
     this.environment = environment;
     this.admin = admin;
     this.selector = selector;
     this.writer = writer;
-    this.schedule = schedule;
+    this.clock = clock;
+    this.directory = directory;
   }
 
   /**
@@ -102,14 +119,17 @@ public final class ContinuousBackup implements AutoCloseable {
                       Futures.joinFuture(admin.waitForLeader(CONNECT_TIMEOUT))))
               .clusterId();
     }
-    ArchiveWriter writer = ArchiveWriter.open(new LocalDisk(), directory, clusterId, schedule);
+    BackupClock clock = new BackupClock(System::currentTimeMillis, System::nanoTime);
+    ArchiveWriter writer =
+        ArchiveWriter.open(new LocalDisk(), directory, clusterId, schedule, clock);
     ContinuousBackup backup =
         new ContinuousBackup(
             SystemEnvironment.create(tlsConfig),
             AdminClient.create(endpoints, tlsConfig, clusterId),
             new ClusterSelector(endpoints, clusterId),
             writer,
-            schedule);
+            clock,
+            directory);
     try {
       if (writer.getRevision() == 0) {
         backup.continueFromSnapshot();
@@ -127,14 +147,17 @@ public final class ContinuousBackup implements AutoCloseable {
    */
   public static BackupSchedule readSchedule(Path directory) throws IOException {
     Disk disk = new LocalDisk();
-    return disk.exists(directory.resolve(Catalog.FILE_NAME))
-        ? Catalog.readFile(disk, directory).schedule()
+    return CatalogFile.exists(disk, directory)
+        ? CatalogFile.readCatalog(disk, directory).schedule()
         : BackupSchedule.DEFAULT;
   }
 
-  /** Returns the last revision that is synced to the directory. */
+  /**
+   * Returns the last revision that can be restored from the directory, or 0 if lost files leave
+   * none.
+   */
   public long getSavedRevision() {
-    return writer.getSavedCatalog().getLastRevision();
+    return writer.getSavedCatalog().getRestorableRevision();
   }
 
   /** Returns the gaps in the directory, including those of earlier runs. */
@@ -156,29 +179,16 @@ public final class ContinuousBackup implements AutoCloseable {
 
   private void runUntilClosed() {
     try (Closeable _ = this::releaseResources) {
-      int refusalCount = 0;
       while (!closeRequest.isDone()) {
-        long startRevision = writer.getRevision();
-        try {
-          if (refusalCount >= REFUSALS_BEFORE_GAP) {
-            continueFromSnapshot();
-          }
-          followStream();
-        } catch (RevmirrorException e) {
-          requireRetryable(e);
-          refusalCount =
-              e.getCode() == ErrorCode.COMPACTED && writer.getRevision() == startRevision
-                  ? refusalCount + 1
-                  : 0;
-          LOGGER.warn(
-              "The backup cannot continue after revision {}, and tries again: {}",
-              writer.getRevision(),
-              e.getMessage());
-          waitUnlessClosed(
-              e.getCode() == ErrorCode.COMPACTED
-                  ? RECONNECT_DELAY_MILLIS
-                  : 10 * RECONNECT_DELAY_MILLIS);
-        }
+        runUntilFailure();
+      }
+      writer.checkFiles();
+      writer.saveCatalog();
+      if (getSavedRevision() < writer.getRevision()) {
+        throw Failures.fromCode(
+            ErrorCode.CORRUPT_DATA,
+            "revision %d cannot be restored from %s, which has lost files; run the backup again"
+                .formatted(writer.getRevision(), directory));
       }
     } catch (IOException | RuntimeException | Error e) {
       LOGGER.error("The backup has stopped: {}", e.toString());
@@ -187,31 +197,68 @@ public final class ContinuousBackup implements AutoCloseable {
     completion.complete(null);
   }
 
-  private static void requireRetryable(RevmirrorException failure) {
-    if (!(failure instanceof UnavailableException)
-        && failure.getCode() != ErrorCode.COMPACTED
-        && failure.getCode() != ErrorCode.SNAPSHOT_UNAVAILABLE
-        && failure.getCode() != ErrorCode.CLOSED) {
-      throw failure;
+  /** Returns on a close request, or when it is time to retry after a failure. */
+  private void runUntilFailure() throws IOException {
+    long startRevision = writer.getRevision();
+    try {
+      saveProgress();
+      if (refusalCount >= REFUSALS_BEFORE_GAP) {
+        continueFromSnapshot();
+      }
+      followStream();
+    } catch (IOException | RuntimeException e) {
+      if (!isRetryable(e)) {
+        throw e;
+      }
+      boolean isCompacted =
+          e instanceof RevmirrorException failure && failure.getCode() == ErrorCode.COMPACTED;
+      refusalCount = isCompacted && writer.getRevision() == startRevision ? refusalCount + 1 : 0;
+      LOGGER.warn(
+          "The backup cannot continue after revision {}, and tries again: {}",
+          writer.getRevision(),
+          e.getMessage());
+      waitUnlessClosed(isCompacted ? RECONNECT_DELAY_MILLIS : RETRY_DELAY_MILLIS);
     }
+  }
+
+  private boolean isRetryable(@Nullable Throwable error) {
+    return switch (error) {
+      case null -> false;
+      case UnavailableException _ -> true;
+      case RevmirrorException failure when RETRYABLE_CODES.contains(failure.getCode()) -> true;
+      case IOException _ ->
+          Files.notExists(directory)
+              || (Files.isReadable(directory) && Files.isWritable(directory));
+      default -> isRetryable(error.getCause());
+    };
   }
 
   private void followStream() throws IOException {
     CompletableFuture<?> streamEnd;
     try (BatchStream stream =
         new BatchStream(environment, writer.getRevision(), _ -> {}, this::appendBatch)) {
+      stream.reportProgress(MirrorStatus.BACKUP_NAME, this::getSavedRevision);
       streamEnd = stream.start(selector);
       while (!streamEnd.isDone() && !closeRequest.isDone()) {
-        BatchStream.Confirmation confirmation = stream.getConfirmation();
-        writer.confirmRevision(confirmation.revision(), confirmation.timeMillis());
         advancePeriodicSnapshot();
-        writer.expireHistory(environment.currentTimeMillis());
-        writer.saveCatalog();
         waitUnlessClosed(SAVE_INTERVAL_MILLIS);
+        Optional.ofNullable(stream.getConfirmation()).ifPresent(writer::recordConfirmation);
+        saveProgress();
       }
     }
-    writer.saveCatalog();
     Futures.joinFuture(streamEnd);
+  }
+
+  private void saveProgress() throws IOException {
+    if (clock.getElapsedMillis() >= nextCheckMillis) {
+      writer.checkFiles();
+      nextCheckMillis =
+          clock.getElapsedMillis()
+              + MIN_CHECK_INTERVAL_MILLIS
+              + CHECK_INTERVAL_MILLIS_PER_SEGMENT * writer.getSavedCatalog().segments().size();
+    }
+    writer.expireHistory();
+    writer.saveCatalog();
   }
 
   private boolean appendBatch(ChangeBatch batch) {
@@ -225,24 +272,23 @@ public final class ContinuousBackup implements AutoCloseable {
 
   /** A snapshot is added once the stream has passed it, so that it starts no gap. */
   private void advancePeriodicSnapshot() throws IOException {
-    long nowMillis = environment.currentTimeMillis();
-    SnapshotEntry newest = writer.getSavedCatalog().snapshots().getLast();
     if (download == null) {
-      long dueMillis =
-          Math.max(
-              minSnapshotTimeMillis, newest.timeMillis() + schedule.snapshotInterval().toMillis());
-      if (nowMillis >= dueMillis && writer.getRevision() > newest.revision()) {
-        download = admin.backup(writer.getDownloadPath(), SNAPSHOT_TIMEOUT);
+      boolean isRestorable = getSavedRevision() == writer.getSavedCatalog().getLastRevision();
+      long delayMillis = isRestorable ? SNAPSHOT_RETRY_MILLIS : RETRY_DELAY_MILLIS;
+      if (clock.getElapsedMillis() - snapshotFailureMillis >= delayMillis
+          && writer.isSnapshotDue()) {
+        download = admin.backup(writer.beginDownload(), SNAPSHOT_TIMEOUT);
       }
     } else if (download.isCompletedExceptionally()) {
       LOGGER.error(
-          "The backup's periodic snapshot failed, and is repeated in a minute: {}",
+          "The backup's snapshot failed, and is repeated within a minute: {}",
           download.exceptionNow().toString());
-      minSnapshotTimeMillis = nowMillis + SNAPSHOT_RETRY_MILLIS;
+      snapshotFailureMillis = clock.getElapsedMillis();
       download = null;
     } else if (download.isDone() && download.resultNow().revision() <= writer.getRevision()) {
-      writer.addSnapshot(download.resultNow(), nowMillis);
+      SnapshotManifest manifest = download.resultNow();
       download = null;
+      writer.addSnapshot(manifest);
     }
   }
 
@@ -252,12 +298,12 @@ public final class ContinuousBackup implements AutoCloseable {
     download = null;
     CompletableFuture<SnapshotManifest> snapshot =
         previous
-            .handle((_, _) -> writer.getDownloadPath())
+            .handle((_, _) -> writer.beginDownload())
             .thenCompose(path -> admin.backup(path, SNAPSHOT_TIMEOUT));
     Futures.joinFuture(CompletableFuture.anyOf(snapshot, closeRequest));
     if (snapshot.isDone()) {
       long previousRevision = writer.getRevision();
-      writer.addSnapshot(Futures.joinFuture(snapshot), environment.currentTimeMillis());
+      writer.addSnapshot(Futures.joinFuture(snapshot));
       writer.saveCatalog();
       if (previousRevision > 0) {
         LOGGER.error(

@@ -55,7 +55,7 @@ public final class SnapshotFileWriter implements Closeable {
   /** Writes {@code view} at full speed. The caller keeps it open until the future completes. */
   public static CompletableFuture<Void> writeView(
       Disk disk, Path path, EngineView view, UUID clusterId, Executor workers, int parallelism) {
-    return writeView(disk, path, view, clusterId, workers, parallelism, () -> false);
+    return writeView(disk, path, view, clusterId, new byte[0], workers, parallelism, () -> false);
   }
 
   /** Writes {@code view}, and yields the processor to other threads while {@code isBackground}. */
@@ -64,6 +64,7 @@ public final class SnapshotFileWriter implements Closeable {
       Path path,
       EngineView view,
       UUID clusterId,
+      byte[] attachment,
       Executor workers,
       int parallelism,
       BooleanSupplier isBackground) {
@@ -73,7 +74,8 @@ public final class SnapshotFileWriter implements Closeable {
             writer ->
                 DiskTasks.submitTask(workers, () -> new SnapshotWriter(view, isBackground))
                     .thenCompose(
-                        source -> writer.writeChunks(source, clusterId, workers, parallelism))
+                        source ->
+                            writer.writeChunks(source, clusterId, attachment, workers, parallelism))
                     .<Void>handleAsync(
                         (_, error) -> {
                           try (writer) {
@@ -89,14 +91,14 @@ public final class SnapshotFileWriter implements Closeable {
   }
 
   private CompletableFuture<SnapshotManifest> writeChunks(
-      SnapshotWriter source, UUID clusterId, Executor workers, int parallelism) {
+      SnapshotWriter source, UUID clusterId, byte[] attachment, Executor workers, int parallelism) {
     return DiskTasks.repeatStep(workers, parallelism, () -> appendNextChunk(source) > 0)
         .thenCompose(
             _ ->
                 DiskTasks.submitTask(
                     workers,
                     () -> {
-                      SnapshotManifest manifest = source.finish(clusterId, new byte[0]);
+                      SnapshotManifest manifest = source.finish(clusterId, attachment);
                       commit(manifest);
                       return manifest;
                     }))

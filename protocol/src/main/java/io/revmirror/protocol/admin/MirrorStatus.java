@@ -29,6 +29,9 @@ public record MirrorStatus(
   /** Replaces the reported state of a mirror that has stopped probing. */
   public static final String UNRESPONSIVE = "UNRESPONSIVE";
 
+  /** The name of a continuous backup, whose {@code revision} is the last that it can restore. */
+  public static final String BACKUP_NAME = "backup";
+
   /** The staleness bound: an older probe no longer lets its mirror serve default reads. */
   private static final long PROBE_EXPIRY_MILLIS = 2000;
 
@@ -54,9 +57,13 @@ public record MirrorStatus(
     return probeAgeMillis > PROBE_EXPIRY_MILLIS;
   }
 
-  /** Returns false for {@code revmirror watch}, which only follows the stream. */
+  /** Returns false for a watch or a backup, which only follows the stream. */
   public boolean holdsCopy() {
     return !state.equals(Probe.WATCHING);
+  }
+
+  public boolean savesBackup() {
+    return !holdsCopy() && name.equals(BACKUP_NAME);
   }
 
   public boolean servesReads() {

@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.history.ArchivedState;
+import io.revmirror.client.history.BackupArchive;
 import io.revmirror.client.history.model.BackupSchedule;
 import io.revmirror.client.history.model.ChangeSelection;
+import io.revmirror.client.history.model.HistoryGap;
 import io.revmirror.client.internal.history.ArchiveReader;
 import io.revmirror.client.internal.history.ArchiveWriter;
+import io.revmirror.client.internal.history.BackupClock;
+import io.revmirror.client.internal.history.BatchStream;
 import io.revmirror.client.internal.history.SnapshotEntry;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
@@ -18,12 +23,15 @@ import io.revmirror.engine.batch.CommitAuthor;
 import io.revmirror.engine.batch.OriginSection;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.DiskFile;
+import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.engine.disk.SimulatedDisk;
 import io.revmirror.engine.disk.SnapshotFile;
 import io.revmirror.engine.disk.SnapshotFileWriter;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.cluster.RevokedIdentities;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -33,16 +41,29 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The files of a continuous backup on a simulated disk. Revision N sets one row to N at second N.
+ * The files of a continuous backup on a simulated disk. Revision N sets one row to N, in a batch at
+ * the next odd second.
  */
 class ArchiveFilesTest {
   private static final Path DIRECTORY = Path.of("/backup");
   private static final UUID CLUSTER_ID = new UUID(1, 2);
   private static final byte[] KEY = Keys.fromString("key");
+  private static final long START_MILLIS = 1_800_000_000_000L;
+  private static final long TWO_DAYS_MILLIS = Duration.ofDays(2).toMillis();
+
+  private long elapsedMillis;
+  private long localSkewMillis;
+  private LongUnaryOperator leaderSkewMillisByRevision = _ -> 0;
+  private LongUnaryOperator localSkewMillisByRevision = _ -> 0;
 
   @Test
   void powerLossAtAnyOperationKeepsEverySavedRevision() throws IOException {
@@ -70,11 +91,13 @@ class ArchiveFilesTest {
 
   @Test
   void everyDamagedByteAndMissingFileIsReported() throws IOException {
-    SimulatedDisk disk = new SimulatedDisk(1);
-    recordCommits(disk, new AtomicLong());
+    SimulatedDisk disk = createBackup();
     SimulatedDisk.Image image = disk.copyImage();
-    assertThat(image.files().values().stream().filter(bytes -> bytes.length > 0)).hasSize(5);
+    assertThat(image.files().values().stream().filter(bytes -> bytes.length > 0)).hasSize(6);
     for (Map.Entry<Path, byte[]> file : image.files().entrySet()) {
+      if (file.getKey().getFileName().toString().startsWith("catalog")) {
+        continue;
+      }
       int fileBytes = file.getValue().length;
       for (int position = 0; position < fileBytes; position++) {
         disk.corruptByte(file.getKey(), position);
@@ -92,21 +115,77 @@ class ArchiveFilesTest {
   }
 
   @Test
-  void retentionKeepsEveryStateFromItsLimitOn() throws IOException {
-    SimulatedDisk disk = new SimulatedDisk(1);
-    recordCommits(disk, new AtomicLong());
-    try (ArchiveWriter writer = openWriter(disk)) {
-      writer.expireHistory(Duration.ofDays(365).toMillis()); // Only the local clock has jumped.
-      writer.saveCatalog();
+  void catalogIsReadFromItsIntactCopy() throws IOException {
+    SimulatedDisk disk = createBackup();
+    Path catalog = DIRECTORY.resolve("catalog");
+    int fileBytes = requireNonNull(disk.copyImage().files().get(catalog)).length;
+    SimulatedDisk.Image intact = disk.copyImage();
+    for (int position = 0; position < fileBytes; position++) {
+      disk.corruptByte(catalog, position);
+      assertThat(loadValue(disk, 13)).isEqualTo(13);
+      disk.corruptByte(DIRECTORY.resolve("catalog.copy"), position);
+      assertDamaged(disk, catalog, intact);
     }
-    BackupSchedule schedule = new BackupSchedule(Duration.ofHours(1), Duration.ofSeconds(5));
-    try (ArchiveWriter writer = ArchiveWriter.open(disk, DIRECTORY, CLUSTER_ID, schedule)) {
-      writer.expireHistory(11_999);
-      writer.saveCatalog();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "catalog, 0, -1",
+    "0000000000000000001.snapshot, 1, 6",
+    "0000000000000000001.segment, 2, 6",
+    "0000000000000000007.snapshot, 0, -1",
+    "0000000000000000007.segment, 8, 13"
+  })
+  void lostFileCostsOnlyTheStatesThatNeedIt(String name, long firstLost, long lastLost)
+      throws IOException {
+    SimulatedDisk disk = createBackup();
+    disk.delete(DIRECTORY.resolve(name));
+    for (long revision = 1; revision <= 13; revision++) {
+      long loadedRevision = revision;
+      if (revision >= firstLost && revision <= lastLost) {
+        assertThatThrownBy(() -> loadValue(disk, loadedRevision)).hasMessageContaining(name);
+      } else if (revision > 1) {
+        assertThat(loadValue(disk, revision)).isEqualTo(revision);
+      }
+    }
+    try (ArchiveWriter writer = openWriter(disk)) {
+      assertThat(writer.getSavedCatalog().listGaps())
+          .map(HistoryGap::firstRevision)
+          .isEqualTo(firstLost == 0 ? List.of() : List.of(firstLost));
+      assertThat(writer.isSnapshotDue()).isEqualTo(lastLost == 13);
+    }
+  }
+
+  @Test
+  void damageWithinAFileCostsOnlyTheStatesThatNeedIt() throws IOException {
+    SimulatedDisk disk = createBackup();
+    disk.corruptByte(DIRECTORY.resolve("0000000000000000007.snapshot"), 10);
+    try (DiskFile file = disk.openForWriting(DIRECTORY.resolve("0000000000000000007.segment"))) {
+      file.truncate(file.getSize() - 1);
+    }
+    assertThat(loadValue(disk, 11)).isEqualTo(11);
+    assertThatThrownBy(() -> loadValue(disk, 12)).hasMessageContaining("7.segment");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-2, 0, 2})
+  void retentionIgnoresWallClocksAndWorksOnAFullDisk(long skewDays) throws IOException {
+    localSkewMillisByRevision =
+        revision -> revision == 7 ? Duration.ofDays(skewDays).toMillis() : 0;
+    leaderSkewMillisByRevision = revision -> revision == 13 ? TWO_DAYS_MILLIS : 0;
+    SimulatedDisk disk = createBackup();
+    disk.setCapacityBytes(disk.getUsedBytes());
+    localSkewMillis = TWO_DAYS_MILLIS;
+    BackupSchedule schedule = new BackupSchedule(Duration.ofSeconds(7), Duration.ofSeconds(10));
+    try (ArchiveWriter writer = openWriter(disk, schedule)) {
+      assertThat(writer.isSnapshotDue()).isFalse();
+      elapsedMillis = 16_999;
+      assertThat(writer.isSnapshotDue()).isTrue();
+      writer.expireHistory();
+      assertThatThrownBy(writer::saveCatalog).isInstanceOf(IOException.class);
       assertThat(loadValue(disk, 2)).isEqualTo(2);
-      writer.expireHistory(12_000);
-      writer.confirmRevision(13, 20_000);
-      writer.confirmRevision(14, 30_000);
+      elapsedMillis = 17_000;
+      writer.expireHistory();
       writer.saveCatalog();
     }
     assertThat(disk.listNames(DIRECTORY))
@@ -114,20 +193,100 @@ class ArchiveFilesTest {
         .containsExactly("0000000000000000007.segment", "0000000000000000007.snapshot");
     assertThat(loadValue(disk, 7)).isEqualTo(7);
     assertThatThrownBy(() -> loadValue(disk, 6)).hasMessageContaining("state at revision 7");
-    ArchiveReader reader = ArchiveReader.open(disk, DIRECTORY);
-    assertThat(reader.findRevisionAt(Instant.ofEpochMilli(8999))).isEqualTo(7);
-    assertThat(reader.findRevisionAt(Instant.ofEpochMilli(9000))).isEqualTo(9);
-    assertThat(reader.findRevisionAt(Instant.ofEpochMilli(20_000))).isEqualTo(13);
-    assertThatThrownBy(() -> reader.findRevisionAt(Instant.ofEpochMilli(6999)))
+  }
+
+  @Test
+  void timeSelectsTheLastEarlierCommitUpToTheLastConfirmation() throws IOException {
+    SimulatedDisk disk = createBackup();
+    try (ArchiveWriter writer = openWriter(disk)) {
+      elapsedMillis = 20_000;
+      localSkewMillis = TWO_DAYS_MILLIS;
+      confirmRevision(writer, 13);
+      elapsedMillis = 30_000;
+      confirmRevision(writer, 14);
+      writer.saveCatalog();
+    }
+    assertThat(findRevisionAt(disk, 1000)).isEqualTo(1);
+    assertThat(findRevisionAt(disk, 8999)).isEqualTo(7);
+    assertThat(findRevisionAt(disk, 9000)).isEqualTo(9);
+    assertThat(findRevisionAt(disk, 20_000)).isEqualTo(13);
+    assertThatThrownBy(() -> findRevisionAt(disk, 999))
         .hasMessageContaining("before the backup's start");
-    assertThatThrownBy(() -> reader.findRevisionAt(Instant.ofEpochMilli(20_001)))
+    assertThatThrownBy(() -> findRevisionAt(disk, 20_001))
         .hasMessageContaining("complete only up to");
+  }
+
+  /** With one wrong clock at one batch, only the times next to that batch may fail. */
+  @ParameterizedTest
+  @CsvSource({"2, 0", "-2, 0", "0, 2", "0, -2"})
+  void wrongClockNeverSelectsAWrongRevision(long leaderSkewDays, long localSkewDays)
+      throws IOException {
+    for (long skewedRevision : List.of(3L, 5L, 7L, 9L, 11L, 13L)) {
+      leaderSkewMillisByRevision =
+          revision -> revision == skewedRevision ? Duration.ofDays(leaderSkewDays).toMillis() : 0;
+      localSkewMillisByRevision =
+          revision -> revision == skewedRevision ? Duration.ofDays(localSkewDays).toMillis() : 0;
+      SimulatedDisk disk = createBackup();
+      localSkewMillis = 0;
+      try (ArchiveWriter writer = openWriter(disk)) {
+        elapsedMillis = 14_000;
+        confirmRevision(writer, 13);
+        writer.saveCatalog();
+      }
+      for (long second = 1; second <= 14; second++) {
+        long expectedRevision = second % 2 == 1 ? second : second - 1;
+        try {
+          assertThat(findRevisionAt(disk, 1000 * second)).isEqualTo(expectedRevision);
+        } catch (RevmirrorException e) {
+          assertThat(e).hasMessageContaining("does not identify a revision");
+          assertThat(expectedRevision).isBetween(skewedRevision - 2, skewedRevision);
+        }
+      }
+    }
+  }
+
+  @Test
+  void timeBetweenCommitsThatAreOutOfOrderIsRefused() throws IOException {
+    leaderSkewMillisByRevision = revision -> revision == 7 ? 1500 : revision == 9 ? -1500 : 0;
+    SimulatedDisk disk = createBackup();
+    assertThatThrownBy(() -> findRevisionAt(disk, 8000))
+        .hasMessageContaining("revision 9 an earlier one");
+    assertThat(findRevisionAt(disk, 8500)).isEqualTo(9);
+  }
+
+  /** Revision 2 puts the only row, and revision 3 deletes it. */
+  @Test
+  void readsAndConvertsADirectoryOfVersion030(@TempDir Path directory) throws IOException {
+    Disk disk = new LocalDisk();
+    Path fixture = Path.of("src/test/resources/continuous-backup-0.3.0");
+    for (String name : disk.listNames(fixture)) {
+      Files.copy(fixture.resolve(name), directory.resolve(name));
+    }
+    BackupArchive original = BackupArchive.open(directory);
+    BackupSchedule schedule = new BackupSchedule(Duration.ofSeconds(2), Duration.ofSeconds(2));
+    Instant time = Instant.parse("2027-01-08T17:49:25Z");
+    assertThat(original.findRevisionAt(time)).isEqualTo(2);
+    try (ArchiveWriter writer =
+        ArchiveWriter.open(
+            disk,
+            directory,
+            original.getClusterId(),
+            schedule,
+            new BackupClock(() -> 0, () -> 0))) {
+      writer.expireHistory();
+      writer.saveCatalog();
+    }
+    BackupArchive converted = BackupArchive.open(directory);
+    assertThat(converted.getFirstRevision()).isEqualTo(2);
+    assertThat(converted.listGaps()).isEmpty();
+    try (ArchivedState state = converted.loadState(converted.findRevisionAt(time))) {
+      assertThat(state.countRows(new byte[0])).isEqualTo(1);
+    }
   }
 
   @Test
   void anotherHistoryOrASecondWriterIsRefused() throws IOException {
-    SimulatedDisk disk = new SimulatedDisk(1);
-    recordCommits(disk, new AtomicLong());
+    SimulatedDisk disk = createBackup();
     try (ArchiveWriter writer = openWriter(disk)) {
       assertThatThrownBy(() -> writer.appendBatch(createBatch(13, 42)))
           .hasMessageContaining("history differs");
@@ -150,7 +309,9 @@ class ArchiveFilesTest {
   }
 
   /** Continues the backup up to revision 13, with snapshots at revisions 1 and 7. */
-  private static void recordCommits(Disk disk, AtomicLong savedRevision) throws IOException {
+  private void recordCommits(Disk disk, AtomicLong savedRevision) throws IOException {
+    elapsedMillis = 1000;
+    localSkewMillis = 0;
     try (ArchiveWriter writer = openWriter(disk);
         Engine engine = Engine.createEmpty(1, 0)) {
       if (writer.getRevision() == 0) {
@@ -162,7 +323,10 @@ class ArchiveFilesTest {
         engine.apply(batch);
         engine.publish();
         if (batch.getRevision() > writer.getRevision()) {
+          elapsedMillis = 1000 * batch.getRevision();
+          localSkewMillis = localSkewMillisByRevision.applyAsLong(batch.getRevision());
           writer.appendBatch(batch);
+          confirmRevision(writer, batch.getRevision());
           if (batch.getRevision() == 7) {
             addSnapshot(disk, writer, engine);
           }
@@ -173,7 +337,7 @@ class ArchiveFilesTest {
     }
   }
 
-  private static ChangeBatch createBatch(long baseRevision, long historyHash) {
+  private ChangeBatch createBatch(long baseRevision, long historyHash) {
     ChangeBatchBuilder builder = new ChangeBatchBuilder(baseRevision, historyHash);
     OriginSection origins = new OriginSection();
     for (long revision = baseRevision + 1; revision <= baseRevision + 2; revision++) {
@@ -183,23 +347,49 @@ class ArchiveFilesTest {
           .endCommit();
       origins.addCommit(CommitAuthor.ofIdentity("job"));
     }
-    return builder.build(origins.finishSection(1000 * builder.getRevision()));
+    return builder.build(
+        origins.finishSection(
+            START_MILLIS
+                + 1000 * builder.getRevision()
+                + leaderSkewMillisByRevision.applyAsLong(builder.getRevision())));
   }
 
   private static void addSnapshot(Disk disk, ArchiveWriter writer, Engine engine)
       throws IOException {
+    Path downloadPath = writer.beginDownload();
     try (EngineView view = engine.openView()) {
-      SnapshotFileWriter.writeView(
-              disk, writer.getDownloadPath(), view, CLUSTER_ID, Runnable::run, 1)
-          .join();
+      SnapshotFileWriter.writeView(disk, downloadPath, view, CLUSTER_ID, Runnable::run, 1).join();
     }
-    try (SnapshotFile file = SnapshotFile.open(disk, writer.getDownloadPath())) {
-      writer.addSnapshot(file.getManifest(), 1000 * engine.getRevision());
+    try (SnapshotFile file = SnapshotFile.open(disk, downloadPath)) {
+      writer.addSnapshot(file.getManifest());
     }
   }
 
-  private static ArchiveWriter openWriter(Disk disk) throws IOException {
-    return ArchiveWriter.open(disk, DIRECTORY, CLUSTER_ID, BackupSchedule.DEFAULT);
+  private SimulatedDisk createBackup() throws IOException {
+    SimulatedDisk disk = new SimulatedDisk(1);
+    recordCommits(disk, new AtomicLong());
+    return disk;
+  }
+
+  private ArchiveWriter openWriter(Disk disk) throws IOException {
+    return openWriter(disk, BackupSchedule.DEFAULT);
+  }
+
+  private ArchiveWriter openWriter(Disk disk, BackupSchedule schedule) throws IOException {
+    BackupClock clock =
+        new BackupClock(
+            () -> START_MILLIS + elapsedMillis + localSkewMillis, () -> 1_000_000 * elapsedMillis);
+    return ArchiveWriter.open(disk, DIRECTORY, CLUSTER_ID, schedule, clock);
+  }
+
+  private void confirmRevision(ArchiveWriter writer, long revision) {
+    writer.recordConfirmation(
+        new BatchStream.Confirmation(revision, 1_000_000 * elapsedMillis, RevokedIdentities.NONE));
+  }
+
+  private static long findRevisionAt(Disk disk, long elapsedMillis) throws IOException {
+    return ArchiveReader.open(disk, DIRECTORY)
+        .findRevisionAt(Instant.ofEpochMilli(START_MILLIS + elapsedMillis));
   }
 
   private static List<Long> readValues(Disk disk, ChangeSelection selection) throws IOException {

@@ -3,7 +3,7 @@ package io.revmirror.client.history.model;
 import java.time.Duration;
 
 /**
- * How a {@code ContinuousBackup} renews its directory.
+ * How a {@code ContinuousBackup} renews its directory. Only the time during which it runs counts.
  *
  * @param snapshotInterval the time between snapshots. Loading a state replays at most this much.
  * @param retention how far back every state stays available

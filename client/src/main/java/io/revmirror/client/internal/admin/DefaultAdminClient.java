@@ -15,6 +15,7 @@ import io.revmirror.protocol.Success;
 import io.revmirror.protocol.admin.AddMemberRequest;
 import io.revmirror.protocol.admin.AdminRequest;
 import io.revmirror.protocol.admin.CheckpointRequest;
+import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.admin.RemoveMemberRequest;
 import io.revmirror.protocol.admin.RevocationRequest;
 import io.revmirror.protocol.admin.SafeToStopRequest;
@@ -25,6 +26,7 @@ import io.revmirror.protocol.admin.VouchRequest;
 import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.Member;
+import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
@@ -339,7 +341,9 @@ public final class DefaultAdminClient extends AdminClient {
 
   private CompletableFuture<SnapshotManifest> downloadSnapshot(
       ClusterStatus status, long minRevision, Path backupFile) {
-    Hello hello = NodeCaller.createHello(StatusChecks.getLeaderStatus(status).clusterId());
+    NodeStatus leader = StatusChecks.getLeaderStatus(status);
+    byte[] attachment = new RevokedIdentities(leader.revokedNames()).encodeAttachment();
+    Hello hello = NodeCaller.createHello(leader.clusterId());
     DownloadOptions options =
         new DownloadOptions(
             status.getReachableNodes().stream().map(NodeReport::endpoint).toList(),
@@ -354,7 +358,10 @@ public final class DefaultAdminClient extends AdminClient {
                 backupWorker,
                 options,
                 manifest ->
-                    new FileSink(environment.getDisk(), backupFile.toAbsolutePath(), manifest))
+                    new FileSink(
+                        environment.getDisk(),
+                        backupFile.toAbsolutePath(),
+                        manifest.withAttachment(attachment)))
             .getResult());
   }
 }

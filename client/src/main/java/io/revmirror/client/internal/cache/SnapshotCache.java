@@ -66,7 +66,7 @@ public final class SnapshotCache {
   /** Replaces the snapshot. The caller holds the lock on the directory. */
   CompletableFuture<Void> writeView(EngineView view, UUID clusterId, ThrottledExecutor executor) {
     return SnapshotFileWriter.writeView(
-        disk, path, view, clusterId, executor, parallelism, executor::isLimited);
+        disk, path, view, clusterId, new byte[0], executor, parallelism, executor::isLimited);
   }
 
   private CachedCopy replayLog(Engine engine) {

@@ -1,6 +1,7 @@
 package io.revmirror.client.internal.history;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.history.model.ChangeSelection;
@@ -9,7 +10,6 @@ import io.revmirror.client.internal.Futures;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeCursor;
-import io.revmirror.engine.batch.OriginSection;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.SnapshotFile;
@@ -19,19 +19,20 @@ import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.protocol.ErrorCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 
 /** Reads the files that one version of the catalog names. Thread-safe. */
 public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
   public static ArchiveReader open(Disk disk, Path directory) throws IOException {
-    Catalog catalog = Catalog.readFile(disk, directory);
+    Catalog catalog = CatalogFile.readCatalog(disk, directory).checkFiles(disk, directory);
     if (catalog.snapshots().isEmpty()) {
       throw Failures.fromCode(
           ErrorCode.NOT_READY, directory + " does not have its first snapshot yet");
@@ -45,13 +46,13 @@ public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
     return Math.max(Engine.INITIAL_REVISION, firstRevision - 1);
   }
 
-  /** Returns the newest snapshot up to {@code revision}, which the backup must hold. */
+  /**
+   * Returns the newest snapshot that leads to {@code revision}, preferably one that is not lost.
+   */
   public SnapshotEntry findSnapshot(long revision) {
     catalog.requireRevisions(revision, revision);
-    return catalog.snapshots().reversed().stream()
-        .filter(snapshot -> snapshot.revision() <= revision)
-        .findFirst()
-        .orElseThrow();
+    List<SnapshotEntry> snapshots = catalog.listSnapshotsFor(revision);
+    return snapshots.stream().filter(catalog::isIntact).findFirst().orElse(snapshots.getFirst());
   }
 
   public void forEachRow(SnapshotEntry snapshot, Consumer<RowSlice> action) throws IOException {
@@ -69,11 +70,10 @@ public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
   public void forEachBatch(long baseRevision, long lastRevision, Consumer<ChangeBatch> action)
       throws IOException {
     for (Segment segment : selectSegments(baseRevision, lastRevision)) {
-      BlockCodec.readBatches(
-          disk,
-          directory,
+      readSegment(
           segment,
-          batch -> {
+          lastRevision,
+          (batch, _) -> {
             if (batch.getRevision() > baseRevision && batch.getBaseRevision() < lastRevision) {
               action.accept(batch);
             }
@@ -85,17 +85,16 @@ public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
   public <T> List<T> scanChanges(
       ChangeSelection selection, Supplier<T> accumulatorFactory, BiConsumer<T, ChangeCursor> action)
       throws IOException {
-    List<Segment> segments =
-        selectSegments(
-            getBaseRevision(selection),
-            selection.getLastRevision().orElse(catalog.getLastRevision()));
+    long lastRevision = selection.getLastRevision().orElse(catalog.getLastRevision());
+    List<Segment> segments = selectSegments(getBaseRevision(selection), lastRevision);
     ChangeFilter filter = new ChangeFilter(selection);
     try {
       return segments.parallelStream()
           .map(
               segment -> {
                 T accumulator = accumulatorFactory.get();
-                scanSegment(segment, filter, cursor -> action.accept(accumulator, cursor));
+                scanSegment(
+                    segment, lastRevision, filter, cursor -> action.accept(accumulator, cursor));
                 return accumulator;
               })
           .toList();
@@ -106,18 +105,44 @@ public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
 
   /** Returns an engine with the state at {@code revision}. The caller closes it. */
   public Engine loadEngine(long revision) throws IOException {
-    SnapshotEntry snapshot = findSnapshot(revision);
-    Engine engine;
+    catalog.requireRevisions(revision, revision);
+    RevmirrorException firstFailure = null;
+    for (SnapshotEntry snapshot : catalog.listSnapshotsFor(revision)) {
+      Engine engine;
+      try {
+        engine = loadSnapshot(snapshot);
+      } catch (RevmirrorException e) {
+        firstFailure = requireNonNullElse(firstFailure, e);
+        continue;
+      }
+      return replayBatches(engine, revision);
+    }
+    throw requireNonNull(firstFailure);
+  }
+
+  /** See {@link TimeSearch}. */
+  public long findRevisionAt(Instant time) throws IOException {
+    return new TimeSearch(this, time).findRevision();
+  }
+
+  void readSegment(Segment segment, long requiredRevision, ObjLongConsumer<ChangeBatch> action)
+      throws IOException {
+    BlockCodec.readBatches(disk, directory, segment, requiredRevision, action);
+  }
+
+  private Engine loadSnapshot(SnapshotEntry snapshot) throws IOException {
     try (SnapshotFile file = openSnapshot(snapshot)) {
-      engine =
-          Futures.joinFuture(
-              file.loadEngine(ForkJoinPool.commonPool(), ForkJoinPool.getCommonPoolParallelism()));
+      return Futures.joinFuture(
+          file.loadEngine(ForkJoinPool.commonPool(), ForkJoinPool.getCommonPoolParallelism()));
     } catch (MalformedDataException e) {
       throw createDamageFailure(snapshot, e);
     }
+  }
+
+  private Engine replayBatches(Engine engine, long revision) throws IOException {
     try {
       forEachBatch(
-          snapshot.revision(),
+          engine.getRevision(),
           revision,
           batch -> {
             engine.apply(batch.getRevision() > revision ? batch.truncateTo(revision) : batch);
@@ -130,59 +155,13 @@ public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
     }
   }
 
-  /** Returns the revision before the first commit whose time is after {@code time}. */
-  public long findRevisionAt(Instant time) throws IOException {
-    for (Segment segment : catalog.segments()) {
-      if (Instant.ofEpochMilli(segment.maxTimeMillis()).isAfter(time)) {
-        TimeSearch search = new TimeSearch(time);
-        // The batch before the result may end the previous segment.
-        int index = catalog.segments().indexOf(segment);
-        for (Segment searched : catalog.segments().subList(Math.max(0, index - 1), index + 1)) {
-          BlockCodec.readBatches(disk, directory, searched, search);
-        }
-        return requireCommittedBy(search.resultRevision, search.lastEarlierRevision, time);
-      }
-    }
-    Instant confirmedTime = Instant.ofEpochMilli(catalog.confirmedTimeMillis());
-    if (time.isAfter(confirmedTime)) {
-      throw Failures.fromCode(
-          ErrorCode.FUTURE_REVISION,
-          "the backup is complete only up to " + confirmedTime + ", not " + time);
-    }
-    long lastTimedRevision =
-        catalog.segments().stream()
-            .filter(segment -> segment.maxTimeMillis() != 0)
-            .mapToLong(Segment::lastRevision)
-            .max()
-            .orElse(0);
-    return requireCommittedBy(catalog.getLastRevision(), lastTimedRevision, time);
-  }
-
-  /** Returns {@code revision} if its own time, or that of its snapshot, is up to {@code time}. */
-  private long requireCommittedBy(long revision, long lastEarlierRevision, Instant time) {
-    boolean hasEarlierSnapshot =
-        catalog.snapshots().stream()
-            .anyMatch(
-                snapshot ->
-                    snapshot.revision() == revision
-                        && !Instant.ofEpochMilli(snapshot.timeMillis()).isAfter(time));
-    if (revision < catalog.getFirstRevision()
-        || (revision != lastEarlierRevision && !hasEarlierSnapshot)) {
-      throw Failures.fromCode(
-          ErrorCode.COMPACTED,
-          "%s is before the backup's start at %s, in a gap, or among commits that have no time"
-              .formatted(time, Instant.ofEpochMilli(catalog.snapshots().getFirst().timeMillis())));
-    }
-    return revision;
-  }
-
-  private void scanSegment(Segment segment, ChangeFilter filter, Consumer<ChangeCursor> action) {
+  private void scanSegment(
+      Segment segment, long lastRevision, ChangeFilter filter, Consumer<ChangeCursor> action) {
     try {
-      BlockCodec.readBatches(
-          disk,
-          directory,
+      readSegment(
           segment,
-          batch -> {
+          lastRevision,
+          (batch, _) -> {
             ChangeCursor cursor = batch.openCursor();
             while (cursor.nextCommit()) {
               while (cursor.nextChange()) {
@@ -202,12 +181,18 @@ public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
     return catalog.segments().stream()
         .filter(
             segment ->
-                segment.lastRevision() > baseRevision && segment.baseRevision() < lastRevision)
+                Math.min(segment.lastRevision(), lastRevision)
+                    > Math.max(segment.baseRevision(), baseRevision))
         .toList();
   }
 
   private SnapshotFile openSnapshot(SnapshotEntry snapshot) throws IOException {
-    SnapshotFile file = SnapshotFile.open(disk, directory.resolve(snapshot.getFileName()));
+    SnapshotFile file;
+    try {
+      file = SnapshotFile.open(disk, directory.resolve(snapshot.getFileName()));
+    } catch (NoSuchFileException e) {
+      throw new MalformedDataException("it is missing", e);
+    }
     SnapshotManifest manifest = file.getManifest();
     if (manifest.revision() != snapshot.revision()
         || !manifest.clusterId().equals(catalog.clusterId())) {
@@ -222,28 +207,5 @@ public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
       SnapshotEntry snapshot, MalformedDataException cause) {
     return Catalog.createDamageFailure(
         directory.resolve(snapshot.getFileName()), cause.getMessage());
-  }
-
-  private static final class TimeSearch implements Consumer<ChangeBatch> {
-    private final Instant time;
-    private long lastEarlierRevision;
-    private long resultRevision;
-
-    TimeSearch(Instant time) {
-      this.time = time;
-    }
-
-    @Override
-    public void accept(ChangeBatch batch) {
-      OptionalLong timeMillis = OriginSection.readTimeMillis(batch);
-      if (resultRevision != 0 || timeMillis.isEmpty()) {
-        return;
-      }
-      if (Instant.ofEpochMilli(timeMillis.getAsLong()).isAfter(time)) {
-        resultRevision = batch.getBaseRevision();
-      } else {
-        lastEarlierRevision = batch.getRevision();
-      }
-    }
   }
 }

@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.history;
 
+import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.history.model.BackupSchedule;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.engine.batch.ChangeBatch;
@@ -7,23 +8,33 @@ import io.revmirror.engine.batch.OriginSection;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.DiskFile;
+import io.revmirror.engine.disk.SnapshotFileWriter;
 import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.cluster.RevokedIdentities;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The only writer of a backup directory. Thread-safe. Nothing is visible to readers, or survives a
- * crash, until {@link #saveCatalog}.
+ * crash, until {@link #saveCatalog}. A method that fails with an {@link IOException} can be called
+ * again.
  */
 public final class ArchiveWriter implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveWriter.class);
   private static final int TARGET_BLOCK_BYTES = 1 << 20;
 
   /** A segment is the unit of parallel reading and of retention. */
@@ -33,61 +44,90 @@ public final class ArchiveWriter implements Closeable {
   private static final String DOWNLOAD_NAME = "download";
   private static final Pattern DATA_FILE_NAME = Pattern.compile("[0-9]{19}\\.(segment|snapshot)");
   private static final Set<String> NAMES_BEFORE_CATALOG =
-      Set.of(LOCK_NAME, Catalog.FILE_NAME + ".tmp", "lost+found");
+      Set.of(LOCK_NAME, CatalogFile.TEMPORARY_NAME, "lost+found");
 
   private final Disk disk;
   private final Path directory;
-  private final Closeable lock;
+  private final Path downloadPath;
+  private final BackupSchedule schedule;
+  private final BackupClock clock;
+  private final long uptimeOffsetMillis;
   private final List<SnapshotEntry> snapshots;
   private final List<Segment> segments;
   private final ByteWriter block = new ByteWriter();
-  private final BackupSchedule schedule;
+  private final Set<String> lostFileNames = new TreeSet<>();
+
+  /** The lost files that have their length, so that only reading them shows the damage. */
+  private final Set<String> corruptFileNames = new HashSet<>();
+
+  private Closeable lock;
   private volatile Catalog savedCatalog;
   private long confirmedTimeMillis;
+  private long downloadTimeMillis;
+  private @Nullable RevokedIdentities revocations;
+  private boolean hasWarnedOfSkew;
 
   /** The last batch in {@code block}. */
   private @Nullable ChangeBatch lastBatch;
 
-  private long blockTimeMillis;
+  private LongSummaryStatistics blockTimesMillis = new LongSummaryStatistics();
 
   private ArchiveWriter(
-      Disk disk, Path directory, Closeable lock, Catalog catalog, BackupSchedule schedule) {
-    this.schedule = schedule;
+      Disk disk,
+      Path directory,
+      Closeable lock,
+      Catalog catalog,
+      BackupSchedule schedule,
+      BackupClock clock) {
     this.disk = disk;
     this.directory = directory;
+    downloadPath = directory.resolve(DOWNLOAD_NAME);
     this.lock = lock;
+    this.schedule = schedule;
+    this.clock = clock;
     savedCatalog = catalog;
+    uptimeOffsetMillis = catalog.uptimeMillis() - clock.getElapsedMillis();
     snapshots = new ArrayList<>(catalog.snapshots());
     segments = new ArrayList<>(catalog.segments());
     confirmedTimeMillis = catalog.confirmedTimeMillis();
+    revocations = catalog.revocations();
   }
 
-  /** Continues the backup of {@code clusterId}, or starts one in an empty or absent directory. */
+  /**
+   * Continues the backup of {@code clusterId}, which needs no free space, or starts one in an empty
+   * or absent directory.
+   */
   public static ArchiveWriter open(
-      Disk disk, Path directory, UUID clusterId, BackupSchedule schedule) throws IOException {
+      Disk disk, Path directory, UUID clusterId, BackupSchedule schedule, BackupClock clock)
+      throws IOException {
     disk.createDirectories(directory);
-    Path catalogPath = directory.resolve(Catalog.FILE_NAME);
-    if (!disk.exists(catalogPath) && !NAMES_BEFORE_CATALOG.containsAll(disk.listNames(directory))) {
+    if (!CatalogFile.exists(disk, directory)
+        && !NAMES_BEFORE_CATALOG.containsAll(disk.listNames(directory))) {
       throw Failures.fromCode(
           ErrorCode.PRECONDITION_FAILED, directory + " is neither empty nor a continuous backup");
     }
     Closeable lock = disk.acquireLock(directory.resolve(LOCK_NAME));
     try {
-      if (!disk.exists(catalogPath)) {
-        new Catalog(clusterId, schedule, 0, List.of(), List.of()).writeFile(disk, directory);
+      if (!CatalogFile.exists(disk, directory)) {
+        CatalogFile.writeCatalog(
+            disk,
+            directory,
+            new Catalog(clusterId, schedule, 0, 0, null, List.of(), List.of(), Set.of()));
       }
-      Catalog catalog = Catalog.readFile(disk, directory);
+      Catalog catalog = CatalogFile.readCatalog(disk, directory);
       if (!catalog.clusterId().equals(clusterId)) {
         throw Failures.fromCode(
             ErrorCode.CLUSTER_MISMATCH,
             "%s is a backup of cluster %s, not %s"
                 .formatted(directory, catalog.clusterId(), clusterId));
       }
-      if (!catalog.segments().isEmpty()) {
-        BlockCodec.readBatches(disk, directory, catalog.segments().getLast(), _ -> {});
-      }
-      ArchiveWriter writer = new ArchiveWriter(disk, directory, lock, catalog, schedule);
+      ArchiveWriter writer = new ArchiveWriter(disk, directory, lock, catalog, schedule, clock);
+      writer.verifyLastSegment();
+      writer.checkFiles();
       writer.deleteUnlistedFiles();
+      disk.delete(writer.downloadPath);
+      disk.delete(directory.resolve(DOWNLOAD_NAME + SnapshotFileWriter.TEMPORARY_SUFFIX));
+      writer.savedCatalog = writer.createCatalog();
       return writer;
     } catch (IOException | RuntimeException e) {
       lock.close();
@@ -95,9 +135,10 @@ public final class ArchiveWriter implements Closeable {
     }
   }
 
-  /** Returns the file that {@link #addSnapshot} takes. */
-  public Path getDownloadPath() {
-    return directory.resolve(DOWNLOAD_NAME);
+  /** Returns the file that {@link #addSnapshot} takes. Call it before requesting the snapshot. */
+  public synchronized Path beginDownload() {
+    downloadTimeMillis = clock.getTimeMillis();
+    return downloadPath;
   }
 
   /** Returns the last appended revision, or 0 before the first snapshot. */
@@ -120,9 +161,21 @@ public final class ArchiveWriter implements Closeable {
         batch,
         getRevision(),
         lastBatch != null ? lastBatch.getHistoryHash() : segments.getLast().historyHash());
-    block.writeBytes(batch.getBytes());
+    long timeMillis = OriginSection.readTimeMillis(batch).orElse(0);
+    boolean isTimeVerified =
+        timeMillis > 0 && clock.verifyCommitTime(timeMillis, confirmedTimeMillis);
+    if (timeMillis > 0) {
+      blockTimesMillis.accept(timeMillis);
+    }
+    if (timeMillis > 0 && !isTimeVerified && !hasWarnedOfSkew) {
+      hasWarnedOfSkew = true;
+      LOGGER.warn(
+          "The time of revision {} disagrees with this host's clock by over {} ms. The states next to such commits can be selected only by revision; synchronize the clocks.",
+          batch.getRevision(),
+          BackupClock.MAX_SKEW_MILLIS);
+    }
+    BlockCodec.writeBatch(block, batch, isTimeVerified);
     lastBatch = batch;
-    blockTimeMillis = Math.max(blockTimeMillis, OriginSection.readTimeMillis(batch).orElse(0));
     if (block.getSize() >= TARGET_BLOCK_BYTES) {
       writeBlock();
     }
@@ -141,78 +194,149 @@ public final class ArchiveWriter implements Closeable {
    * Adds the downloaded snapshot. If it is ahead of {@link #getRevision}, the backup continues from
    * it, and the revisions in between are a gap.
    */
-  public synchronized void addSnapshot(SnapshotManifest manifest, long timeMillis)
-      throws IOException {
+  public synchronized void addSnapshot(SnapshotManifest manifest) throws IOException {
     writeBlock();
     SnapshotEntry entry;
-    try (DiskFile file = disk.openForReading(getDownloadPath())) {
-      entry = new SnapshotEntry(manifest.revision(), timeMillis, file.getSize());
+    try (DiskFile file = disk.openForReading(downloadPath)) {
+      entry =
+          new SnapshotEntry(
+              manifest.revision(), clock.getTimeMillis(), file.getSize(), getUptimeMillis());
     }
-    disk.rename(getDownloadPath(), directory.resolve(entry.getFileName()));
+    disk.rename(downloadPath, directory.resolve(entry.getFileName()));
     disk.syncDirectory(directory);
+    snapshots.removeIf(replaced -> replaced.revision() == entry.revision());
     snapshots.add(entry);
+    lostFileNames.remove(entry.getFileName());
     if (manifest.revision() > getRevision()) {
       segments.add(Segment.createEmpty(manifest.revision(), manifest.historyHash()));
+      confirmedTimeMillis = downloadTimeMillis;
+      revocations = RevokedIdentities.fromBackup(manifest);
     } else if (segments.getLast().fileBytes() > 0) {
       startSegment();
     }
   }
 
-  /** Records that the store had no commit after {@code revision} at {@code timeMillis}. */
-  public synchronized void confirmRevision(long revision, long timeMillis) {
-    if (revision <= getRevision()) {
-      confirmedTimeMillis = Math.max(confirmedTimeMillis, timeMillis);
+  public synchronized void recordConfirmation(BatchStream.Confirmation confirmation) {
+    revocations = confirmation.revocations();
+    if (confirmation.revision() <= getRevision()) {
+      confirmedTimeMillis = clock.toTimeMillis(confirmation.sendNanos());
     }
+  }
+
+  /** Returns whether the snapshot interval has passed, or the last revision needs a lost file. */
+  public synchronized boolean isSnapshotDue() {
+    Catalog catalog = savedCatalog;
+    return catalog.getRestorableRevision() < catalog.getLastRevision()
+        || catalog
+            .findNewestIntactSnapshot()
+            .filter(
+                newest ->
+                    getRevision() > newest.revision()
+                        && isOlderThan(newest, schedule.snapshotInterval()))
+            .isPresent();
   }
 
   /**
-   * Drops what is older than the retention by both the local clock and the last commit's, so that
-   * one clock that jumps ahead deletes nothing.
+   * Deletes the files that no state within the retention needs. It writes nothing, so it works on a
+   * full disk. After a crash before the next {@link #saveCatalog}, they count as lost.
    */
-  public synchronized void expireHistory(long nowMillis) {
-    long commitTimeMillis =
-        segments.reversed().stream()
-            .mapToLong(Segment::maxTimeMillis)
-            .filter(millis -> millis != 0)
-            .findFirst()
-            .orElse(nowMillis);
-    long timeMillis = Math.min(nowMillis, commitTimeMillis) - schedule.retention().toMillis();
-    while (snapshots.size() > 1 && snapshots.get(1).timeMillis() <= timeMillis) {
-      snapshots.removeFirst();
-    }
-    while (segments.size() > 1
-        && segments.get(1).baseRevision() <= snapshots.getFirst().revision()) {
-      segments.removeFirst();
-    }
-  }
-
-  public synchronized void saveCatalog() throws IOException {
-    writeBlock();
-    Catalog catalog =
-        new Catalog(savedCatalog.clusterId(), schedule, confirmedTimeMillis, snapshots, segments);
-    if (!catalog.equals(savedCatalog)) {
-      boolean hasOtherSnapshots = !snapshots.equals(savedCatalog.snapshots());
-      catalog.writeFile(disk, directory);
-      savedCatalog = catalog;
-      if (hasOtherSnapshots) {
+  public synchronized void expireHistory() throws IOException {
+    for (SnapshotEntry base : savedCatalog.snapshots().reversed()) {
+      if (base.revision() > snapshots.getFirst().revision()
+          && isOlderThan(base, schedule.retention())
+          && Catalog.hasLength(disk, directory.resolve(base.getFileName()), base.fileBytes())) {
+        snapshots.removeIf(snapshot -> snapshot.revision() < base.revision());
+        while (segments.size() > 1 && segments.get(1).baseRevision() <= base.revision()) {
+          segments.removeFirst();
+        }
         deleteUnlistedFiles();
       }
     }
   }
 
+  /** Opens every file, to find those that have been lost or put back. */
+  public void checkFiles() {
+    Set<String> names = new TreeSet<>(createCatalog().checkFiles(disk, directory).lostFileNames());
+    synchronized (this) {
+      names.addAll(corruptFileNames);
+      lostFileNames.retainAll(names);
+      names.forEach(this::recordLoss);
+    }
+  }
+
+  public synchronized void saveCatalog() throws IOException {
+    if (!disk.exists(directory.resolve(LOCK_NAME))) {
+      lock.close();
+      disk.createDirectories(directory);
+      lock = disk.acquireLock(directory.resolve(LOCK_NAME));
+      checkFiles();
+    }
+    writeBlock();
+    Catalog catalog = createCatalog();
+    CatalogFile.writeCatalog(disk, directory, catalog);
+    savedCatalog = catalog;
+  }
+
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
     lock.close();
+  }
+
+  private synchronized Catalog createCatalog() {
+    return new Catalog(
+        savedCatalog.clusterId(),
+        schedule,
+        confirmedTimeMillis,
+        getUptimeMillis(),
+        revocations,
+        snapshots,
+        segments,
+        lostFileNames);
+  }
+
+  private long getUptimeMillis() {
+    return uptimeOffsetMillis + clock.getElapsedMillis();
+  }
+
+  private boolean isOlderThan(SnapshotEntry snapshot, Duration age) {
+    return getUptimeMillis() - snapshot.uptimeMillis() >= age.toMillis();
+  }
+
+  private void verifyLastSegment() throws IOException {
+    if (!segments.isEmpty()) {
+      Segment last = segments.getLast();
+      try {
+        BlockCodec.readBatches(disk, directory, last, last.lastRevision(), (_, _) -> {});
+      } catch (RevmirrorException _) {
+        corruptFileNames.add(last.getFileName());
+      }
+    }
+  }
+
+  private void recordLoss(String fileName) {
+    if (lostFileNames.add(fileName)) {
+      LOGGER.error("The backup file {} is missing or damaged", directory.resolve(fileName));
+    }
   }
 
   private void writeBlock() throws IOException {
     if (lastBatch == null) {
       return;
     }
+    Segment last = segments.getLast();
+    if (last.fileBytes() > 0
+        && (lostFileNames.contains(last.getFileName())
+            || !Catalog.hasLength(disk, directory.resolve(last.getFileName()), last.fileBytes()))) {
+      recordLoss(last.getFileName());
+      startSegment();
+    }
     Segment segment = segments.getLast();
     byte[] bytes = BlockCodec.encodeBlock(block);
     long fileBytes = segment.fileBytes() + bytes.length;
     try (DiskFile file = disk.openForWriting(directory.resolve(segment.getFileName()))) {
+      if (file.getSize() < segment.fileBytes()) {
+        throw new IOException(segment.getFileName() + " was deleted or truncated during a write");
+      }
       file.write(segment.fileBytes(), bytes);
       file.truncate(fileBytes);
       file.sync();
@@ -227,21 +351,23 @@ public final class ArchiveWriter implements Closeable {
             lastBatch.getRevision(),
             lastBatch.getHistoryHash(),
             fileBytes,
-            Math.max(segment.maxTimeMillis(), blockTimeMillis)));
+            Math.max(segment.maxTimeMillis(), blockTimesMillis.getMax()),
+            Math.min(segment.minTimeMillis(), blockTimesMillis.getMin())));
     block.truncateTo(0);
     lastBatch = null;
-    blockTimeMillis = 0;
+    blockTimesMillis = new LongSummaryStatistics();
     if (fileBytes >= TARGET_SEGMENT_BYTES) {
       startSegment();
     }
   }
 
   private void startSegment() {
-    segments.add(Segment.createEmpty(getRevision(), segments.getLast().historyHash()));
+    Segment last = segments.getLast();
+    segments.add(Segment.createEmpty(last.lastRevision(), last.historyHash()));
   }
 
   private void deleteUnlistedFiles() throws IOException {
-    Set<String> listedNames = savedCatalog.getFileBytesByName().keySet();
+    Set<String> listedNames = createCatalog().getFileBytesByName().keySet();
     for (String name : disk.listNames(directory)) {
       if (DATA_FILE_NAME.matcher(name).matches() && !listedNames.contains(name)) {
         disk.delete(directory.resolve(name));

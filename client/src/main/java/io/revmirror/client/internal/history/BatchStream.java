@@ -10,6 +10,7 @@ import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.protocol.cluster.Welcome;
 import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.read.ProbeReply;
@@ -30,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +41,8 @@ import org.jspecify.annotations.Nullable;
  * consumer that blocks only stops the reading of its socket.
  */
 public final class BatchStream implements RpcListener, AutoCloseable {
-  /** The store had no commit after {@code revision} at the local time {@code timeMillis}. */
-  public record Confirmation(long revision, long timeMillis) {}
+  /** When a probe was sent, the store had no commit after {@code revision}. */
+  public record Confirmation(long revision, long sendNanos, RevokedIdentities revocations) {}
 
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(3);
   private static final long UNAVAILABLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
@@ -57,8 +59,10 @@ public final class BatchStream implements RpcListener, AutoCloseable {
   private volatile long revision;
   private boolean hasStarted;
   private volatile @Nullable Failure streamFailure;
-
-  private volatile Confirmation confirmation = new Confirmation(0, 0);
+  private volatile RevokedIdentities pushedRevocations = RevokedIdentities.NONE;
+  private volatile @Nullable Confirmation confirmation;
+  private String clientName = "watch";
+  private LongSupplier progressSupplier = () -> revision;
 
   /**
    * Creates a stream that ends when {@code consumer} returns false.
@@ -98,7 +102,16 @@ public final class BatchStream implements RpcListener, AutoCloseable {
     return completion;
   }
 
-  public Confirmation getConfirmation() {
+  /**
+   * Sets the name and the revision that nodes show for this stream. Call it before {@link #start}.
+   */
+  public void reportProgress(String name, LongSupplier revisionSupplier) {
+    clientName = name;
+    progressSupplier = revisionSupplier;
+  }
+
+  /** Returns null before the first probe reply. */
+  public @Nullable Confirmation getConfirmation() {
     return confirmation;
   }
 
@@ -143,6 +156,8 @@ public final class BatchStream implements RpcListener, AutoCloseable {
       revision = batch.getRevision();
     } else if (message instanceof Failure failure) {
       streamFailure = failure;
+    } else if (message instanceof RevokedIdentities revocations) {
+      pushedRevocations = revocations;
     }
   }
 
@@ -165,7 +180,7 @@ public final class BatchStream implements RpcListener, AutoCloseable {
   }
 
   private CompletableFuture<Welcome> queryNode(Endpoint endpoint, List<RpcException> errors) {
-    return openConnection(endpoint)
+    return openConnection(endpoint, RpcListener.NONE)
         .whenComplete(
             (connection, error) -> {
               if (error == null) {
@@ -177,10 +192,10 @@ public final class BatchStream implements RpcListener, AutoCloseable {
         .thenApply(RpcConnection::getWelcome);
   }
 
-  private CompletableFuture<RpcConnection> openConnection(Endpoint endpoint) {
-    Hello hello = Hello.forClient(clusterId, "watch");
+  private CompletableFuture<RpcConnection> openConnection(Endpoint endpoint, RpcListener listener) {
+    Hello hello = Hello.forClient(clusterId, clientName);
     return RpcConnection.connect(
-        environment.getNetwork(), loop, endpoint, hello, CALL_TIMEOUT_NANOS, this);
+        environment.getNetwork(), loop, endpoint, hello, CALL_TIMEOUT_NANOS, listener);
   }
 
   private void raiseLeaderTerm(Welcome welcome) {
@@ -200,7 +215,9 @@ public final class BatchStream implements RpcListener, AutoCloseable {
   }
 
   private void followNode(Endpoint endpoint) throws InterruptedException {
-    RpcConnection connection = openConnection(endpoint).join();
+    // A node pushes its revocations only if it has any, and before it answers a later probe.
+    pushedRevocations = RevokedIdentities.NONE;
+    RpcConnection connection = openConnection(endpoint, this).join();
     try {
       requireAtLeast("term", connection.getWelcome().topology().term(), leaderTerm);
       streamFailure = null;
@@ -240,15 +257,15 @@ public final class BatchStream implements RpcListener, AutoCloseable {
   }
 
   private ProbeReply sendProbe(RpcConnection connection) {
-
-    long sendMillis = environment.currentTimeMillis();
-    Probe probe = new Probe(revision, Probe.WATCHING, 0, 0);
+    long sendNanos = environment.nanoTime();
+    long minRevision = revision;
+    Probe probe = new Probe(progressSupplier.getAsLong(), Probe.WATCHING, 0, 0);
     ProbeReply reply = connection.call(probe, ProbeReply.class, CALL_TIMEOUT_NANOS).join();
     if (hasStarted) {
-      requireAtLeast("revision", reply.revision(), probe.appliedRevision());
+      requireAtLeast("revision", reply.revision(), minRevision);
     }
     lastReplyNanos = environment.nanoTime();
-    confirmation = new Confirmation(reply.revision(), sendMillis);
+    confirmation = new Confirmation(reply.revision(), sendNanos, pushedRevocations);
     return reply;
   }
 

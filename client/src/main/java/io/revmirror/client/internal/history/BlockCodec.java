@@ -2,6 +2,7 @@ package io.revmirror.client.internal.history;
 
 import com.github.luben.zstd.Zstd;
 import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.batch.OriginSection;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.codec.MalformedDataException;
@@ -9,8 +10,9 @@ import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.DiskFile;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.zip.CRC32C;
 
 /**
@@ -20,6 +22,8 @@ import java.util.zip.CRC32C;
  * segment = block*
  * block   = checksum:i32 compressedBytes:i32 rawBytes:i32 zstd(batch:bytes*)
  * </pre>
+ *
+ * <p>An empty batch marks the time of the next one as unverified.
  */
 final class BlockCodec {
   private static final int HEADER_BYTES = 12;
@@ -35,31 +39,53 @@ final class BlockCodec {
     return block.toByteArray();
   }
 
-  static void readBatches(Disk disk, Path directory, Segment segment, Consumer<ChangeBatch> action)
+  static void writeBatch(ByteWriter batches, ChangeBatch batch, boolean isTimeVerified) {
+    if (!isTimeVerified) {
+      batches.writeBytes(new byte[0]);
+    }
+    batches.writeBytes(batch.getBytes());
+  }
+
+  /**
+   * Passes each batch to {@code action}, with its verified time or 0. A damaged block after {@code
+   * requiredRevision} ends the reading without a failure.
+   */
+  static void readBatches(
+      Disk disk,
+      Path directory,
+      Segment segment,
+      long requiredRevision,
+      ObjLongConsumer<ChangeBatch> action)
       throws IOException {
     if (segment.fileBytes() == 0) {
       return;
     }
     Path path = directory.resolve(segment.getFileName());
+    long revision = segment.baseRevision();
     try (DiskFile file = disk.openForReading(path)) {
-      long revision = segment.baseRevision();
       BlockReader blocks = new BlockReader(file, segment.fileBytes());
       while (blocks.offset < segment.fileBytes()) {
         ByteReader reader = blocks.readBlock();
         while (reader.hasRemaining()) {
-          ChangeBatch batch = ChangeBatch.decode(reader.readBytes());
+          byte[] bytes = reader.readBytes();
+          boolean isTimeVerified = bytes.length > 0;
+          ChangeBatch batch = ChangeBatch.decode(isTimeVerified ? bytes : reader.readBytes());
           requireRevision(batch.getBaseRevision(), revision);
-          revision = batch.getRevision();
-          if (revision == segment.lastRevision()
+          if (batch.getRevision() == segment.lastRevision()
               && batch.getHistoryHash() != segment.historyHash()) {
-            throw new MalformedDataException("it belongs to another history");
+            throw Catalog.createDamageFailure(path, "it belongs to another history");
           }
-          action.accept(batch);
+          action.accept(batch, isTimeVerified ? OriginSection.readTimeMillis(batch).orElse(0) : 0);
+          revision = batch.getRevision();
         }
       }
       requireRevision(revision, segment.lastRevision());
+    } catch (NoSuchFileException _) {
+      throw Catalog.createDamageFailure(path, "it is missing");
     } catch (MalformedDataException | EOFException e) {
-      throw Catalog.createDamageFailure(path, e.getMessage());
+      if (revision < requiredRevision) {
+        throw Catalog.createDamageFailure(path, e.getMessage());
+      }
     }
   }
 

@@ -4,22 +4,21 @@ import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.history.model.BackupSchedule;
 import io.revmirror.client.history.model.HistoryGap;
 import io.revmirror.client.internal.Failures;
-import io.revmirror.engine.codec.ByteReader;
-import io.revmirror.engine.codec.ByteWriter;
-import io.revmirror.engine.codec.MalformedDataException;
-import io.revmirror.engine.codec.Sha256;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.DiskFile;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.cluster.RevokedIdentities;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,43 +27,54 @@ import org.jspecify.annotations.Nullable;
  *
  * @param schedule that of the last run
  * @param confirmedTimeMillis a local time before which the store had no later commit
+ * @param uptimeMillis the total duration of all runs on the monotonic clock, by which files age
+ * @param revocations the latest that the cluster reported, or null if 0.3.0 wrote the catalog
  * @param snapshots in revision order. The first segment, and each one after a gap, has one.
  * @param segments in revision order. Two that are not contiguous enclose a gap.
+ * @param lostFileNames the listed files that were found missing or damaged. It is not stored, so a
+ *     file that is put back counts again.
  */
 public record Catalog(
     UUID clusterId,
     BackupSchedule schedule,
     long confirmedTimeMillis,
+    long uptimeMillis,
+    @Nullable RevokedIdentities revocations,
     List<SnapshotEntry> snapshots,
-    List<Segment> segments) {
-  public static final String FILE_NAME = "catalog";
-
-  private static final int MAGIC = 0x52564D43; // "RVMC"
-  private static final int FORMAT_VERSION = 1;
-
+    List<Segment> segments,
+    Set<String> lostFileNames) {
   public Catalog {
     snapshots = List.copyOf(snapshots);
     segments = List.copyOf(segments);
+    lostFileNames = Set.copyOf(lostFileNames);
   }
 
-  /** Reads the catalog, and checks that each file has its length. */
-  public static Catalog readFile(Disk disk, Path directory) throws IOException {
-    Path path = directory.resolve(FILE_NAME);
-    if (!disk.exists(path)) {
-      throw Failures.fromCode(
-          ErrorCode.INVALID_REQUEST,
-          directory + " is not a continuous backup: it has no file named " + FILE_NAME);
-    }
-    Catalog catalog;
+  /**
+   * Returns this catalog with the files that are absent, unreadable or truncated as the lost ones.
+   */
+  Catalog checkFiles(Disk disk, Path directory) {
+    Set<String> names =
+        getFileBytesByName().entrySet().stream()
+            .filter(file -> !hasLength(disk, directory.resolve(file.getKey()), file.getValue()))
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toSet());
+    return new Catalog(
+        clusterId,
+        schedule,
+        confirmedTimeMillis,
+        uptimeMillis,
+        revocations,
+        snapshots,
+        segments,
+        names);
+  }
+
+  static boolean hasLength(Disk disk, Path path, long expectedBytes) {
     try (DiskFile file = disk.openForReading(path)) {
-      catalog = decode(file.read(0, Math.toIntExact(file.getSize())));
-    } catch (MalformedDataException e) {
-      throw createDamageFailure(path, e.getMessage());
+      return file.getSize() >= expectedBytes;
+    } catch (IOException _) {
+      return false;
     }
-    for (Map.Entry<String, Long> entry : catalog.getFileBytesByName().entrySet()) {
-      requireLength(disk, directory.resolve(entry.getKey()), entry.getValue());
-    }
-    return catalog;
   }
 
   static RevmirrorException createDamageFailure(Path file, @Nullable String cause) {
@@ -80,7 +90,84 @@ public record Catalog(
     return segments.getLast().lastRevision();
   }
 
+  public Optional<SnapshotEntry> findNewestIntactSnapshot() {
+    return snapshots.reversed().stream().filter(this::isIntact).findFirst();
+  }
+
+  /** Returns the highest revision whose state needs no lost file, or 0. */
+  public long getRestorableRevision() {
+    return findNewestIntactSnapshot().map(entry -> findReplayEnd(entry.revision())).orElse(0L);
+  }
+
+  /** Returns the revisions that were never saved or that need a lost file, in order. */
   public List<HistoryGap> listGaps() {
+    List<HistoryGap> ranges = listUnsavedRanges();
+    segments.stream()
+        .filter(segment -> !isIntact(segment))
+        .forEach(lost -> ranges.add(new HistoryGap(lost.baseRevision() + 1, lost.lastRevision())));
+    long replayEnd = 0;
+    for (int index = 0; index < snapshots.size(); index++) {
+      long revision = snapshots.get(index).revision();
+      long lastRevision =
+          index + 1 < snapshots.size()
+              ? snapshots.get(index + 1).revision() - 1
+              : getLastRevision();
+      if (revision > replayEnd && isIntact(snapshots.get(index))) {
+        replayEnd = findReplayEnd(revision);
+      }
+      if (replayEnd < lastRevision) {
+        ranges.add(new HistoryGap(Math.max(revision, replayEnd + 1), lastRevision));
+      }
+    }
+    return mergeRanges(ranges);
+  }
+
+  /** Returns the snapshots from which the saved commits lead to {@code revision}, newest first. */
+  List<SnapshotEntry> listSnapshotsFor(long revision) {
+    long minRevision =
+        listUnsavedRanges().stream()
+            .mapToLong(HistoryGap::lastRevision)
+            .filter(gapEnd -> gapEnd <= revision)
+            .max()
+            .orElse(0);
+    return snapshots.reversed().stream()
+        .filter(entry -> entry.revision() >= minRevision && entry.revision() <= revision)
+        .toList();
+  }
+
+  boolean isIntact(SnapshotEntry snapshot) {
+    return !lostFileNames.contains(snapshot.getFileName());
+  }
+
+  private boolean isIntact(Segment segment) {
+    return !lostFileNames.contains(segment.getFileName());
+  }
+
+  /** Returns the revision that the intact, contiguous segments reach from {@code revision}. */
+  private long findReplayEnd(long revision) {
+    long endRevision = revision;
+    for (Segment segment : segments) {
+      if (segment.baseRevision() <= endRevision && isIntact(segment)) {
+        endRevision = Math.max(endRevision, segment.lastRevision());
+      }
+    }
+    return endRevision;
+  }
+
+  private static List<HistoryGap> mergeRanges(List<HistoryGap> ranges) {
+    ranges.sort(Comparator.comparingLong(HistoryGap::firstRevision));
+    List<HistoryGap> gaps = new ArrayList<>();
+    for (HistoryGap next : ranges) {
+      boolean isAdjacent =
+          !gaps.isEmpty() && next.firstRevision() <= gaps.getLast().lastRevision() + 1;
+      HistoryGap last = isAdjacent ? gaps.removeLast() : next;
+      gaps.add(
+          new HistoryGap(last.firstRevision(), Math.max(last.lastRevision(), next.lastRevision())));
+    }
+    return gaps;
+  }
+
+  private List<HistoryGap> listUnsavedRanges() {
     List<HistoryGap> gaps = new ArrayList<>();
     for (int index = 1; index < segments.size(); index++) {
       long previousRevision = segments.get(index - 1).lastRevision();
@@ -91,7 +178,7 @@ public record Catalog(
     return gaps;
   }
 
-  /** Throws unless the backup has the state at {@code baseRevision} and the commits after it. */
+  /** Throws unless the backup saved the state at {@code baseRevision} and the commits after it. */
   public void requireRevisions(long baseRevision, long lastRevision) {
     String coverage =
         "the backup holds the state at revision %d and the commits after it up to revision %d"
@@ -112,7 +199,7 @@ public record Catalog(
               + ", but "
               + coverage);
     }
-    for (HistoryGap gap : listGaps()) {
+    for (HistoryGap gap : listUnsavedRanges()) {
       if (gap.firstRevision() <= lastRevision && gap.lastRevision() > baseRevision) {
         throw Failures.fromCode(
             ErrorCode.COMPACTED,
@@ -129,58 +216,5 @@ public record Catalog(
     segments.forEach(segment -> bytesByName.put(segment.getFileName(), segment.fileBytes()));
     bytesByName.values().removeIf(fileBytes -> fileBytes == 0);
     return bytesByName;
-  }
-
-  void writeFile(Disk disk, Path directory) throws IOException {
-    byte[] body =
-        new ByteWriter()
-            .writeUuid(clusterId)
-            .writeVarLong(schedule.snapshotInterval().toMillis())
-            .writeVarLong(schedule.retention().toMillis())
-            .writeVarLong(confirmedTimeMillis)
-            .writeList(snapshots, SnapshotEntry::writeTo)
-            .writeList(segments, Segment::writeTo)
-            .toByteArray();
-    ByteWriter writer = new ByteWriter().writeInt(MAGIC).writeInt(FORMAT_VERSION);
-    writer.writeBytes(body).writeBytes(Sha256.computeHash(body));
-    Path temporaryPath = directory.resolve(FILE_NAME + ".tmp");
-    try (DiskFile file = disk.openForWriting(temporaryPath)) {
-      file.write(0, writer.toByteArray());
-      file.truncate(writer.getSize());
-      file.sync();
-    }
-    disk.rename(temporaryPath, directory.resolve(FILE_NAME));
-    disk.syncDirectory(directory);
-  }
-
-  private static Catalog decode(byte[] bytes) {
-    ByteReader reader = new ByteReader(bytes);
-    if (reader.readInt() != MAGIC || reader.readInt() != FORMAT_VERSION) {
-      throw new MalformedDataException("it is not a catalog of format version " + FORMAT_VERSION);
-    }
-    byte[] body = reader.readBytes();
-    if (!Arrays.equals(reader.readBytes(), Sha256.computeHash(body))) {
-      throw new MalformedDataException("it does not match its checksum");
-    }
-    ByteReader fields = new ByteReader(body);
-    return new Catalog(
-        fields.readUuid(),
-        new BackupSchedule(
-            Duration.ofMillis(fields.readVarLong()), Duration.ofMillis(fields.readVarLong())),
-        fields.readVarLong(),
-        fields.readList(SnapshotEntry::readFrom),
-        fields.readList(Segment::readFrom));
-  }
-
-  private static void requireLength(Disk disk, Path path, long expectedBytes) throws IOException {
-    if (!disk.exists(path)) {
-      throw createDamageFailure(path, "it is missing");
-    }
-    try (DiskFile file = disk.openForReading(path)) {
-      if (file.getSize() < expectedBytes) {
-        throw createDamageFailure(
-            path, "it is truncated to %d of %d bytes".formatted(file.getSize(), expectedBytes));
-      }
-    }
   }
 }

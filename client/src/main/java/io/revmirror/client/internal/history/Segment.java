@@ -10,26 +10,33 @@ import java.util.Locale;
  *
  * @param historyHash that of {@code lastRevision}
  * @param fileBytes the synced length. Bytes after it belong to an interrupted write.
- * @param maxTimeMillis the latest time of its commits, or 0
+ * @param maxTimeMillis the latest time of its commits, or 0 if they have none
+ * @param minTimeMillis the earliest such time, or 0 if it is unknown
  */
 public record Segment(
-    long baseRevision, long lastRevision, long historyHash, long fileBytes, long maxTimeMillis) {
+    long baseRevision,
+    long lastRevision,
+    long historyHash,
+    long fileBytes,
+    long maxTimeMillis,
+    long minTimeMillis) {
   static Segment createEmpty(long revision, long historyHash) {
-    return new Segment(revision, revision, historyHash, 0, 0);
+    return new Segment(revision, revision, historyHash, 0, 0, Long.MAX_VALUE);
   }
 
-  static Segment readFrom(ByteReader reader) {
+  static Segment readFrom(ByteReader reader, boolean isVersion1) {
     return new Segment(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readLong(),
         reader.readVarLong(),
-        reader.readVarLong());
+        reader.readVarLong(),
+        isVersion1 ? 0 : reader.readVarLong());
   }
 
   void writeTo(ByteWriter writer) {
     writer.writeVarLong(baseRevision).writeVarLong(lastRevision).writeLong(historyHash);
-    writer.writeVarLong(fileBytes).writeVarLong(maxTimeMillis);
+    writer.writeVarLong(fileBytes).writeVarLong(maxTimeMillis).writeVarLong(minTimeMillis);
   }
 
   String getFileName() {

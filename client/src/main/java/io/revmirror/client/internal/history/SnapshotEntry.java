@@ -8,14 +8,20 @@ import java.util.Locale;
  * The catalog's description of a snapshot file.
  *
  * @param timeMillis the local time at which its download ended
+ * @param uptimeMillis the {@link Catalog#uptimeMillis} at that time
  */
-public record SnapshotEntry(long revision, long timeMillis, long fileBytes) {
-  static SnapshotEntry readFrom(ByteReader reader) {
-    return new SnapshotEntry(reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
+public record SnapshotEntry(long revision, long timeMillis, long fileBytes, long uptimeMillis) {
+  static SnapshotEntry readFrom(ByteReader reader, boolean isVersion1) {
+    return new SnapshotEntry(
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        isVersion1 ? 0 : reader.readVarLong());
   }
 
   void writeTo(ByteWriter writer) {
     writer.writeVarLong(revision).writeVarLong(timeMillis).writeVarLong(fileBytes);
+    writer.writeVarLong(uptimeMillis);
   }
 
   String getFileName() {

@@ -53,6 +53,7 @@ public final class TimeBounds {
     try {
       archive.catalog().segments().parallelStream()
           .filter(segment -> !Instant.ofEpochMilli(segment.maxTimeMillis()).isBefore(minTime))
+          .filter(segment -> !Instant.ofEpochMilli(segment.minTimeMillis()).isAfter(maxTime))
           .forEach(segment -> scanSegment(archive, segment));
     } catch (UncheckedIOException e) {
       throw Objects.requireNonNull(e.getCause());
@@ -61,11 +62,10 @@ public final class TimeBounds {
 
   private void scanSegment(ArchiveReader archive, Segment segment) {
     try {
-      BlockCodec.readBatches(
-          archive.disk(),
-          archive.directory(),
+      archive.readSegment(
           segment,
-          batch ->
+          segment.lastRevision(),
+          (batch, _) ->
               OriginSection.readTimeMillis(batch).stream()
                   .mapToObj(Instant::ofEpochMilli)
                   .filter(time -> !time.isBefore(minTime) && !time.isAfter(maxTime))

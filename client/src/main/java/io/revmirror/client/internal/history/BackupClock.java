@@ -1,0 +1,52 @@
+package io.revmirror.client.internal.history;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.function.LongSupplier;
+
+/**
+ * The clocks of a backup's host. Any wall clock may step, so the local one only checks the leaders'
+ * commit times, and a forward step of it counts only once a commit time agrees. Thread-safe.
+ */
+public final class BackupClock {
+  /** The largest difference at which two hosts' wall clocks agree. */
+  static final long MAX_SKEW_MILLIS = 2000;
+
+  private final LongSupplier wallClockMillis;
+  private final LongSupplier monotonicNanos;
+  private final long startNanos;
+
+  /** The wall clock less {@link #getElapsedMillis}, at the start or at the last agreement. */
+  private volatile long offsetMillis;
+
+  public BackupClock(LongSupplier wallClockMillis, LongSupplier monotonicNanos) {
+    this.wallClockMillis = wallClockMillis;
+    this.monotonicNanos = monotonicNanos;
+    startNanos = monotonicNanos.getAsLong();
+    offsetMillis = wallClockMillis.getAsLong();
+  }
+
+  public long getElapsedMillis() {
+    return NANOSECONDS.toMillis(monotonicNanos.getAsLong() - startNanos);
+  }
+
+  long getTimeMillis() {
+    return toTimeMillis(monotonicNanos.getAsLong());
+  }
+
+  /** Returns the wall-clock time of {@code nanos}, an earlier reading of the monotonic clock. */
+  long toTimeMillis(long nanos) {
+    long ageMillis = Math.ceilDiv(monotonicNanos.getAsLong() - nanos, 1_000_000);
+    return Math.min(wallClockMillis.getAsLong(), offsetMillis + getElapsedMillis()) - ageMillis;
+  }
+
+  /** Returns whether a commit after {@code earliestMillis} can have {@code commitTimeMillis}. */
+  boolean verifyCommitTime(long commitTimeMillis, long earliestMillis) {
+    long nowMillis = wallClockMillis.getAsLong();
+    if (Math.abs(commitTimeMillis - nowMillis) <= MAX_SKEW_MILLIS) {
+      offsetMillis = nowMillis - getElapsedMillis();
+      return true;
+    }
+    return commitTimeMillis < nowMillis && commitTimeMillis >= earliestMillis - MAX_SKEW_MILLIS;
+  }
+}
