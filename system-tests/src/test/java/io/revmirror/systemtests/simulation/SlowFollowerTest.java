@@ -58,6 +58,13 @@ class SlowFollowerTest {
   }
 
   @Test
+  void hedgingCoversOutputDelayWithSeed57() throws IOException {
+    fleet.close();
+    fleet = new SimulatedFleet(57, 5, MIRROR_COUNT, ROUND_TRIP_NANOS);
+    mirrorsLeaveDegradedFollowerWithinTwoSeconds(Degradation.OUTPUT_DELAY);
+  }
+
+  @Test
   void mirrorsLeaveFollowerWithOverTwiceTheRoundTrip() {
     int nodeId = fleet.findBusiestFollower();
     fleet.network.addFixedDelay(

@@ -14,6 +14,7 @@ import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.cluster.Welcome;
+import io.revmirror.protocol.delay.RecentLatencies;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.rpc.RpcListener;
@@ -42,13 +43,15 @@ public final class NodeLink implements RpcListener {
   /** How long a replaced connection stays open for its views and outstanding calls. */
   private static final long DRAIN_NANOS = MINUTES.toNanos(60);
 
+  /** At the highest rate these span more than a second, and so reveal a stall in each second. */
+  private static final int ROUND_TRIP_COUNT = 16;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeLink.class);
 
   private final ClientContext context;
   private final Endpoint endpoint;
   private final Runnable changeHandler;
   private final BiConsumer<RpcConnection, Message> pushHandler;
-  private final DelayScore delayScore = new DelayScore();
 
   private @Nullable RpcConnection connection;
   private @Nullable RpcException lastFailure;
@@ -59,6 +62,8 @@ public final class NodeLink implements RpcListener {
   /** Identifies the certificate of this process with which the connection was dialed. */
   private Optional<CertificateStatus> dialedCertificate = Optional.empty();
 
+  private RecentLatencies roundTrips = new RecentLatencies(ROUND_TRIP_COUNT);
+  private boolean isSlow;
   private int nodeId;
   private boolean isDialing;
   private boolean isClosed;
@@ -125,6 +130,8 @@ public final class NodeLink implements RpcListener {
       changeHandler.run();
     } else if (message instanceof Topology pushed) {
       topology = pushed;
+      // A leader is not probed, and may lose its role because it has become slow.
+      roundTrips = isLeader() ? new RecentLatencies(ROUND_TRIP_COUNT) : roundTrips;
       changeHandler.run();
     } else {
       pushHandler.accept(source, message);
@@ -163,8 +170,16 @@ public final class NodeLink implements RpcListener {
     return revokedNames;
   }
 
-  DelayScore getDelayScore() {
-    return delayScore;
+  RecentLatencies getRoundTrips() {
+    return roundTrips;
+  }
+
+  boolean isSlow() {
+    return isSlow;
+  }
+
+  void setSlow(boolean isSlow) {
+    this.isSlow = isSlow;
   }
 
   OptionalLong getSuspectedNanos() {

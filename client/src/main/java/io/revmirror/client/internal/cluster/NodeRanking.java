@@ -45,7 +45,7 @@ final class NodeRanking {
     if (link.isLeader()) {
       return Tier.LEADER;
     }
-    if (link.getDelayScore().isSlow()) {
+    if (link.isSlow()) {
       return Tier.SLOW_FOLLOWER;
     }
     return suspicionAgeNanos < MAX_SUSPICION_NANOS

@@ -144,12 +144,14 @@ final class StreamFollower implements RpcListener {
     streamSubscriptions().forEach(target -> target.connection().push(demand));
   }
 
-  /** Applies the next batches that a follower other than the source has. */
-  CompletableFuture<?> fetchBatches() {
+  /**
+   * Applies the next batches of another follower, and yields whether they caused {@code arrival}.
+   */
+  CompletableFuture<Boolean> fetchBatches(CompletableFuture<?> arrival) {
     Engine engine = replica.getEngine();
     Optional<NodeLink> alternative = delayMonitor.findAlternative();
     if (engine == null || alternative.isEmpty()) {
-      return CompletableFuture.allOf();
+      return CompletableFuture.completedFuture(false);
     }
     if (source != null && source.monitor().getStreamedRevision() < engine.getRevision()) {
       // The source has not even sent what the previous fetch returned.
@@ -158,8 +160,10 @@ final class StreamFollower implements RpcListener {
     RpcConnection connection = alternative.get().getConnection();
     return connection
         .call(new FetchRequest(engine.getRevision()), FetchReply.class, FETCH_TIMEOUT_NANOS)
-        .thenAccept(
+        .thenApply(
             reply -> {
+              burst.flushBatches();
+              boolean wasWaiting = !arrival.isDone();
               if (cluster.isCurrent(connection)) {
                 // A batch that cannot be applied discards the engine.
                 reply.batches().stream()
@@ -167,6 +171,7 @@ final class StreamFollower implements RpcListener {
                     .forEach(burst::addBatch);
                 burst.flushBatches();
               }
+              return wasWaiting && arrival.isDone();
             });
   }
 

@@ -1,41 +1,50 @@
 package io.revmirror.client.internal.sync;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.revmirror.client.internal.Futures;
-import io.revmirror.client.internal.cluster.RecentLatencies;
+import io.revmirror.protocol.delay.RecentLatencies;
 import io.revmirror.protocol.runtime.Cancellable;
 import io.revmirror.protocol.runtime.EventLoop;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 
 /**
  * Asks a second node for the next batches when a caller has waited for the stream unusually long.
  * That hides a lost packet or a short stall of the source, and a slow source until the mirror has
  * left it. Loop-confined.
  *
- * <p>Delays are multiples of the median latency of this mirror's commits, so hedging becomes rare
- * again when everything is slow. At most one fetch is outstanding, and at most one starts per
- * median.
+ * <p>Delays are multiples of the median latency of this mirror's commits. At most one fetch is
+ * outstanding, and at most one starts per median. Fetches that end no wait, as when the leader or
+ * this mirror's link is slow, may take a twentieth of the time, so that a stall adds little load.
  */
 final class StreamHedger {
   private static final int COMMIT_DELAY_FACTOR = 2;
-  private static final int SLOW_FETCH_BACKOFF_FACTOR = 16;
-  private static final long MAX_BACKOFF_NANOS = 1_000_000_000;
+
+  private static final int DEBT_FACTOR = 20;
+  private static final long MAX_DEBT_NANOS = SECONDS.toNanos(2);
 
   private final EventLoop loop;
   private final LongSupplier clock;
-  private final Supplier<CompletableFuture<?>> fetcher;
+  private final Function<CompletableFuture<?>, CompletableFuture<Boolean>> fetcher;
   private final RecentLatencies commitLatencies = new RecentLatencies(256);
-
   private boolean isFetching;
   private long nextFetchNanos;
 
-  /** {@code fetcher} completes once it has applied what a second node had. */
-  StreamHedger(EventLoop loop, LongSupplier clock, Supplier<CompletableFuture<?>> fetcher) {
+  /** When the cost of the useless fetches has been repaid. */
+  private long debtEndNanos;
+
+  /** {@code fetcher} applies what a second node has, and yields whether that ended the wait. */
+  StreamHedger(
+      EventLoop loop,
+      LongSupplier clock,
+      Function<CompletableFuture<?>, CompletableFuture<Boolean>> fetcher) {
     this.loop = loop;
     this.clock = clock;
     this.fetcher = fetcher;
     nextFetchNanos = clock.getAsLong();
+    debtEndNanos = nextFetchNanos;
   }
 
   /** Watches a commit that has just been sent. {@code arrival} yields whether a batch had it. */
@@ -63,25 +72,23 @@ final class StreamHedger {
     }
   }
 
-  /**
-   * A fetch that is slower than a commit may have queued on this mirror's link, which more
-   * duplicates would overload.
-   */
-  private void onFetched(long startNanos, boolean hasSucceeded) {
+  private void onFetched(long startNanos, boolean hasEndedWait) {
     isFetching = false;
-    if (!hasSucceeded) {
-      return;
-    }
-    long excessNanos = clock.getAsLong() - startNanos - commitLatencies.getMedianNanos();
-    nextFetchNanos += Math.clamp(SLOW_FETCH_BACKOFF_FACTOR * excessNanos, 0, MAX_BACKOFF_NANOS);
+    long nowNanos = clock.getAsLong();
+    long costNanos =
+        DEBT_FACTOR * Math.max(nowNanos - startNanos, commitLatencies.getMedianNanos());
+    long debtNanos = Math.max(0, debtEndNanos - nowNanos) + (hasEndedWait ? -costNanos : costNanos);
+    debtEndNanos = nowNanos + Math.min(debtNanos, 2 * MAX_DEBT_NANOS);
   }
 
   private void onOverdue(CompletableFuture<?> arrival, long startNanos) {
     long nowNanos = clock.getAsLong();
-    if (!isFetching && nowNanos - nextFetchNanos >= 0) {
+    if (!isFetching && nowNanos - nextFetchNanos >= 0 && debtEndNanos - nowNanos < MAX_DEBT_NANOS) {
       isFetching = true;
       nextFetchNanos = nowNanos + commitLatencies.getMedianNanos();
-      Futures.addCallback(fetcher.get(), (_, failure) -> onFetched(nowNanos, failure == null));
+      Futures.addCallback(
+          fetcher.apply(arrival),
+          (hasEndedWait, _) -> onFetched(nowNanos, Boolean.TRUE.equals(hasEndedWait)));
     }
     // The commit may be queued at the leader, so the checks back off exponentially.
     scheduleFetch(arrival, (nowNanos - startNanos) / 2, startNanos);

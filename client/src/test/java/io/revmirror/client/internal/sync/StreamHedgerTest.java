@@ -7,14 +7,16 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StreamHedgerTest {
-  private static final long MEDIAN_NANOS = 1000;
+  private static final long MEDIAN_NANOS = 4_000_000;
 
   private final ManualEventLoop loop = new ManualEventLoop();
   private final List<Long> fetchTimesNanos = new ArrayList<>();
   private final StreamHedger hedger = new StreamHedger(loop, loop::getNanoTime, this::startFetch);
-  private CompletableFuture<?> fetchResult = CompletableFuture.allOf();
+  private CompletableFuture<Boolean> fetchResult = CompletableFuture.completedFuture(true);
   private long originNanos;
 
   @BeforeEach
@@ -36,7 +38,7 @@ class StreamHedgerTest {
   void overdueCommitsShareFetchesWithBackoff() {
     runCommits(5, 10 * MEDIAN_NANOS);
     loop.advanceClock(100 * MEDIAN_NANOS);
-    assertThat(fetchTimesNanos).containsExactly(2000L, 3000L, 4500L, 6750L);
+    assertThat(fetchTimesNanos).containsExactly(8_000_000L, 12_000_000L, 18_000_000L, 27_000_000L);
   }
 
   @Test
@@ -52,7 +54,29 @@ class StreamHedgerTest {
     runCommits(1, 10 * MEDIAN_NANOS);
     fetchResult.completeExceptionally(new IllegalStateException());
     runCommits(1, 2 * MEDIAN_NANOS);
-    assertThat(fetchTimesNanos).containsExactly(2000L, 12_000L);
+    assertThat(fetchTimesNanos).containsExactly(2 * MEDIAN_NANOS, 12 * MEDIAN_NANOS);
+  }
+
+  @Test
+  void oneSlowFetchDoesNotDelayTheNext() {
+    fetchResult = new CompletableFuture<>();
+    runCommits(1, 5 * MEDIAN_NANOS);
+    fetchResult.complete(false);
+    runCommits(1, 2 * MEDIAN_NANOS);
+    assertThat(fetchTimesNanos).containsExactly(2 * MEDIAN_NANOS, 7 * MEDIAN_NANOS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 1000", "false, 75"})
+  void onlyFetchesThatEndAWaitMayFollowEachOther(boolean endsWait, int expectedCount) {
+    fetchResult = CompletableFuture.completedFuture(endsWait);
+    for (int index = 0; index < 1000; index++) {
+      CompletableFuture<Boolean> arrival = new CompletableFuture<>();
+      hedger.watchRevision(arrival);
+      loop.advanceClock(MEDIAN_NANOS);
+      arrival.complete(true);
+    }
+    assertThat(fetchTimesNanos).hasSize(expectedCount);
   }
 
   @Test
@@ -63,7 +87,7 @@ class StreamHedgerTest {
     assertThat(fetchTimesNanos).isEmpty();
   }
 
-  private CompletableFuture<?> startFetch() {
+  private CompletableFuture<Boolean> startFetch(CompletableFuture<?> arrival) {
     fetchTimesNanos.add(loop.getNanoTime() - originNanos);
     return fetchResult;
   }
