@@ -67,7 +67,7 @@ every intermediate wrong value again.
 
 | Fault planted | Test of `RevertTest` that failed |
 |---|---|
-| Guards only, no read revision | `rowCreatedAndDeletedBeforeThePlanSeesItIsNotRestored` |
+| Guards only, no read revision | `rowRevokedBeforeThePlanSeesItIsNotRestored` |
 | No dependency order | `restoresCyclesAndChainsOfAUniqueIndexAndSkipsEntriesTakenSince` |
 
 **What remains.** Deleting an absent key is no commit, so a "revocation" of a row that the job had already deleted leaves no trace. The plan is on the

@@ -32,7 +32,10 @@ public interface Transaction extends View {
   /** Writes exactly {@code value} at {@code key}, discarding all members of an existing row. */
   <T> void replace(Table<T> table, String key, T value);
 
-  /** Deletes the row at a raw key, if there is one. */
+  /**
+   * Deletes the row at a raw key, if there is one. Otherwise it is still a write: the history
+   * records it, and transactions that have read the key conflict.
+   */
   void delete(byte[] key);
 
   /** Deletes the row at {@code key}, if there is one. */

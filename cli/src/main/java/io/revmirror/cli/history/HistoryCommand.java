@@ -80,6 +80,9 @@ public final class HistoryCommand extends Subcommand {
     ObjectNode document =
         OriginFormat.addMembers(
             Json.MAPPER.createObjectNode().put("revision", change.revision()), change.origin());
+    if (change.value().isEmpty()) {
+      document.put("deleted_count", change.deletesAbsentKey() ? 0 : 1);
+    }
     Optional<String> text = change.value().flatMap(TerminalText::decodeUtf8);
     return text.isEmpty() && change.value().isPresent()
         ? document.put("value_base64", Base64.getEncoder().encodeToString(change.value().get()))
@@ -93,7 +96,7 @@ public final class HistoryCommand extends Subcommand {
         + change
             .value()
             .map(value -> "\tput\t" + TerminalText.formatBytes(value))
-            .orElse("\tdelete")
+            .orElse(change.deletesAbsentKey() ? "\tdelete\t(absent)" : "\tdelete")
         + "\n";
   }
 

@@ -52,7 +52,7 @@ class ContinuousBackupTest extends BackupFixture {
         .containsExactly(
             "{'revision':%d,'identity':'loopback','reason':'OPS-1','value':'{\\'role\\':\\'admin\\'}'}"
                 .formatted(grantRevision),
-            "{'revision':%d,'identity':'loopback','reason':null,'value':null}"
+            "{'revision':%d,'identity':'loopback','reason':null,'deleted_count':1,'value':null}"
                 .formatted(grantRevision + 2));
     assertThat(
             runOnBackup("history --identity=loopback")

@@ -35,9 +35,17 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RevertTest extends BackupFixture {
   private record Version(@Nullable String value, boolean isSelected) {}
+
+  enum Revocation {
+    GRANT_AND_DELETE,
+    DELETE_KEY,
+    DELETE_PREFIX
+  }
 
   @Test
   void undoesExactlyTheTrailingSelectedChangesOfEachRow() {
@@ -89,8 +97,14 @@ class RevertTest extends BackupFixture {
     }
   }
 
-  @Test
-  void rowCreatedAndDeletedBeforeThePlanSeesItIsNotRestored() throws IOException {
+  @ParameterizedTest
+  @CsvSource({
+    "GRANT_AND_DELETE, changed",
+    "DELETE_KEY, deleted again",
+    "DELETE_PREFIX, deleted again"
+  })
+  void rowRevokedBeforeThePlanSeesItIsNotRestored(Revocation revocation, String expectedCause)
+      throws IOException {
     commitWrites("", "permission=granted");
     long revision = commitWrites("job", "permission");
     waitUntilSaved();
@@ -99,8 +113,14 @@ class RevertTest extends BackupFixture {
             ArchiveReader.open(new LocalDisk(), backupDirectory),
             selectRevisions(revision, revision),
             "revert");
-    commitWrites("", "permission=granted");
-    commitWrites("revocation", "permission");
+    if (revocation == Revocation.GRANT_AND_DELETE) {
+      commitWrites("", "permission=granted");
+    }
+    if (revocation == Revocation.DELETE_PREFIX) {
+      client.deletePrefix(ROWS.toRawKey("perm"));
+    } else {
+      commitWrites("revocation", "permission");
+    }
 
     RevertWriter writer =
         new RevertWriter(client, TransactionOptions.DEFAULT.withTimeout(TIMEOUT), plan);
@@ -115,7 +135,7 @@ class RevertTest extends BackupFixture {
 
     assertThat(plan.createResult(run.join()).skippedRows())
         .map(SkippedRow::toString)
-        .containsExactly("permission: changed at revision 4 by loopback");
+        .containsExactly("permission: " + expectedCause + " at revision 4 by loopback");
     assertThat(readRows()).isEmpty();
   }
 
@@ -304,6 +324,31 @@ class RevertTest extends BackupFixture {
   }
 
   @Test
+  void skipsRowsThatWereDeletedAgainWhileAbsent() {
+    commitWrites("", "a=old", "b/1=old", "b/2=old", "b/3=old", "c/1=old", "c=old", "d=old");
+    long firstRevision = commitWrites("job", "a", "b/1", "b/3", "c/1", "c");
+    commitWrites("", "a");
+    client.deletePrefix(ROWS.toRawKey("b/"));
+    client.deletePrefix(ROWS.toRawKey("c/"));
+    client.deletePrefix(TransactionOptions.DEFAULT.withReason("job"), ROWS.toRawKey("d"), _ -> {});
+    commitWrites("job", "c", "d");
+
+    JsonNode result =
+        runOnBackup(
+                "revert --yes --with-reason=job --from-revision=%d --to-revision=%d"
+                    .formatted(firstRevision, waitUntilSaved()))
+            .waitForJson(0);
+    assertThat(result.get("skipped_keys"))
+        .map(JsonNode::asText)
+        .containsExactly("a", "b/1", "b/3", "c/1");
+    assertThat(readRows()).isEqualTo(Map.of("c", "old", "d", "old"));
+    for (String key : List.of("a", "b/1", "b/3", "c/1")) {
+      assertThat(listDeletedCounts(key)).as(key).containsExactly(1, 0);
+    }
+    assertThat(listDeletedCounts("b/2")).containsExactly(1);
+  }
+
+  @Test
   void planKeepsKeysAndValuesThatAreNotUtf8() {
     byte[] key = {-1};
     client.put(key, new byte[] {-2});
@@ -319,6 +364,12 @@ class RevertTest extends BackupFixture {
     JsonNode result = runOnBackup("revert --yes --from-revision=1 --to-revision=1").waitForJson(0);
     assertThat(result.get("revision").asLong()).isEqualTo(1);
     assertThat(result.get("reverted_count").asLong()).isZero();
+  }
+
+  private List<Integer> listDeletedCounts(String key) {
+    return runOnBackup("history " + key).waitForJson(0).findValues("deleted_count").stream()
+        .map(JsonNode::asInt)
+        .toList();
   }
 
   /** Returns the command that previews the revert of the job. */

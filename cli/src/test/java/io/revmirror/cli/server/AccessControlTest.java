@@ -30,6 +30,7 @@ import io.revmirror.client.View;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.transaction.RangeDeletions;
 import io.revmirror.engine.model.CommitOrigin;
 import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexField;
@@ -231,6 +232,8 @@ class AccessControlTest {
 
       assertDenied(() -> billing.put(SECRETS, "key", "changed"));
       assertDenied(() -> billing.delete(SECRETS, "key"));
+      assertDenied(
+          () -> billing.write(txn -> ((RangeDeletions) txn).deleteAbsentKeys(KeyRange.ALL)));
       assertDenied(() -> billing.dropIndex("invoices"));
       assertDenied(() -> billing.read(view -> view.get(SECRETS, "key")));
       assertDenied(() -> billing.read(view -> view.count(Table.RAW.selectPrefix("invoices"))));

@@ -89,12 +89,16 @@ public final class BackupArchive {
             addRevisionBounds(selection).withKeyPrefix(key),
             ArrayList::new,
             (changes, cursor) -> {
-              if (isSelected && cursor.getKeyLength() == key.length) {
+              // The range of a prefix deletion follows the rows that its commit deleted.
+              if (isSelected
+                  && cursor.copyKeyRange().contains(key)
+                  && (changes.isEmpty() || changes.getLast().revision() != cursor.getRevision())) {
                 changes.add(
                     new KeyChange(
                         cursor.getRevision(),
                         cursor.getOrigin(),
-                        Optional.ofNullable(cursor.copyValue())));
+                        Optional.ofNullable(cursor.copyValue()),
+                        cursor.isAbsentDeletion()));
               }
             })
         .stream()

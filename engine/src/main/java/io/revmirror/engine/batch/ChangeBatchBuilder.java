@@ -2,6 +2,8 @@ package io.revmirror.engine.batch;
 
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
 
 /**
@@ -51,6 +53,16 @@ public final class ChangeBatchBuilder {
   public ChangeBatchBuilder deleteRow(byte[] key) {
     beginChange(ChangeType.DELETE_ROW).writeBytes(key);
     return this;
+  }
+
+  public ChangeBatchBuilder deleteAbsentKey(byte[] key) {
+    return removeIndexMember(Keys.ROW_SPACE, new byte[0], key);
+  }
+
+  public ChangeBatchBuilder deleteAbsentRange(KeyRange range) {
+    ByteWriter encodedRange = new ByteWriter();
+    range.writeTo(encodedRange);
+    return removeIndexMember(Keys.ROW_SPACE, encodedRange.toByteArray(), new byte[0]);
   }
 
   public ChangeBatchBuilder addIndexMember(int indexId, byte[] indexKey, byte[] key) {

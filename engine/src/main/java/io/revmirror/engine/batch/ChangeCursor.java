@@ -4,10 +4,12 @@ import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.model.CommitOrigin;
 import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.engine.model.TransactionId;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -23,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class ChangeCursor {
-  private static final ChangeType[] TYPES = ChangeType.values();
+  private static final ChangeType[] TYPES =
+      EnumSet.range(ChangeType.PUT_ROW, ChangeType.DROP_INDEX).toArray(ChangeType[]::new);
 
   private final ChangeBatch batch;
   private final byte[] buffer;
@@ -77,8 +80,8 @@ public final class ChangeCursor {
     switch (type) {
       case PUT_ROW -> readRow();
       case DELETE_ROW -> readPosition(Keys.ROW_SPACE, 0);
-      case ADD_INDEX_MEMBER, REMOVE_INDEX_MEMBER ->
-          readPosition(reader.readVarInt(), reader.readVarInt());
+      case ADD_INDEX_MEMBER -> readPosition(reader.readVarInt(), reader.readVarInt());
+      case REMOVE_INDEX_MEMBER, DELETE_ABSENT_KEY, DELETE_ABSENT_RANGE -> readRemoval();
       case PUT_INDEX -> {
         indexDefinition = IndexDefinition.readFrom(reader);
         indexId = indexDefinition.id();
@@ -97,6 +100,17 @@ public final class ChangeCursor {
     valueOffset = reader.skipBytes(valueLength);
     createRevision = reader.readVarLong();
     version = reader.readVarLong();
+  }
+
+  private void readRemoval() {
+    readPosition(reader.readVarInt(), reader.readVarInt());
+    if (indexId == Keys.ROW_SPACE) {
+      type = keyLength > 0 ? ChangeType.DELETE_ABSENT_KEY : ChangeType.DELETE_ABSENT_RANGE;
+      // The encoded range is the value of the change, and no part of its position.
+      valueOffset = getPositionOffset();
+      valueLength = indexKeyLength;
+      indexKeyLength = 0;
+    }
   }
 
   private void readPosition(int space, int prefixLength) {
@@ -130,6 +144,27 @@ public final class ChangeCursor {
 
   public boolean isRowChange() {
     return type == ChangeType.PUT_ROW || type == ChangeType.DELETE_ROW;
+  }
+
+  /** Returns whether the change records a delete that found no row. */
+  public boolean isAbsentDeletion() {
+    return type == ChangeType.DELETE_ABSENT_KEY || type == ChangeType.DELETE_ABSENT_RANGE;
+  }
+
+  /** Returns the keys of a row change or an absent deletion. */
+  public KeyRange copyKeyRange() {
+    return type == ChangeType.DELETE_ABSENT_RANGE
+        ? KeyRange.readFrom(new ByteReader(buffer, valueOffset, valueLength))
+        : KeyRange.ofKey(copyKey());
+  }
+
+  /** Reads the remaining changes of the current commit, and counts the rows that they delete. */
+  public int countDeletedRows() {
+    int deletedCount = 0;
+    while (nextChange()) {
+      deletedCount += type == ChangeType.DELETE_ROW ? 1 : 0;
+    }
+    return deletedCount;
   }
 
   public boolean hasKeyPrefix(byte[] prefix) {

@@ -1,6 +1,9 @@
 package io.revmirror.engine.batch;
 
-/** The kinds of change in a commit. The ordinal is the encoding, so constants are append-only. */
+/**
+ * The kinds of change in a commit. The ordinal is the encoding, except for the last two. Those are
+ * encoded as the removal of an absent row from index 0, which every version applies as no change.
+ */
 public enum ChangeType {
   PUT_ROW,
   DELETE_ROW,
@@ -9,5 +12,9 @@ public enum ChangeType {
   /** Creates an index or replaces its definition. */
   PUT_INDEX,
   /** Removes an index with all its members. */
-  DROP_INDEX
+  DROP_INDEX,
+  /** Records a delete of a key that had no row. */
+  DELETE_ABSENT_KEY,
+  /** Records a delete of each key in a range that has no row. Its own key is empty. */
+  DELETE_ABSENT_RANGE
 }

@@ -3,6 +3,7 @@ package io.revmirror.engine.model;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import java.util.Arrays;
+import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +67,12 @@ public record KeyRange(byte[] from, byte @Nullable [] toExclusive) {
   public KeyRange getRemainingRange(byte[] lastKey, boolean reverse) {
     return intersectWith(
         reverse ? new KeyRange(from, lastKey) : new KeyRange(Keys.getSuccessor(lastKey), null));
+  }
+
+  /** Returns a view of this range of {@code map}, whose keys are in {@link Keys#ORDER}. */
+  public <V> NavigableMap<byte[], V> selectEntries(NavigableMap<byte[], V> map) {
+    byte[] end = isEmpty() ? from : toExclusive;
+    return end == null ? map.tailMap(from, true) : map.subMap(from, true, end, false);
   }
 
   private boolean isBelowEnd(byte[] key) {

@@ -4,6 +4,7 @@ import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.KeyRange;
 
 /** One operation of a commit. */
 public sealed interface Write {
@@ -16,6 +17,7 @@ public sealed interface Write {
           new Increment(reader.readBytes(), reader.readString(), reader.readLong());
       case CreateIndex.TAG -> new CreateIndex(IndexSpec.readFrom(reader));
       case DropIndex.TAG -> new DropIndex(reader.readString());
+      case DeleteAbsentKeys.TAG -> new DeleteAbsentKeys(KeyRange.readFrom(reader));
       default -> throw new MalformedDataException("unknown write tag " + tag);
     };
   }
@@ -32,13 +34,28 @@ public sealed interface Write {
     }
   }
 
-  /** Deletes a row if it exists. */
+  /** Deletes a row, or records that the key was deleted while absent. */
   record Delete(byte[] key) implements Write {
     private static final int TAG = 1;
 
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TAG).writeBytes(key);
+    }
+  }
+
+  /** Records a delete of every key in {@code range} that has no row. No row changes. */
+  record DeleteAbsentKeys(KeyRange range) implements Write {
+    private static final int TAG = 5;
+
+    /** Returns the key that this counts as a write of, for conflicts. No row can have it. */
+    public static byte[] getConflictKey() {
+      return new byte[0];
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      range.writeTo(writer.writeByte(TAG));
     }
   }
 

@@ -99,11 +99,10 @@ final class AccessPolicy {
       return null;
     }
     for (Write write : commit.writes()) {
-      byte[] key = getRowKey(write);
-      if (key == null) {
+      if (write instanceof Write.CreateIndex || write instanceof Write.DropIndex) {
         return checkRole(identity, Role.ADMIN);
       }
-      if (!identity.canReadKey(key)) {
+      if (!canWriteKeys(write)) {
         return createPrefixDenial(identity);
       }
     }
@@ -139,12 +138,13 @@ final class AccessPolicy {
     return index == null ? space < catalog.nextIndexId() : canReadIndex(identity, index);
   }
 
-  private static byte @Nullable [] getRowKey(Write write) {
+  private boolean canWriteKeys(Write write) {
     return switch (write) {
-      case Write.Put put -> put.key();
-      case Write.Delete delete -> delete.key();
-      case Write.Increment increment -> increment.key();
-      case Write.CreateIndex _, Write.DropIndex _ -> null;
+      case Write.Put put -> identity.canReadKey(put.key());
+      case Write.Delete delete -> identity.canReadKey(delete.key());
+      case Write.DeleteAbsentKeys deletion -> identity.canReadRange(deletion.range());
+      case Write.Increment increment -> identity.canReadKey(increment.key());
+      case Write.CreateIndex _, Write.DropIndex _ -> false;
     };
   }
 }

@@ -55,7 +55,8 @@ public final class ConflictWindow {
     while (cursor.nextCommit()) {
       while (cursor.nextChange()) {
         switch (cursor.getType()) {
-          case PUT_ROW, DELETE_ROW -> recordRowChange(cursor);
+          case PUT_ROW, DELETE_ROW, DELETE_ABSENT_KEY, DELETE_ABSENT_RANGE ->
+              recordRowChange(cursor);
           case ADD_INDEX_MEMBER, REMOVE_INDEX_MEMBER -> recordMemberChange(cursor, catalog);
           case PUT_INDEX -> catalog = catalog.withIndex(cursor.getIndexDefinition());
           case DROP_INDEX -> catalog = catalog.withoutIndex(cursor.getIndexId());

@@ -2,7 +2,6 @@ package io.revmirror.server.validation;
 
 import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.model.Keys;
-import io.revmirror.engine.model.StoredRow;
 import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.server.index.MemberChange;
 import java.util.ArrayList;
@@ -61,6 +60,14 @@ public record ChangeSet(
     return rowChanges.isEmpty() && catalogChange.isEmpty();
   }
 
+  public int countDeletedRows() {
+    int deletedCount = 0;
+    for (RowChange change : rowChanges) {
+      deletedCount += change.deletesRow() ? 1 : 0;
+    }
+    return deletedCount;
+  }
+
   boolean changesUniqueIndex() {
     for (MemberChange change : memberChanges) {
       if (change.index().spec().unique()) {
@@ -94,12 +101,7 @@ public record ChangeSet(
       }
     }
     for (RowChange change : rowChanges) {
-      StoredRow row = change.row();
-      if (row == null) {
-        builder.deleteRow(change.key());
-      } else {
-        builder.putRow(row.key(), row.value(), row.createRevision(), row.version());
-      }
+      change.writeTo(builder);
     }
     for (MemberChange change : memberChanges) {
       if (change.delta() > 0) {

@@ -9,6 +9,7 @@ import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.commit.Write;
 import io.revmirror.server.index.IndexDeriver;
 import io.revmirror.server.index.MemberChange;
 import java.util.ArrayList;
@@ -32,6 +33,8 @@ public final class CommitDraft implements RowReader {
 
   /** Each written key with its row before this commit, in the order of first write. */
   private final List<RowChange> replacedRows = new ArrayList<>();
+
+  private final List<RowChange> rangeDeletions = new ArrayList<>(0);
 
   CommitDraft(RowReader base, IndexDeriver deriver, int maxCommitBytes, CostMeter meter) {
     this.meter = meter;
@@ -99,14 +102,16 @@ public final class CommitDraft implements RowReader {
     replaceRow(key, current, new StoredRow(key, value, createRevision, commitRevision, version));
   }
 
-  /** Deletes the row with {@code key}. Deleting an absent key is not a change. */
+  /** Deletes the row with {@code key}. The delete of an absent key is a write too. */
   public void deleteRow(byte[] key) {
     checkKey(key);
     chargeChange(key.length);
-    StoredRow current = getRow(key);
-    if (current != null) {
-      replaceRow(key, current, null);
-    }
+    replaceRow(key, getRow(key), null);
+  }
+
+  void deleteAbsentKeys(KeyRange range) {
+    chargeChange(RequestSizes.getRangeBytes(range));
+    rangeDeletions.add(new RowChange(Write.DeleteAbsentKeys.getConflictKey(), null, 0, range));
   }
 
   /** Deletes {@code row}, which this draft has returned and not changed since. */
@@ -143,11 +148,12 @@ public final class CommitDraft implements RowReader {
     Consumer<MemberChange> updateSink = update -> updates.addUpdate(update, meter);
     for (RowChange replaced : replacedRows) {
       StoredRow newRow = rows.getRow(replaced.key());
+      rowChanges.add(replaced.replaceRow(newRow));
       if (newRow != null || replaced.row() != null) {
-        rowChanges.add(replaced.replaceRow(newRow));
         deriveMemberChanges(replaced, newRow, sink, updateSink);
       }
     }
+    rowChanges.addAll(rangeDeletions);
     return new ChangeSet(
         commitRevision, rowChanges, memberChanges, CatalogChange.NONE, updates, null);
   }

@@ -96,6 +96,6 @@ final class MemberOverlay {
     // Most ranges have no pending change, which one search proves.
     return changes == null || firstPosition == null || !positions.contains(firstPosition)
         ? Collections.emptyMap()
-        : SortedMaps.selectRange(changes.netChanges, positions);
+        : positions.selectEntries(changes.netChanges);
   }
 }

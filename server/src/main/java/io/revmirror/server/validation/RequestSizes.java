@@ -43,13 +43,14 @@ public final class RequestSizes {
     return switch (write) {
       case Write.Put put -> put.key().length + put.value().length;
       case Write.Delete delete -> delete.key().length;
+      case Write.DeleteAbsentKeys deletion -> getRangeBytes(deletion.range());
       case Write.Increment increment -> increment.key().length + increment.pointer().length();
       case Write.CreateIndex create -> create.spec().keyPrefix().length;
       case Write.DropIndex drop -> drop.name().length();
     };
   }
 
-  private static int getRangeBytes(KeyRange range) {
+  static int getRangeBytes(KeyRange range) {
     byte[] end = range.toExclusive();
     return range.from().length + (end == null ? 0 : end.length);
   }

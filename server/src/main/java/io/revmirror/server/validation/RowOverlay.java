@@ -114,7 +114,7 @@ final class RowOverlay implements RowReader {
       sortedWrites.put(write.key(), write);
       sortedQueue.add(write);
     }
-    return SortedMaps.selectRange(sortedWrites, range);
+    return range.selectEntries(sortedWrites);
   }
 
   private static @Nullable RecentChange toChange(@Nullable RowWrite write, long readRevision) {

@@ -24,6 +24,7 @@ final class RowWrites {
       switch (writes.get(index)) {
         case Write.Put put -> draft.putRow(put.key(), put.value());
         case Write.Delete delete -> draft.deleteRow(delete.key());
+        case Write.DeleteAbsentKeys deletion -> draft.deleteAbsentKeys(deletion.range());
         case Write.Increment increment ->
             draft.incrementField(increment.key(), increment.pointer(), increment.delta());
         case Write.CreateIndex _, Write.DropIndex _ ->
@@ -43,7 +44,7 @@ final class RowWrites {
         case Write.Put put -> keys.add(put.key());
         case Write.Delete delete -> keys.add(delete.key());
         case Write.Increment increment -> keys.add(increment.key());
-        case Write.CreateIndex _, Write.DropIndex _ -> {}
+        case Write.DeleteAbsentKeys _, Write.CreateIndex _, Write.DropIndex _ -> {}
       }
     }
     return keys;

@@ -75,6 +75,23 @@ class ConflictDetectionTest {
   }
 
   @Test
+  void deletesThatFindNoRowConflictAlsoAfterARestart() {
+    var delayedPut = session.beginTransaction().readKey("a").putRow("a", "");
+    var rangeValidator = session.beginTransaction().readKey("").putRow("b/1", "");
+    var otherReader = session.beginTransaction().readKey("c").putRow("c", "");
+    session.beginTransaction().deleteRow("a").expectCommit();
+    session
+        .beginTransaction()
+        .addWrite(new Write.DeleteAbsentKeys(KeyRange.ofPrefix(Keys.fromString("b/"))))
+        .expectCommit();
+    leader.restartFromCheckpoint();
+
+    delayedPut.expectConflict();
+    rangeValidator.expectConflict();
+    otherReader.expectCommit();
+  }
+
+  @Test
   void updateThatKeepsTheIndexKeyDoesNotChangeTheEntry() {
     session.beginTransaction().putRow("d/1", "{'owner':'acme'}").expectCommit();
     var entryReader = session.beginTransaction().readEntry(byOwner, "acme").putRow("x", "");

@@ -13,6 +13,7 @@ import io.revmirror.protocol.commit.Write;
 import io.revmirror.server.commit.StoreModel.Device;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -35,6 +36,7 @@ final class RandomTransaction {
   private final long readRevision;
   private final TestTransaction request;
   private final NavigableMap<String, Device> rows;
+  private final NavigableSet<String> deletedKeys = new TreeSet<>();
   private boolean hasConflict;
   private boolean hasFailedRowGuard;
   private boolean hasFailedCountGuard;
@@ -74,8 +76,8 @@ final class RandomTransaction {
     if (hasFailedCountGuard) {
       return ErrorCode.GUARD_FAILED;
     }
-    if (!rows.equals(model.copyRows())) {
-      model.addRevision(rows);
+    if (!rows.equals(model.copyRows()) || !deletedKeys.isEmpty()) {
+      model.addRevision(rows, deletedKeys);
     }
     return model.getRevision();
   }
@@ -115,12 +117,14 @@ final class RandomTransaction {
         switch (random.nextInt(5)) {
           case 0 -> {
             request.readKey(key);
+            hasConflict |= model.hasDeletion(key, key + "\0", readRevision);
             yield all -> Optional.ofNullable(all.get(key));
           }
           case 1 -> {
             String end = key + random.nextInt(10);
             request.readRange(
                 Keys.ROW_SPACE, new KeyRange(Keys.fromString(key), Keys.fromString(end)));
+            hasConflict |= model.hasDeletion(key, end, readRevision);
             yield all -> all.subMap(key, end);
           }
           case 2 -> {
@@ -179,6 +183,7 @@ final class RandomTransaction {
     if (choice == 0) {
       request.deleteRow(key);
       rows.remove(key);
+      deletedKeys.add(key);
     } else if (choice == 1 && device != null) {
       request.addWrite(new Write.Increment(Keys.fromString(key), "/serial", -1));
       updateModelRow(key, device.tags(), device.serial() - 1);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -28,10 +29,11 @@ final class StoreModel {
   interface Query extends Function<NavigableMap<String, Device>, Object> {}
 
   private final List<NavigableMap<String, Device>> revisions = new ArrayList<>();
+  private final List<NavigableSet<String>> deletedKeys = new ArrayList<>();
 
   StoreModel(long initialRevision) {
     while (getRevision() < initialRevision) {
-      revisions.add(new TreeMap<>());
+      addRevision(new TreeMap<>(), new TreeSet<>());
     }
   }
 
@@ -43,12 +45,21 @@ final class StoreModel {
     return new TreeMap<>(revisions.getLast());
   }
 
-  void addRevision(NavigableMap<String, Device> rows) {
+  void addRevision(NavigableMap<String, Device> rows, NavigableSet<String> deleted) {
     revisions.add(rows);
+    deletedKeys.add(deleted);
   }
 
   void truncateTo(long revision) {
     revisions.subList((int) revision + 1, revisions.size()).clear();
+    deletedKeys.subList((int) revision + 1, deletedKeys.size()).clear();
+  }
+
+  /** Returns whether a key of the range was deleted since, whether or not it had a row. */
+  boolean hasDeletion(String from, String toExclusive, long readRevision) {
+    return deletedKeys.stream()
+        .skip(readRevision + 1)
+        .anyMatch(keys -> !keys.subSet(from, toExclusive).isEmpty());
   }
 
   boolean hasChanged(Query query, long readRevision) {

@@ -119,9 +119,10 @@ final class TestTransaction {
     return addWrite(new Write.Delete(Keys.fromString(key)));
   }
 
-  /** Adds deletes of absent keys, enough that a worker evaluates the request. */
+  /** Adds guards on absent keys, enough that a worker evaluates the request. */
   TestTransaction makeExpensive() {
-    IntStream.range(0, 300).forEach(index -> deleteRow("absent/" + index));
+    IntStream.range(0, 1200)
+        .forEach(index -> addGuard(new Guard.KeyAbsent(Keys.fromString("absent/" + index))));
     return this;
   }
 

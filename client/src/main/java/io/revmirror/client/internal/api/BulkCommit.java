@@ -8,7 +8,6 @@ import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.internal.Futures;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -52,15 +51,6 @@ final class BulkCommit {
     this.backoff = backoff;
     this.options = options;
     this.jobRevision = jobRevision;
-  }
-
-  boolean containsPut(byte[] key) {
-    for (RowWrite write : writes) {
-      if (write.value() != null && Arrays.equals(write.key(), key)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   void addWrite(byte[] key, byte @Nullable [] value) {

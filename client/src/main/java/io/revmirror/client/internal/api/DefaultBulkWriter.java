@@ -96,11 +96,6 @@ final class DefaultBulkWriter extends BulkWriter {
 
   private void addWrite(byte[] key, byte @Nullable [] value) {
     requireUsable();
-    // Creating and deleting a row in one commit is no change, so it would not fence an abandoned
-    // put of an earlier run.
-    if (value == null && openCommit.containsPut(key)) {
-      sendOpenCommit();
-    }
     // Pipelined commits can be reordered by a retry, so no two of them may share a key.
     while (keysInFlight.contains(ByteBuffer.wrap(key))) {
       waitForOldestCommit();

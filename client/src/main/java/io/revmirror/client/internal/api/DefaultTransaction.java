@@ -5,16 +5,19 @@ import static java.util.Objects.requireNonNull;
 import io.revmirror.client.Query;
 import io.revmirror.client.Table;
 import io.revmirror.client.Transaction;
+import io.revmirror.client.internal.transaction.RangeDeletions;
 import io.revmirror.client.internal.transaction.TransactionBuffer;
 import io.revmirror.client.internal.transaction.WriteValidation;
 import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.Write;
 import java.util.function.Consumer;
 
 /** The typed writes and guards of one attempt. Arrays from the caller are copied. */
-final class DefaultTransaction extends DefaultView implements Transaction, WriteValidation {
+final class DefaultTransaction extends DefaultView
+    implements Transaction, WriteValidation, RangeDeletions {
   private final TransactionBuffer buffer;
 
   DefaultTransaction(TransactionBuffer buffer) {
@@ -44,6 +47,16 @@ final class DefaultTransaction extends DefaultView implements Transaction, Write
   @Override
   public void delete(byte[] key) {
     buffer.deleteRow(key.clone());
+  }
+
+  @Override
+  public void deleteAbsentKeys(KeyRange range) {
+    buffer.deleteAbsentKeys(range);
+  }
+
+  @Override
+  public void validateRangeDeletions() {
+    buffer.validateRangeDeletions();
   }
 
   @Override

@@ -11,6 +11,8 @@ import io.revmirror.client.Transaction;
 import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.View;
 import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.transaction.RangeDeletions;
+import io.revmirror.engine.model.KeyRange;
 import io.revmirror.protocol.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +21,7 @@ import java.util.function.Consumer;
 /**
  * Deletes the rows under a prefix in key order, one small transaction at a time. Each reads the
  * rows that it deletes, so the count is exact and an abandoned commit cannot delete a later write.
+ * Each also records the range that it has emptied, so that a revert restores no key in it.
  */
 final class PrefixDeletion {
   /** The leader parses each deleted value to remove its index entries. */
@@ -33,8 +36,12 @@ final class PrefixDeletion {
   private final OverloadBackoff backoff;
   private final TransactionOptions options;
   private Query<byte[]> remainingRows;
+  private KeyRange remainingRange;
   private int rowLimit = MAX_PAGE_ROWS;
   private boolean isRerun;
+
+  /** Whether the last transaction has read to the end of the prefix. */
+  private boolean isComplete;
 
   PrefixDeletion(
       Client client, OverloadBackoff backoff, TransactionOptions options, byte[] prefix) {
@@ -45,22 +52,24 @@ final class PrefixDeletion {
     this.backoff = backoff;
     this.options = options;
     remainingRows = Table.RAW.selectPrefix(prefix);
+    remainingRange = KeyRange.ofPrefix(prefix.clone());
   }
 
   DeletionResult deleteRows(Consumer<DeletionResult> progressListener) {
-    // A mirror could otherwise miss rows that were saved before the call.
-    client.readFresh(View::getRevision);
     long deletedCount = 0;
     while (true) {
       CommitResult<List<byte[]>> commit = commitNextRows();
       List<byte[]> keys = commit.value();
       deletedCount += keys.size();
       DeletionResult result = new DeletionResult(commit.revision(), deletedCount);
-      if (keys.isEmpty()) {
+      if (!keys.isEmpty()) {
+        progressListener.accept(result);
+      }
+      if (isComplete) {
         return result;
       }
-      progressListener.accept(result);
       remainingRows = remainingRows.greaterThan(keys.getLast());
+      remainingRange = remainingRange.getRemainingRange(keys.getLast(), /* reverse= */ false);
       rowLimit = Math.min(MAX_COMMIT_ROWS, keys.size() + keys.size() / 8 + 1);
     }
   }
@@ -86,17 +95,23 @@ final class PrefixDeletion {
     List<byte[]> keys = findNextKeys(transaction);
     rowLimit = Math.max(1, keys.size());
     keys.forEach(transaction::delete);
+    ((RangeDeletions) transaction)
+        .deleteAbsentKeys(
+            isComplete
+                ? remainingRange
+                : remainingRange.getConsumedRange(keys.getLast(), /* reverse= */ false));
     return keys;
   }
 
   private List<byte[]> findNextKeys(View view) {
     List<byte[]> keys = new ArrayList<>();
     long byteCount = 0;
-    while (keys.size() < rowLimit) {
+    isComplete = false;
+    while (keys.size() < rowLimit && !isComplete) {
       Query<byte[]> query =
           keys.isEmpty() ? remainingRows : remainingRows.greaterThan(keys.getLast());
-      List<Row<byte[]>> page =
-          view.find(query.limit(Math.min(MAX_PAGE_ROWS, rowLimit - keys.size())));
+      int pageRowLimit = Math.min(MAX_PAGE_ROWS, rowLimit - keys.size());
+      List<Row<byte[]>> page = view.find(query.limit(pageRowLimit));
       for (Row<byte[]> row : page) {
         keys.add(row.rawKey());
         byteCount += (long) row.rawKey().length + row.value().length;
@@ -104,9 +119,7 @@ final class PrefixDeletion {
           return keys;
         }
       }
-      if (page.isEmpty()) {
-        break;
-      }
+      isComplete = page.size() < pageRowLimit;
     }
     return keys;
   }

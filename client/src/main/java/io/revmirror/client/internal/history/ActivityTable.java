@@ -45,7 +45,7 @@ public final class ActivityTable {
                         revision,
                         origin.time(),
                         origin.time(),
-                        1)));
+                        cursor.isRowChange() ? 1 : 0)));
   }
 
   public void addActivity(WriterActivity next) {

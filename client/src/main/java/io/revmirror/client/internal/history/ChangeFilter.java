@@ -4,6 +4,7 @@ import io.revmirror.client.history.model.ChangeSelection;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.model.CommitOrigin;
+import io.revmirror.engine.model.KeyRange;
 import io.revmirror.protocol.ErrorCode;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +31,12 @@ public final class ChangeFilter {
 
   /** Throws if the answer depends on an origin that was not recorded. */
   public boolean matchesChange(ChangeCursor cursor) {
-    if (!cursor.isRowChange()
-        || !cursor.hasKeyPrefix(keyPrefix)
+    boolean hasSelectedKey =
+        cursor.isRowChange()
+            ? cursor.hasKeyPrefix(keyPrefix)
+            : cursor.isAbsentDeletion()
+                && !cursor.copyKeyRange().intersectWith(KeyRange.ofPrefix(keyPrefix)).isEmpty();
+    if (!hasSelectedKey
         || cursor.getRevision() < firstRevision
         || cursor.getRevision() > lastRevision) {
       return false;

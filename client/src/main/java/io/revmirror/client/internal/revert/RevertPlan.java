@@ -44,12 +44,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Safety: a pending row has had no change from its last selected one up to {@code revision}. Its
  * commit conflicts with any change after {@code revision}. That holds for an absent row too, which
- * has no mod revision to guard.
+ * has no mod revision to guard. A delete that finds no row counts as a change. The commit of an
+ * absent row conflicts with the deletion of any prefix, and is repeated if that spared the row.
  */
 public final class RevertPlan {
   private static final int SCAN_PAGE_ROWS = 256;
 
   private final Map<ByteBuffer, RevertedRow> rowsByKey = new HashMap<>();
+  private final NavigableMap<byte[], RevertedRow> sortedRows = new TreeMap<>(Keys.ORDER);
   private final ChangeFilter filter;
   private final String reasonPrefix;
   private long revision;
@@ -66,7 +68,13 @@ public final class RevertPlan {
     RevertPlan plan = new RevertPlan(selection, reasonPrefix);
     archive
         .<Set<ByteBuffer>>scanChanges(
-            selection, HashSet::new, (keys, cursor) -> keys.add(ByteBuffer.wrap(cursor.copyKey())))
+            selection,
+            HashSet::new,
+            (keys, cursor) -> {
+              if (cursor.isRowChange()) {
+                keys.add(ByteBuffer.wrap(cursor.copyKey()));
+              }
+            })
         .forEach(keys -> keys.forEach(plan::addKey));
     long baseRevision = archive.getBaseRevision(selection);
     SnapshotEntry snapshot = archive.findSnapshot(baseRevision);
@@ -97,7 +105,8 @@ public final class RevertPlan {
             cursor.getOrigin().map(origin -> origin.reason().startsWith(reasonPrefix)).orElse(true);
     Supplier<String> description =
         () ->
-            "changed at revision "
+            (cursor.isAbsentDeletion() ? "deleted again" : "changed")
+                + " at revision "
                 + cursor.getRevision()
                 + cursor.getOrigin().map(origin -> " by " + origin.identity()).orElse("");
     while (cursor.nextCommit()) {
@@ -112,6 +121,11 @@ public final class RevertPlan {
           row.applySelectedChange(cursor.getRevision(), cursor.copyValue());
         } else if (row != null) {
           row.applyOtherChange(cursor.copyValue(), mayBeRevert, description);
+        } else if (cursor.isAbsentDeletion()) {
+          Collection<RevertedRow> rows = cursor.copyKeyRange().selectEntries(sortedRows).values();
+          if (!rows.isEmpty() && !filter.matchesChange(cursor)) {
+            rows.forEach(absentRow -> absentRow.applyAbsentDeletion(description));
+          }
         }
       }
     }
@@ -121,11 +135,7 @@ public final class RevertPlan {
 
   /** Moves to the revision of {@code view} by comparing rows, without the commits in between. */
   public synchronized void compareRows(View view) {
-    List<RevertedRow> rows =
-        rowsByKey.values().stream()
-            .filter(RevertedRow::needsWrite)
-            .sorted(Comparator.comparing(row -> row.key, Keys.ORDER))
-            .toList();
+    List<RevertedRow> rows = sortedRows.values().stream().filter(RevertedRow::needsWrite).toList();
     NavigableMap<byte[], Row<byte[]>> page = new TreeMap<>(Keys.ORDER);
     boolean isLastPage = false;
     for (RevertedRow row : rows) {
@@ -145,9 +155,8 @@ public final class RevertPlan {
   /** Counts the rows that still need a write as reverted. */
   public synchronized RevertResult createResult(long commitRevision) {
     List<SkippedRow> skippedRows =
-        rowsByKey.values().stream()
+        sortedRows.values().stream()
             .filter(row -> row.state == RevertedRow.State.SKIPPED)
-            .sorted(Comparator.comparing(row -> row.key, Keys.ORDER))
             .map(row -> requireNonNull(row.skip))
             .toList();
     long revertedCount =
@@ -220,7 +229,7 @@ public final class RevertPlan {
 
   @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole array.
   private void addKey(ByteBuffer key) {
-    rowsByKey.computeIfAbsent(key, _ -> new RevertedRow(key.array()));
+    sortedRows.put(key.array(), rowsByKey.computeIfAbsent(key, _ -> new RevertedRow(key.array())));
   }
 
   private void loadSnapshotRow(RowSlice stored) {

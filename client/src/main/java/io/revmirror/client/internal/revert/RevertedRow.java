@@ -56,6 +56,13 @@ final class RevertedRow {
     currentValue = value;
   }
 
+  /** Takes a delete that is not selected and found no row. */
+  void applyAbsentDeletion(Supplier<String> description) {
+    if (currentValue == null && needsWrite()) {
+      skipRow(SkippedRow.Cause.CHANGED, description.get());
+    }
+  }
+
   boolean needsWrite() {
     return state == State.PENDING && !Arrays.equals(currentValue, targetValue);
   }

@@ -2,6 +2,7 @@ package io.revmirror.client.internal.revert;
 
 import io.revmirror.client.Transaction;
 import io.revmirror.client.history.model.PendingRow;
+import io.revmirror.client.internal.transaction.RangeDeletions;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,7 @@ final class RowRestore {
   void addTo(Transaction transaction) {
     if (expectedValue == null) {
       transaction.requireAbsent(row.key);
+      ((RangeDeletions) transaction).validateRangeDeletions();
     } else {
       transaction.requireModRevision(row.key, expectedRevision);
     }

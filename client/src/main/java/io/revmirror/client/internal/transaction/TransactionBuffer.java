@@ -163,6 +163,14 @@ public final class TransactionBuffer implements SourceView {
     writtenRows.setValue(key, null);
   }
 
+  public void deleteAbsentKeys(KeyRange range) {
+    addWrite(new Write.DeleteAbsentKeys(range), RequestLimits.getRangeBytes(range));
+  }
+
+  public void validateRangeDeletions() {
+    readSet.addKey(Write.DeleteAbsentKeys.getConflictKey());
+  }
+
   public void incrementField(byte[] key, String pointer, long delta) {
     RequestLimits.checkRow(key, 0);
     Write.Increment increment = new Write.Increment(key, pointer, delta);

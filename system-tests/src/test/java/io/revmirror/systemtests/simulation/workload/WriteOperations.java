@@ -82,7 +82,7 @@ final class WriteOperations {
             transaction -> {
               ViewRecord reads =
                   Schema.runQueries(application.process.getHost(), transaction, queries);
-              transaction.delete(Schema.ITEMS, "absent");
+              transaction.requireAbsent(Schema.ITEMS, "absent");
               return reads;
             });
     history.views.add(
