@@ -129,7 +129,9 @@ public interface Client extends AutoCloseable {
     return write(transaction -> transaction.put(table, key, value));
   }
 
-  /** Commits the deletion of one row. Deleting an absent row succeeds without a new revision. */
+  /**
+   * Commits the deletion of one row. {@link CommitResult#deletedCount} tells whether it existed.
+   */
   default CommitResult<@Nullable Void> delete(byte[] key) {
     return write(transaction -> transaction.delete(key));
   }
@@ -193,7 +195,8 @@ public interface Client extends AutoCloseable {
 
   /**
    * Deletes every row whose raw key starts with the non-empty {@code prefix}, in key order and in
-   * many commits. A row written meanwhile may remain. After a failure, call it again.
+   * many commits. A row written meanwhile may remain. The history records the prefix, so a revert
+   * restores no key under it. After a failure, call it again.
    */
   default DeletionResult deletePrefix(byte[] prefix) {
     return deletePrefix(prefix, _ -> {});

@@ -60,6 +60,16 @@ final class DeleteCommand extends WriteCommand {
         transaction -> transaction.delete(Keys.fromString(Objects.requireNonNull(key))));
   }
 
+  @Override
+  void printCommit(CommitResult<?> commit) {
+    printDeletingCommit(commit, describeNoMatch("is", Objects.requireNonNull(key)));
+  }
+
+  private static String describeNoMatch(String relation, String text) {
+    return "NOTHING DELETED: no key %s '%s'"
+        .formatted(relation, TerminalText.escapeControlCharacters(text));
+  }
+
   private void printPreview(String keyPrefix) {
     Preview preview = readPreview(keyPrefix);
     printResult(
@@ -104,7 +114,10 @@ final class DeleteCommand extends WriteCommand {
               .deletePrefix(reason.createOptions(), Keys.fromString(keyPrefix), progressListener);
       printResult(
           result,
-          "deleted %d rows by revision %d".formatted(result.deletedCount(), result.revision()));
+          result.deletedCount() == 0
+              ? describeNoMatch("starts with", keyPrefix) + " at revision " + result.revision()
+              : "deleted %d rows by revision %d"
+                  .formatted(result.deletedCount(), result.revision()));
     } catch (RevmirrorException e) {
       throw new CommandException(
           e.getCode(),

@@ -33,4 +33,9 @@ final class TransactionCommand extends WriteCommand {
         TransactionFile.readFrom(Path.of(file.equals("-") ? "/dev/stdin" : file));
     return commitTransaction(transactionFile::addTo);
   }
+
+  @Override
+  void printCommit(CommitResult<?> commit) {
+    printDeletingCommit(commit, "saved, with no row deleted,");
+  }
 }

@@ -54,6 +54,25 @@ class DataCommandsTest {
   }
 
   @Test
+  void deletesReportTheirCountsAndSayThatNothingMatched() throws IOException {
+    List.of("a", "b").forEach(key -> runForJson("put " + key + " x"));
+    assertThat(runForJson("delete a").get("deleted_count")).hasToString("1");
+    assertThat(runForJson("delete a").get("deleted_count")).hasToString("0");
+    assertThat(CommandRun.start(cluster.getEndpoints(), "delete", "a").waitForOutput())
+        .startsWith("NOTHING DELETED: no key is 'a' at revision 6");
+    assertThat(
+            CommandRun.start(cluster.getEndpoints(), "delete", "--prefix=a", "--yes")
+                .waitForOutput())
+        .startsWith("NOTHING DELETED: no key starts with 'a' at revision 7");
+    Path file =
+        Files.writeString(
+            directory.resolve("txn.json"),
+            """
+            {"writes": [{"op": "delete", "key": "a"}, {"op": "delete", "key": "b"}]}""");
+    assertThat(runForJson("txn", file).get("deleted_count")).hasToString("1");
+  }
+
+  @Test
   void syntaxErrorNamesAnInvisibleCharacter() throws IOException {
     Path file = Files.writeString(directory.resolve("pasted.json"), "{\n \"writes\":\u00a0[]}");
     assertThat(CommandRun.start(cluster.getEndpoints(), "txn", file).waitForError())

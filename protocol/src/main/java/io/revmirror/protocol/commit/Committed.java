@@ -4,14 +4,31 @@ import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Message;
 
-/** A majority has synced the commit. */
-public record Committed(long revision) implements Message {
+/**
+ * A majority has synced the commit.
+ *
+ * @param deletedCount the rows that it deleted, or {@link #UNKNOWN_COUNT}
+ */
+public record Committed(long revision, int deletedCount) implements Message {
+  /** The recorded outcome of a transaction id has no count. */
+  public static final int UNKNOWN_COUNT = -1;
+
+  public Committed(long revision) {
+    this(revision, 0);
+  }
+
   public static Committed readFrom(ByteReader reader) {
-    return new Committed(reader.readVarLong());
+    return new Committed(
+        reader.readVarLong(), reader.hasRemaining() ? reader.readVarInt() - 1 : UNKNOWN_COUNT);
   }
 
   @Override
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(revision);
+  }
+
+  @Override
+  public void writeExtensionTo(ByteWriter writer) {
+    writer.writeVarInt(deletedCount + 1);
   }
 }

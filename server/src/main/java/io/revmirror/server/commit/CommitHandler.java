@@ -137,7 +137,7 @@ final class CommitHandler {
     Session.Outcome outcome = session.findOutcome(id.sequence());
     if (outcome != null) {
       return outcome.isCommitted()
-          ? new Committed(outcome.revision())
+          ? new Committed(outcome.revision(), Committed.UNKNOWN_COUNT)
           : new Failure(ErrorCode.TRANSACTION_FENCED, id + " is already recorded as not committed");
     }
     if (id.sequence() <= session.getWatermark()) {
@@ -267,7 +267,7 @@ final class CommitHandler {
       }
       sessions.commit(
           request.transactionId(), requester.author().withReason(request.reason()), changes);
-      replyAfterCommit(new Committed(pending.getRevision()), receiver);
+      replyAfterCommit(new Committed(pending.getRevision(), changes.countDeletedRows()), receiver);
     }
 
     private ChangeSet evaluateInline() {

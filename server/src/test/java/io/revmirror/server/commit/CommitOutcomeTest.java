@@ -8,6 +8,7 @@ import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.ResolveRequest;
 import io.revmirror.protocol.commit.Resolved;
@@ -40,7 +41,10 @@ class CommitOutcomeTest {
     leader.compactHistory();
     leader.restartFromCheckpoint();
 
-    assertThat(increment.call()).isEqualTo(first.resultNow()).isEqualTo(whilePending.resultNow());
+    assertThat(increment.call())
+        .isEqualTo(
+            new Committed(((Committed) first.resultNow()).revision(), Committed.UNKNOWN_COUNT))
+        .isEqualTo(whilePending.resultNow());
     assertThat(leader.getValue("c")).isEqualTo("{\"n\":1}");
   }
 
@@ -89,7 +93,7 @@ class CommitOutcomeTest {
 
   @Test
   void acknowledgedIdsResolveFromHistoryAndUnresolvedOnesOutliveIt() {
-    var noOp = session.beginTransaction().deleteRow("absent");
+    var noOp = session.beginTransaction().addGuard(new Guard.KeyAbsent(Keys.fromString("absent")));
     long noOpRevision = noOp.expectCommit();
     assertThat(leader.resolveOutcome(noOp.getId())).isEqualTo(new Resolved(true, noOpRevision));
     var known = session.beginTransaction().putRow("a", "");

@@ -306,6 +306,21 @@ class TransactionTest {
   }
 
   @Test
+  void commitCountsTheRowsThatItDeleted() {
+    assertThat(client.delete(DEVICES, "b").deletedCount()).hasValue(1);
+    assertThat(client.delete(DEVICES, "b").deletedCount()).hasValue(0);
+    // With a put, a mirror may learn the outcome from its stream.
+    CommitResult<?> result =
+        client.write(
+            txn -> {
+              txn.put(DEVICES, "a", ACME_DEVICE);
+              txn.put(DEVICES, "c", ACME_DEVICE);
+              List.of("b", "c", "d", "d").forEach(key -> txn.delete(DEVICES, key));
+            });
+    assertThat(result.deletedCount()).hasValue(1);
+  }
+
+  @Test
   void invalidInputIsNamedAndChangesNothing() {
     long revision = writer.read(View::getRevision).value();
     byte[] key = {1};

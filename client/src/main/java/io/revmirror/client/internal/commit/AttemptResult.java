@@ -7,8 +7,9 @@ import io.revmirror.protocol.commit.Conflict;
 /** How an attempt ended, unless it ended the whole transaction with an exception. */
 public sealed interface AttemptResult {
 
-  /** A majority has synced the commit. */
-  record Saved(TransactionId transactionId, long revision) implements AttemptResult {}
+  /** A majority has synced the commit. {@code deletedCount} is negative if it is unknown. */
+  record Saved(TransactionId transactionId, long revision, int deletedCount)
+      implements AttemptResult {}
 
   /** Something that the attempt read has changed. */
   record Conflicted(TransactionId transactionId, Conflict conflict) implements AttemptResult {}

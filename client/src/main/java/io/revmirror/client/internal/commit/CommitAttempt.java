@@ -152,9 +152,7 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
     }
     boolean isStreamed =
         streamedOutcomes.tryExpectCommit(
-            transactionId,
-            payload.writes(),
-            revision -> onCommitReply(session, new Committed(revision)));
+            transactionId, payload.writes(), committed -> onCommitReply(session, committed));
     CommitRequest request =
         session.createRequest(
             transactionId, payload, minRevision, grantToken, isStreamed, admission);
@@ -172,7 +170,9 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
     CommitRequest request = requireNonNull(sentRequest);
     if (reply instanceof Committed committed) {
       session.onCommitted(request);
-      finishAttempt(new AttemptResult.Saved(request.transactionId(), committed.revision()));
+      finishAttempt(
+          new AttemptResult.Saved(
+              request.transactionId(), committed.revision(), committed.deletedCount()));
     } else if (reply instanceof Conflict conflict) {
       finishAttempt(new AttemptResult.Conflicted(request.transactionId(), conflict));
     } else if (reply instanceof Failure failure) {
@@ -216,7 +216,7 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
   private void onResolved(TransactionId transactionId, Resolved reply) {
     finishAttempt(
         reply.committed()
-            ? new AttemptResult.Saved(transactionId, reply.revision())
+            ? new AttemptResult.Saved(transactionId, reply.revision(), Committed.UNKNOWN_COUNT)
             : new AttemptResult.Aborted(
                 Failures.fromCode(
                     ErrorCode.UNAVAILABLE,

@@ -3,13 +3,14 @@ package io.revmirror.client.internal.commit;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Write;
 import io.revmirror.protocol.stream.StreamDemand;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +35,8 @@ public final class StreamedOutcomes {
     void onCommitExpected(CompletableFuture<Boolean> arrival);
   }
 
-  private record ExpectedCommit(LongConsumer onCommitted, CompletableFuture<Boolean> arrival) {}
+  private record ExpectedCommit(
+      Consumer<Committed> onCommitted, CompletableFuture<Boolean> arrival) {}
 
   private final @Nullable Stream stream;
   private final Map<TransactionId, ExpectedCommit> expectedCommits = new HashMap<>();
@@ -76,7 +78,9 @@ public final class StreamedOutcomes {
     while (!expectedCommits.isEmpty() && cursor.nextCommit()) {
       ExpectedCommit expected = expectedCommits.remove(cursor.getTransactionId());
       if (expected != null) {
-        expected.onCommitted().accept(cursor.getRevision());
+        expected
+            .onCommitted()
+            .accept(new Committed(cursor.getRevision(), cursor.countDeletedRows()));
         expected.arrival().complete(true);
       }
     }
@@ -84,10 +88,10 @@ public final class StreamedOutcomes {
 
   /**
    * Returns whether the stream will carry the commit if it succeeds. If so, {@code onCommitted}
-   * receives its revision at most once, until {@link #cancelExpectation} is called.
+   * receives its reply at most once, until {@link #cancelExpectation} is called.
    */
   boolean tryExpectCommit(
-      TransactionId transactionId, List<Write> writes, LongConsumer onCommitted) {
+      TransactionId transactionId, List<Write> writes, Consumer<Committed> onCommitted) {
     cancelExpectation(transactionId);
     if (stream == null || !surelyChangesRow(writes)) {
       return false;

@@ -24,6 +24,7 @@ import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.RetryTiming;
 import io.revmirror.protocol.trace.TraceStage;
 import java.time.Duration;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -333,7 +334,12 @@ final class TransactionRun<T extends @Nullable Object> {
       runner.recordLatency(nowNanos - submissionNanos);
     }
     result.complete(
-        new CommitResult<>(value, saved.revision(), saved.transactionId(), attemptCount));
+        new CommitResult<>(
+            value,
+            saved.revision(),
+            saved.transactionId(),
+            attemptCount,
+            saved.deletedCount() < 0 ? OptionalInt.empty() : OptionalInt.of(saved.deletedCount())));
   }
 
   private void scheduleFailure(Throwable failure) {

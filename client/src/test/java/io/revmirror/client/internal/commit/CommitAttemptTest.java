@@ -64,7 +64,7 @@ class CommitAttemptTest {
     submitAttempt(null);
     sendReply(1, CommitRequest.class, new Committed(5));
 
-    assertThat(attempt).isCompletedWithValue(new AttemptResult.Saved(getSentId(), 5));
+    assertThat(attempt).isCompletedWithValue(new AttemptResult.Saved(getSentId(), 5, 0));
   }
 
   @Test
@@ -88,7 +88,7 @@ class CommitAttemptTest {
     cluster.announceLeader(2, 2);
     sendReply(2, CommitRequest.class, new Committed(5));
 
-    assertThat(attempt).isCompletedWithValue(new AttemptResult.Saved(getSentId(), 5));
+    assertThat(attempt).isCompletedWithValue(new AttemptResult.Saved(getSentId(), 5, 0));
     assertThat(cluster.getMessages(ResolveRequest.class)).isEmpty();
   }
 
@@ -101,7 +101,8 @@ class CommitAttemptTest {
     assertThat(attempt).isNotDone();
     sendReply(2, ResolveRequest.class, new Resolved(true, 5));
 
-    assertThat(attempt).isCompletedWithValue(new AttemptResult.Saved(getSentId(), 5));
+    assertThat(attempt)
+        .isCompletedWithValue(new AttemptResult.Saved(getSentId(), 5, Committed.UNKNOWN_COUNT));
     assertThat(cluster.getMessages(CommitRequest.class)).hasSize(1);
   }
 

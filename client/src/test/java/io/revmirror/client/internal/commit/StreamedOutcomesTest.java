@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Write;
 import io.revmirror.protocol.stream.StreamDemand;
 import java.util.ArrayList;
@@ -23,7 +24,7 @@ class StreamedOutcomesTest {
 
   @Test
   void expectedCommitCompletesOnceWithItsOwnRevision() {
-    assertThat(outcomes.tryExpectCommit(FIRST_ID, PUT, revisions::add)).isTrue();
+    assertThat(outcomes.tryExpectCommit(FIRST_ID, PUT, this::recordCommit)).isTrue();
     applyBatch(new TransactionId(8, 1), FIRST_ID, SECOND_ID);
     applyBatch(FIRST_ID);
     assertThat(revisions).containsExactly(12L);
@@ -32,7 +33,7 @@ class StreamedOutcomesTest {
 
   @Test
   void cancelledExpectationIgnoresTheBatch() {
-    outcomes.tryExpectCommit(FIRST_ID, PUT, revisions::add);
+    outcomes.tryExpectCommit(FIRST_ID, PUT, this::recordCommit);
     outcomes.cancelExpectation(FIRST_ID);
     applyBatch(FIRST_ID);
     assertThat(revisions).isEmpty();
@@ -41,8 +42,8 @@ class StreamedOutcomesTest {
 
   @Test
   void resentCommitReplacesItsExpectation() {
-    outcomes.tryExpectCommit(FIRST_ID, PUT, revision -> revisions.add(-revision));
-    outcomes.tryExpectCommit(FIRST_ID, PUT, revisions::add);
+    outcomes.tryExpectCommit(FIRST_ID, PUT, revision -> revisions.add(-revision.revision()));
+    outcomes.tryExpectCommit(FIRST_ID, PUT, this::recordCommit);
     applyBatch(FIRST_ID);
     assertThat(revisions).containsExactly(11L);
     assertThat(stream.arrivals.stream().map(CompletableFuture::resultNow))
@@ -51,19 +52,21 @@ class StreamedOutcomesTest {
 
   @Test
   void commitIsNotExpectedIfItMayChangeNothingOrThereIsNoStream() {
-    assertThat(outcomes.tryExpectCommit(FIRST_ID, List.of(new Write.Delete(KEY)), revisions::add))
+    assertThat(
+            outcomes.tryExpectCommit(FIRST_ID, List.of(new Write.Delete(KEY)), this::recordCommit))
         .isFalse();
-    assertThat(new StreamedOutcomes(null).tryExpectCommit(FIRST_ID, PUT, revisions::add)).isFalse();
+    assertThat(new StreamedOutcomes(null).tryExpectCommit(FIRST_ID, PUT, this::recordCommit))
+        .isFalse();
     stream.isServing = false;
-    assertThat(outcomes.tryExpectCommit(FIRST_ID, PUT, revisions::add)).isFalse();
+    assertThat(outcomes.tryExpectCommit(FIRST_ID, PUT, this::recordCommit)).isFalse();
     applyBatch(FIRST_ID);
     assertThat(revisions).isEmpty();
   }
 
   @Test
   void demandsAreSentOnceAndSummedForTheNextSource() {
-    outcomes.tryExpectCommit(FIRST_ID, PUT, revisions::add);
-    outcomes.tryExpectCommit(SECOND_ID, PUT, revisions::add);
+    outcomes.tryExpectCommit(FIRST_ID, PUT, this::recordCommit);
+    outcomes.tryExpectCommit(SECOND_ID, PUT, this::recordCommit);
     outcomes.addDemand(new StreamDemand(20, 0));
     outcomes.addDemand(new StreamDemand(19, 0));
     assertThat(stream.demands).containsExactly(new StreamDemand(0, 7), new StreamDemand(20, 0));
@@ -72,10 +75,15 @@ class StreamedOutcomesTest {
     assertThat(outcomes.getDemand()).isEqualTo(new StreamDemand(0, 7));
   }
 
+  private void recordCommit(Committed committed) {
+    assertThat(committed.deletedCount()).isEqualTo(1);
+    revisions.add(committed.revision());
+  }
+
   private void applyBatch(TransactionId... transactionIds) {
     ChangeBatchBuilder builder = new ChangeBatchBuilder(10, 0);
     for (TransactionId transactionId : transactionIds) {
-      builder.beginCommit(transactionId).deleteRow(KEY).endCommit();
+      builder.beginCommit(transactionId).deleteRow(KEY).deleteAbsentKey(new byte[] {2}).endCommit();
     }
     outcomes.onBatchApplied(builder.build());
   }
