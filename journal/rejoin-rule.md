@@ -140,3 +140,20 @@ Those 50,000 seeds of both simulations then passed.
 
 Ten faults were planted in this change and in [the sync notices](peer-acknowledgements.md). Scenarios caught nine, and the default
 simulation seeds four. The tenth, a leader that misses that a follower is recovering again, has a scenario now.
+
+## Two vouches from one disk
+
+A vouched term was the minute on the leader's clock times 10^9. Two vouches for the same old disk in one minute elected two leaders in one term.
+A node that was absent from the second then returned, the logs diverged at equal positions, and all nodes exited. `RepeatedVouchRun` reproduced
+the second leader before the fix.
+
+| Option | Verdict, by reasoning |
+|---|---|
+| A finer clock | A clock that steps back still lets the abandoned history win, with its higher term. |
+| A random term alone | The terms differ, but the abandoned history wins half of the time. |
+| Remove the absent members in the vouch | A removed node's higher log still supersedes the others' disks. |
+| A random offset, and no credit for the log of a node that the vouch left out | Chosen. It needs no new format: the vouch's first entry already names no incarnation for that node. |
+| Also hold a cold start without that node's vote | Unsafe: a disk that was rolled back to just after the vouch would exclude a node that has been readmitted since. The cluster waits. |
+
+The offset is one of 5,000,000, and terms within 100 of each other count as one vouch. So two vouches whose clocks show the same second
+are confused with a probability of 4 in 100,000. The simulation steps the clock by 0, 1 s, a minute and two days between the vouches.

@@ -31,7 +31,9 @@ final class Candidate implements Role {
     this.context = context;
     this.previousBallot = previousBallot;
     if (kind != VoteKind.PRE_VOTE) {
-      context.advanceTerm(context.coldStart().getNextTerm(context.getTerm(), kind));
+      long lastLogTerm = context.log().getLastPosition().term();
+      context.advanceTerm(
+          context.coldStart().drawNextTerm(context.getTerm(), lastLogTerm, kind, context.random()));
       if (kind == VoteKind.COLD_START) {
         context.state().tryColdStartVote(context.getNodeId());
       } else {

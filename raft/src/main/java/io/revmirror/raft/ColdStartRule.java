@@ -1,14 +1,12 @@
 package io.revmirror.raft;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.revmirror.raft.message.VoteKind;
 import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
-import java.time.Instant;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.random.RandomGenerator;
 
 /**
  * Decides whether a ballot suffices to elect a leader without a verified majority.
@@ -19,21 +17,11 @@ import java.util.TreeSet;
  * from an old disk, and they may have become voters since.
  */
 final class ColdStartRule {
-  /** Clients recognize a vouch by this step; see {@code Topology.TERMS_PER_VOUCH}. */
-  private static final long TERMS_PER_VOUCH = 1_000_000_000;
-
-  /** Counting minutes from here keeps terms exact as doubles, in metrics and JSON, for 17 years. */
-  private static final long EPOCH_START_MILLIS =
-      Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
-
-  /** Keeps a wrong clock from overflowing the term. */
-  private static final int MAX_CLOCK_EPOCH = 1_000_000_000;
-
   private final int nodeId;
   private List<Integer> unreachableIds = List.of();
   private List<Integer> absentIds = List.of();
   private boolean vouched;
-  private long minVouchEpoch;
+  private long vouchTimeMillis;
 
   ColdStartRule(int nodeId) {
     this.nodeId = nodeId;
@@ -76,18 +64,16 @@ final class ColdStartRule {
     }
     absentIds = List.copyOf(newAbsentIds);
     vouched = true;
-    minVouchEpoch =
-        Math.clamp(
-            MILLISECONDS.toMinutes(currentTimeMillis - EPOCH_START_MILLIS), 0, MAX_CLOCK_EPOCH);
+    vouchTimeMillis = currentTimeMillis;
   }
 
   /**
-   * A vouched election skips the terms that lost disks may have held and clients have seen. The
-   * clock orders it after an earlier vouch that no remaining disk has recorded.
+   * A vouched election skips the terms that lost disks may have held and clients have seen. So does
+   * an election in a term that was learned from another vouch, whose nodes may have used the next.
    */
-  long getNextTerm(long term, VoteKind kind) {
-    return vouched && kind == VoteKind.COLD_START
-        ? Math.max(term / TERMS_PER_VOUCH + 1, minVouchEpoch) * TERMS_PER_VOUCH
+  long drawNextTerm(long term, long lastLogTerm, VoteKind kind, RandomGenerator random) {
+    return (vouched && kind == VoteKind.COLD_START) || VouchTerms.isOfHigherVouch(term, lastLogTerm)
+        ? VouchTerms.drawTerm(term, vouchTimeMillis, random)
         : term + 1;
   }
 

@@ -65,7 +65,7 @@ public final class RaftNode {
       readRequesters.recordRequest(read.nonce());
     }
     if (message instanceof VoteRequest request) {
-      checkLineage(request.lastPosition(), request.recipientIncarnation());
+      checkLineage(senderId, request.lastPosition(), request.recipientIncarnation());
       VoteRequestHandler.handleRequest(context, role, senderId, request);
     } else if (message.term() == getTerm()) {
       role = role.onMessage(senderId, message);
@@ -79,8 +79,9 @@ public final class RaftNode {
    * Reports that a peer's log ends at {@code lastPosition} and names {@code loggedIncarnation} for
    * this node. If that supersedes this disk, the node counts as damaged until it is admitted again.
    */
-  public void checkLineage(LogPosition lastPosition, long loggedIncarnation) {
-    if (context.checkLineage(lastPosition, loggedIncarnation)) {
+  public void checkLineage(int peerId, LogPosition lastPosition, long loggedIncarnation) {
+    if (!context.isAbandonedLog(peerId, lastPosition, loggedIncarnation)
+        && context.checkLineage(lastPosition, loggedIncarnation)) {
       role = new Follower(context);
     }
   }

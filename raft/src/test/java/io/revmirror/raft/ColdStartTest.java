@@ -3,7 +3,6 @@ package io.revmirror.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.revmirror.raft.message.VoteKind;
 import io.revmirror.raft.message.VoteRequest;
 import io.revmirror.raft.message.VoteResponse;
 import io.revmirror.raft.simulation.Cluster;
@@ -13,6 +12,7 @@ import io.revmirror.raft.simulation.SimulatedNode;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -58,18 +58,16 @@ class ColdStartTest {
   }
 
   @Test
-  void laterVouchFromTheSameTermElectsInAHigherEpoch() {
-    long firstMillis = Instant.parse("2026-01-01T01:00:00Z").toEpochMilli();
-    assertThat(getVouchedTerm(7, firstMillis)).isEqualTo(60_000_000_000L);
-    assertThat(getVouchedTerm(7, firstMillis + 60_000)).isEqualTo(61_000_000_000L);
-    assertThat(getVouchedTerm(60_000_000_007L, 0)).isEqualTo(61_000_000_000L);
-    assertThat(getVouchedTerm(7, Long.MAX_VALUE)).isEqualTo(1_000_000_000_000_000_000L);
-  }
-
-  private long getVouchedTerm(long term, long currentTimeMillis) {
-    ColdStartRule rule = new ColdStartRule(1);
-    rule.vouch(List.of(), currentTimeMillis, cluster.getRaft(1).getMembership());
-    return rule.getNextTerm(term, VoteKind.COLD_START);
+  void vouchedTermsRiseWithTheClockAndDifferWithoutIt() {
+    Random random = new Random(1);
+    long timeMillis = Instant.parse("2026-01-01T01:00:00Z").toEpochMilli();
+    long term = VouchTerms.drawTerm(7, timeMillis, random);
+    assertThat(term / 10_000_000).isEqualTo(6000);
+    assertThat(VouchTerms.drawTerm(7, timeMillis, random)).isNotEqualTo(term);
+    assertThat(VouchTerms.drawTerm(7, timeMillis + 1000, random) / 10_000_000).isEqualTo(6001);
+    assertThat(VouchTerms.drawTerm(term, 0, random) / 10_000_000).isEqualTo(6100);
+    assertThat(VouchTerms.drawTerm(7, Long.MAX_VALUE, random) / 1_000_000_000)
+        .isEqualTo(1_000_000_000);
   }
 
   @Test

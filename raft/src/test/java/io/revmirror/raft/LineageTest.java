@@ -76,11 +76,11 @@ class LineageTest {
   void onlyALogThatIsAsCurrentSupersedesADisk() {
     RaftNode leader = cluster.getRaft(1);
     long otherIncarnation = leader.getIncarnation() + 1;
-    leader.checkLineage(new LogPosition(1, 1), otherIncarnation);
+    leader.checkLineage(2, new LogPosition(1, 1), otherIncarnation);
     assertThat(leader.isLeader()).isTrue();
 
     cluster.getNetwork().isolateNode(1);
-    leader.checkLineage(new LogPosition(1, leader.getTerm() + 1), otherIncarnation);
+    leader.checkLineage(2, new LogPosition(1, leader.getTerm() + 1), otherIncarnation);
     assertThat(leader.isLeader()).isFalse();
     cluster.runFor(100);
     rebootNode(cluster.getNode(1));

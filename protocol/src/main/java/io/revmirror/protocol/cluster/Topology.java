@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param leaderId 0 if no leader is known
  */
 public record Topology(long term, int leaderId, List<Member> members) implements Message {
-  /** Each election after a {@code vouch} advances the term to a higher multiple of this. */
-  public static final long TERMS_PER_VOUCH = 1_000_000_000;
+  /** Each election after a {@code vouch} advances the term past a multiple of this. */
+  public static final long TERMS_PER_VOUCH = 10_000_000;
 
   public static Topology readFrom(ByteReader reader) {
     return new Topology(

@@ -7,6 +7,7 @@ import io.revmirror.raft.model.LogWrite;
 import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -27,7 +28,7 @@ public final class Cluster {
   final Scheduler scheduler = new Scheduler();
   final RandomGenerator random;
   final FaultBudget faultBudget;
-  final List<Invariant> invariants;
+  final List<Invariant> invariants = new ArrayList<>();
   private final SimulatedNetwork network = new SimulatedNetwork(this);
   private final List<SimulatedNode> nodes = new ArrayList<>();
 
@@ -46,17 +47,13 @@ public final class Cluster {
                     .toList())
             .withUpgraded(isUpgraded);
     faultBudget = new FaultBudget(this, membership);
-    invariants =
-        List.of(
-            new OneLeaderPerTerm(),
-            new UniqueEntryPerPosition(),
-            new IdenticalStateMachines(),
-            new DurableCommits(this),
-            new DurableResponses(),
-            new LinearizableReads(),
-            new VerifiedNodesAreCurrent(),
-            new VerifiedQuorums(),
-            faultBudget);
+    Collections.addAll(
+        invariants,
+        new OneLeaderPerTerm(),
+        new UniqueEntryPerPosition(),
+        new DurableResponses(),
+        faultBudget);
+    invariants.addAll(createCommitInvariants());
     LogWrite initialWrite = LogWrite.createInitial(membership);
     for (int count = 0; count < voterCount; count++) {
       SimulatedStorage storage = addEmptyNode().storage;
@@ -64,6 +61,22 @@ public final class Cluster {
       storage.executeSteps(storage.getPendingStepCount());
     }
     nodes.forEach(SimulatedNode::start);
+  }
+
+  private List<Invariant> createCommitInvariants() {
+    return List.of(
+        new IdenticalStateMachines(),
+        new DurableCommits(this),
+        new LinearizableReads(),
+        new VerifiedNodesAreCurrent(),
+        new VerifiedQuorums());
+  }
+
+  /** Restarts the invariants that remember commits, because a vouch may lose them. */
+  void acceptLostCommits() {
+    for (Invariant restarted : createCommitInvariants()) {
+      invariants.replaceAll(old -> old.getClass() == restarted.getClass() ? restarted : old);
+    }
   }
 
   /** Returns a cluster in which node 1 leads and every node is verified and current. */

@@ -24,6 +24,11 @@ class RaftSimulationTest {
         seed -> new RandomRun(1 + Math.floorMod(seed, 5), seed).returnFoundersAfterGrowth().run());
   }
 
+  @Test
+  void keepsTheHistoryOfASecondVouchWhateverTheClock() {
+    runSeeds(seed -> new RepeatedVouchRun(seed).run());
+  }
+
   private static void runSeeds(Consumer<Long> simulation) {
     long firstSeed = Long.getLong("raft.firstSeed", 0);
     LongStream.range(firstSeed, firstSeed + Long.getLong("raft.seedCount", 500))

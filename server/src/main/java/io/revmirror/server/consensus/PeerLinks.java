@@ -179,7 +179,8 @@ final class PeerLinks implements PeerConnection.Listener {
         LogPosition lastPosition = new LogPosition(state.lastIndex(), state.lastTerm());
         context
             .coreLoop()
-            .runGuarded(() -> raft.checkLineage(lastPosition, state.recipientIncarnation()));
+            .runGuarded(
+                () -> raft.checkLineage(peerId, lastPosition, state.recipientIncarnation()));
         drainScheduler.run();
       }
       case PeerPing ping -> placement.onPing(peerId, ping);
