@@ -16,6 +16,7 @@ two of them exit with `OutOfMemoryError` at 560 MiB of rows. No write had been r
 | How large is the quota? | 40% of the capacity: 1 quota of data, 0.5 for old versions and gaps, 1 for a snapshot install. | Freeing the old engine before an install would allow about 65%, but the consensus core may still reject the snapshot, and reads use the old engine until then. |
 | One follower's disk is full | If its file system is too small for the store, growth stops. If other programs filled it, the cluster goes on and that node exits. A second such node stops growth. | Always stopping lets one machine's stray log file stop five nodes. Waiting for a majority uses up all fault tolerance. |
 | Deletes grow the log | Near the quota a node shortens its history, and writes checkpoints without waiting for the leader. | Asking the leader for them makes all nodes pay for the smallest. |
+| Changing `true` to `false` at a quota | It was refused for its one byte. Commits that create no row and add at most 256 bytes a row may now use 1/32 above the quota, and at least 8 MiB, since imports overshot by 2 to 3 MiB. | Admitting them without a bound: repeated small updates would exhaust the memory. Counting only bytes would let an import of small rows take the headroom. |
 | Index builds | They wait. | Failing them discards the work. Upgrades of ready indexes repair answers, so they continue. |
 
 ## Trials
@@ -29,7 +30,9 @@ two of them exit with `OutOfMemoryError` at 560 MiB of rows. No write had been r
 | `foreign-files` | One full file system: that node exited and the import completed. Two: refused, naming both. Writes resumed once the files were gone. |
 | `fragmentation`: quota 128 MiB | After every second 200-byte row was deleted, 1,000-byte rows were refused at 192 MiB reserved. 50,000 rows of 150 bytes then fitted without more memory. |
 
-The limit of a control group comes from the JDK, and was not tried under one.
+A node under a parent group with a limit of 2 GB derived a quota of 51 GB. With cgroup v2, the JDK's `getTotalMemorySize` reads only the
+process's own `memory.max`, so the node now reads every ancestor. The heap needed no change: HotSpot searches the ancestors itself. With mock
+v1 files and 2 GiB on the parent, it chose a heap of 512 MiB. Both versions were tested with mock files only.
 
 ## Wrong guesses
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The memory limits of this process.
  *
- * @param machineBytes the physical memory, or the limit of the control group if that is lower
+ * @param machineBytes the physical memory, or the lowest limit of an enclosing control group
  * @param limitsText the content of {@code /proc/self/limits}
  * @param statusText the content of {@code /proc/self/status}
  */
@@ -29,7 +29,9 @@ record ProcessMemory(
 
   static ProcessMemory readCurrent() throws IOException {
     return new ProcessMemory(
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
+        Math.min(
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
+            ControlGroups.readMemoryLimit(Path.of("/"))),
         Runtime.getRuntime().maxMemory(),
         Runtime.getRuntime().totalMemory(),
         Files.readString(Path.of("/proc/self/limits")),

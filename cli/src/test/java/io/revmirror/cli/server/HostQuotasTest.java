@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HostQuotasTest {
   private static final long MIB = 1 << 20;
@@ -25,6 +27,26 @@ class HostQuotasTest {
     assertThat(computeCapacityMib("unlimited", "unlimited", 4)).isEqualTo(4096 - 2048 - 320);
     assertThat(computeCapacityMib("unlimited", 8192 * MIB, 1)).isEqualTo(100 + 2048 - 320);
     assertThat(computeCapacityMib(4096 * MIB, "unlimited", 1)).isEqualTo(100 + 3072 - 512 - 320);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0:, ., memory.max, max",
+    "4:memory, memory, memory.limit_in_bytes, 9223372036854771712"
+  })
+  void lowestLimitOfAnyEnclosingControlGroupApplies(
+      String hierarchy, String mountName, String fileName, String noLimit) throws IOException {
+    assertThat(ControlGroups.readMemoryLimit(directory)).isEqualTo(Long.MAX_VALUE);
+    Files.writeString(
+        Files.createDirectories(directory.resolve("proc/self")).resolve("cgroup"),
+        "1:cpu:/other\n" + hierarchy + ":/store.slice/node.service\n");
+    Path mount = directory.resolve("sys/fs/cgroup").resolve(mountName).normalize();
+    Path service = Files.createDirectories(mount.resolve("store.slice/node.service"));
+    Files.writeString(service.resolve(fileName), noLimit + "\n");
+    assertThat(ControlGroups.readMemoryLimit(directory)).isEqualTo(Long.MAX_VALUE);
+    Files.writeString(service.resolveSibling(fileName), "2000\n");
+    Files.writeString(mount.resolve(fileName), "3000\n");
+    assertThat(ControlGroups.readMemoryLimit(directory)).isEqualTo(2000);
   }
 
   @Test

@@ -78,6 +78,8 @@ class QuotaTest {
       runCommand(cluster, "put", "first", "shorter");
       assertThat(runCommand(cluster, "get", "first")).contains("shorter");
 
+      runCommand(cluster, "put", "first", "a bit longer");
+
       runCommand(cluster, "delete", "--prefix", "rows/", "--yes");
       waitUntilInserted(client);
     }

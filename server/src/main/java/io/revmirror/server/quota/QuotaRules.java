@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides from the reports of the voters which writes the leader refuses. */
 final class QuotaRules {
+  /** A bulk job overshoots a quota by the commits in flight, which must not use up the headroom. */
+  private static final long MIN_HEADROOM_BYTES = 8 << 20;
+
   private QuotaRules() {}
 
   /**
@@ -25,10 +28,18 @@ final class QuotaRules {
       SortedMap<Integer, QuotaStatus> reports,
       Membership membership,
       IntPredicate isConnected) {
+    boolean hasHeadroom =
+        reports.entrySet().stream()
+            .allMatch(
+                report ->
+                    hasHeadroom(
+                        memoryUsedBytes, report.getValue(), isConnected.test(report.getKey())));
     String diskCause = findDiskCause(reports, membership, isConnected);
     if (diskCause != null) {
+      boolean hasLowSpace = reports.values().stream().anyMatch(QuotaStatus::diskSpaceLow);
       // Every commit grows the log, so only those that shrink the next checkpoint are allowed.
-      return new WriteRestriction(diskCause, -1, QuotaStatus.ANY_ROW_BYTES);
+      return new WriteRestriction(
+          diskCause, -1, QuotaStatus.ANY_ROW_BYTES, hasHeadroom && !hasLowSpace);
     }
     String cause = "";
     int maxRowBytes = QuotaStatus.ANY_ROW_BYTES;
@@ -44,10 +55,23 @@ final class QuotaRules {
       long quotaBytes = report.getValue().memoryQuotaBytes();
       if (memoryUsedBytes >= quotaBytes) {
         return new WriteRestriction(
-            describeQuota("memory", report.getKey(), memoryUsedBytes, quotaBytes), 0, maxRowBytes);
+            describeQuota("memory", report.getKey(), memoryUsedBytes, quotaBytes),
+            0,
+            maxRowBytes,
+            hasHeadroom);
       }
     }
-    return new WriteRestriction(cause, Long.MAX_VALUE, maxRowBytes);
+    return new WriteRestriction(cause, Long.MAX_VALUE, maxRowBytes, true);
+  }
+
+  private static boolean hasHeadroom(
+      long memoryUsedBytes, QuotaStatus status, boolean isConnected) {
+    return memoryUsedBytes < addHeadroom(status.memoryQuotaBytes())
+        && (!isConnected || status.diskUsedBytes() < addHeadroom(status.diskQuotaBytes()));
+  }
+
+  private static long addHeadroom(long quotaBytes) {
+    return quotaBytes + Math.clamp(MIN_HEADROOM_BYTES, quotaBytes / 32, quotaBytes / 2);
   }
 
   /**

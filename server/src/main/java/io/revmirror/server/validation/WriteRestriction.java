@@ -9,15 +9,21 @@ import io.revmirror.server.index.MemberChange;
  * @param cause the message of a refusal, or empty if nothing is refused
  * @param maxGrowthBytes the most that a commit may add to the rows and index entries
  * @param maxRowBytes the longest key and value that a row may grow to
+ * @param hasHeadroom whether small updates may exceed {@code maxGrowthBytes}, so that a permission
+ *     can still be revoked by changing its row
  */
-public record WriteRestriction(String cause, long maxGrowthBytes, int maxRowBytes) {
+public record WriteRestriction(
+    String cause, long maxGrowthBytes, int maxRowBytes, boolean hasHeadroom) {
   public static final WriteRestriction NONE =
-      new WriteRestriction("", Long.MAX_VALUE, Integer.MAX_VALUE);
+      new WriteRestriction("", Long.MAX_VALUE, Integer.MAX_VALUE, true);
 
   /** About what a row occupies beyond its key and value. */
   private static final int ROW_OVERHEAD_BYTES = 48;
 
   private static final int MEMBER_OVERHEAD_BYTES = 8;
+
+  /** A small update creates no row, and adds at most this for each row, with its index entries. */
+  private static final int MAX_SMALL_UPDATE_BYTES = 256;
 
   public boolean allowsGrowth() {
     return maxGrowthBytes > 0;
@@ -35,6 +41,7 @@ public record WriteRestriction(String cause, long maxGrowthBytes, int maxRowByte
       return allowsGrowth() || commit.catalogChange().stored() == null;
     }
     long growthBytes = 0;
+    boolean createsRow = false;
     for (RowChange change : commit.rowChanges()) {
       int dataBytes = RowChange.getDataBytes(change.row());
       if (change.growthBytes() > 0 && dataBytes > maxRowBytes) {
@@ -42,11 +49,15 @@ public record WriteRestriction(String cause, long maxGrowthBytes, int maxRowByte
       }
       int addedRowCount =
           Integer.signum(dataBytes) - Integer.signum(dataBytes - change.growthBytes());
+      createsRow |= addedRowCount > 0;
       growthBytes += change.growthBytes() + (long) addedRowCount * ROW_OVERHEAD_BYTES;
     }
     for (MemberChange change : commit.memberChanges()) {
       growthBytes += (long) change.delta() * (change.indexKey().length + MEMBER_OVERHEAD_BYTES);
     }
-    return growthBytes <= maxGrowthBytes;
+    return growthBytes <= maxGrowthBytes
+        || (hasHeadroom
+            && !createsRow
+            && growthBytes <= (long) MAX_SMALL_UPDATE_BYTES * commit.rowChanges().size());
   }
 }

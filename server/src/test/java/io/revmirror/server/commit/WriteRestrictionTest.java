@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class WriteRestrictionTest {
   private static final IndexSpec BY_TAG = IndexSpec.of("by_tag", "d/", IndexField.ofJson("/tags"));
   private static final WriteRestriction NO_GROWTH =
-      new WriteRestriction("full", 0, Integer.MAX_VALUE);
+      new WriteRestriction("full", 0, Integer.MAX_VALUE, false);
 
   @AutoClose private final TestLeader leader = new TestLeader(TestLeader.CONFIG);
   private final TestSession session = new TestSession(leader);
@@ -57,6 +57,22 @@ class WriteRestrictionTest {
   }
 
   @Test
+  void headroomAdmitsOnlySmallUpdatesOfExistingRows() {
+    session.createIndex(BY_TAG);
+    session.beginTransaction().putRow("a", "true").putRow("d/1", "{}").expectCommit();
+    leader
+        .getPipeline()
+        .setWriteRestriction(new WriteRestriction("full", 0, Integer.MAX_VALUE, true));
+    session
+        .beginTransaction()
+        .putRow("a", "false")
+        .putRow("d/1", "{'tags':['revoked']}")
+        .expectCommit();
+    session.beginTransaction().putRow("a", "x".repeat(5 + 257)).expectFailure(QUOTA_EXCEEDED);
+    session.beginTransaction().putRow("a", "false!").putRow("b", "").expectFailure(QUOTA_EXCEEDED);
+  }
+
+  @Test
   void refusalIsFinalForItsTransactionId() {
     leader.getPipeline().setWriteRestriction(NO_GROWTH);
     TestTransaction refused = session.beginTransaction().putRow("a", "1");
@@ -69,7 +85,9 @@ class WriteRestrictionTest {
   @Test
   void fragmentationRefusesOnlyRowsThatGrowBeyondTheFreeBlocks() {
     session.beginTransaction().putRow("a", "123456").expectCommit();
-    leader.getPipeline().setWriteRestriction(new WriteRestriction("fragmented", Long.MAX_VALUE, 4));
+    leader
+        .getPipeline()
+        .setWriteRestriction(new WriteRestriction("fragmented", Long.MAX_VALUE, 4, true));
     session.beginTransaction().putRow("b", "123").putRow("a", "654321").expectCommit();
     session.beginTransaction().putRow("c", "1234").expectFailure(QUOTA_EXCEEDED);
   }

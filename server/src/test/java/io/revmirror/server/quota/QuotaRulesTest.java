@@ -34,6 +34,26 @@ class QuotaRulesTest {
   }
 
   @Test
+  void headroomAboveEachQuotaIsBounded() {
+    assertThat(selectRestriction(0, new QuotaStatus(0, 40, ANY_ROW, 0, 100, false)).hasHeadroom())
+        .isTrue();
+    assertThat(selectRestriction(0, new QuotaStatus(0, 30, ANY_ROW, 0, 100, false)).hasHeadroom())
+        .isFalse();
+    long quotaBytes = 32L << 30;
+    long limitBytes = 33L << 30;
+    assertThat(
+            selectRestriction(
+                    0, new QuotaStatus(0, 100, ANY_ROW, limitBytes - 1, quotaBytes, false))
+                .hasHeadroom())
+        .isTrue();
+    assertThat(
+            selectRestriction(0, new QuotaStatus(0, 100, ANY_ROW, limitBytes, quotaBytes, false))
+                .hasHeadroom())
+        .isFalse();
+    assertThat(selectRestriction(0, LOW_SPACE).hasHeadroom()).isFalse();
+  }
+
+  @Test
   void oneFullFileSystemIsToleratedWhileAMajorityHasRoom() {
     assertThat(selectRestriction(0, HEALTHY, HEALTHY, LOW_SPACE)).isEqualTo(WriteRestriction.NONE);
     assertThat(selectRestriction(2, HEALTHY, HEALTHY, LOW_SPACE).cause()).contains("[3]");
