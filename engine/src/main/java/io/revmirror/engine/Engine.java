@@ -4,6 +4,8 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.store.OffHeapEngine;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 
 /**
  * A multi-version, off-heap copy of the rows and indexes, used by store nodes and mirrors alike.
@@ -61,6 +63,12 @@ public interface Engine extends AutoCloseable {
    * keys and values, or 256 MiB if that is more. Any thread may call this.
    */
   void setMaxRetainedBytes(long maxRetainedBytes);
+
+  /**
+   * Lets compaction begin only at a fixed interval, with a phase drawn from {@code random}.
+   * Otherwise it begins at once, and so at the same revision in every replica.
+   */
+  void staggerCompaction(LongSupplier nanoClock, RandomGenerator random);
 
   /** Reclaims and compacts a bounded amount of memory, and returns whether work remains. */
   boolean reclaimMemory();

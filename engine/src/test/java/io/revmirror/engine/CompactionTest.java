@@ -1,13 +1,20 @@
 package io.revmirror.engine;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.TransactionId;
 import io.revmirror.engine.snapshot.EncodedSnapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +42,37 @@ class CompactionTest {
       assertThat(usage.allocatedBytes()).isLessThan(loadedUsage.allocatedBytes() * 115 / 100);
       assertThat(usage.reservedBytes()).isLessThan(loadedUsage.reservedBytes() * 3 / 2);
     }
+  }
+
+  @Test
+  void staggeredReplicasCompactAtDifferentTimesWithinTheInterval() {
+    putRows(4000, 2000);
+    List<Engine> replicas =
+        Stream.generate(() -> EncodedSnapshot.copyEngine(engine)).limit(5).toList();
+    AtomicLong nowNanos = new AtomicLong();
+    replicas.forEach(replica -> replica.staggerCompaction(nowNanos::get, random));
+    ChangeBatchBuilder deletion =
+        new ChangeBatchBuilder(engine.getRevision(), engine.getWriterView().getHistoryHash());
+    deletion.beginCommit(new TransactionId(1, 1));
+    history.getModel().rows.keySet().stream()
+        .filter(_ -> random.nextInt(10) > 0)
+        .forEach(deletion::deleteRow);
+    ChangeBatch batch = deletion.endCommit().build();
+    for (Engine replica : replicas) {
+      replica.apply(batch);
+      replica.publish();
+    }
+
+    List<Long> compactedCounts = new ArrayList<>();
+    for (; nowNanos.get() <= SECONDS.toNanos(20); nowNanos.addAndGet(MILLISECONDS.toNanos(10))) {
+      compactedCounts.add(
+          replicas.stream()
+              .filter(replica -> reclaimAll(replica).reservedBytes() < 4 << 20)
+              .count());
+    }
+    replicas.forEach(Engine::close);
+
+    assertThat(compactedCounts.stream().distinct()).containsExactly(0L, 1L, 2L, 3L, 4L, 5L);
   }
 
   @Test

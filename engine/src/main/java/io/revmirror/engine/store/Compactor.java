@@ -3,6 +3,7 @@ package io.revmirror.engine.store;
 import io.revmirror.engine.tree.TreeRelocator;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -29,14 +30,31 @@ final class Compactor {
 
   private final EngineMemory memory;
   private final Queue<Task> tasks = new ArrayDeque<>();
+  private BooleanSupplier schedule = () -> true;
+  private boolean isActive;
 
   Compactor(EngineMemory memory) {
     this.memory = memory;
   }
 
+  void setSchedule(BooleanSupplier value) {
+    schedule = value;
+    isActive = !tasks.isEmpty();
+  }
+
+  /**
+   * Returns whether to call {@link #runSteps}: from each scheduled check until no pass is due. The
+   * compiler therefore sees that call as rare, but taken, and keeps it out of the apply path.
+   */
+  boolean pollSchedule() {
+    isActive |= schedule.getAsBoolean();
+    return isActive;
+  }
+
   /** Continues the pass in progress, or begins one if it is due. Returns whether any step ran. */
   boolean runSteps(long maxStepCount) {
     if (tasks.isEmpty() && !tryBeginPass()) {
+      isActive = false;
       return false;
     }
     long maxBytes =

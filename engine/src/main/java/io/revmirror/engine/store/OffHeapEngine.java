@@ -11,6 +11,8 @@ import io.revmirror.engine.reclaim.Pin;
 import io.revmirror.engine.row.RowVersion;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 
 /**
  * Publication and lifecycle of an {@link Engine}.
@@ -96,6 +98,11 @@ public final class OffHeapEngine implements Engine {
       hasWork = publishEpoch(true);
     }
     return hasWork;
+  }
+
+  @Override
+  public synchronized void staggerCompaction(LongSupplier nanoClock, RandomGenerator random) {
+    compactor.setSchedule(new CompactionSchedule(nanoClock, random));
   }
 
   @Override
@@ -207,7 +214,8 @@ public final class OffHeapEngine implements Engine {
       long compactionSteps = forceReclamation ? IDLE_COMPACTION_STEPS : countDueCompactionSteps();
       hasPartialWrite = true;
       hasWork |= writer.reclaimGarbage(maxBytes);
-      if (memory.reclaimer().computeRetiredBytes() <= maxBytes / COMPACTION_RETENTION_DIVISOR) {
+      if (compactor.pollSchedule()
+          && memory.reclaimer().computeRetiredBytes() <= maxBytes / COMPACTION_RETENTION_DIVISOR) {
         hasWork |= compactor.runSteps(compactionSteps);
       }
       hasPartialWrite = false;

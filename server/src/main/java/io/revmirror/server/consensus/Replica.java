@@ -206,6 +206,7 @@ public final class Replica {
   }
 
   private EngineWriter createEngineWriter(Engine engine) {
+    engine.staggerCompaction(context::getNanoTime, context.environment().getRandom());
     return new EngineWriter(
         engine, engineWorker, context.coreLoop(), this::onPublished, context.coreLoop()::stopNode);
   }

@@ -101,6 +101,7 @@ public final class Replica {
     context.checkLoopThread();
     EngineView view = loaded.getWriterView();
     digestHistory.recordState(view.getRevision(), view.getHistoryHash(), view.getDigest());
+    loaded.staggerCompaction(context::getNanoTime, context.getEnvironment().getRandom());
     catchUpGate = new CatchUpGate();
     engine = loaded;
   }
