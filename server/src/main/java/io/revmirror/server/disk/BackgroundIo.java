@@ -1,5 +1,6 @@
 package io.revmirror.server.disk;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.engine.disk.DiskFile;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /**
  * Runs long disk jobs as small, synced steps with delays between them. A sync of the log then waits
@@ -25,6 +27,10 @@ public final class BackgroundIo {
   public static final int SYNC_INTERVAL_BYTES = 1 << 20;
 
   private static final int DELETION_STEP_BYTES = 8 << 20;
+  private static final long SLOT_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+
+  /** Its multiples spread any run of consecutive node ids almost evenly over a window. */
+  private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
 
   /** One step of a job. */
   @FunctionalInterface
@@ -85,6 +91,28 @@ public final class BackgroundIo {
     CompletableFuture<Void> result = new CompletableFuture<>();
     submitStep(guardExecutor(executor), step, result);
     return result;
+  }
+
+  /**
+   * Returns this node's offset in a window of {@code windowNanos}. All nodes store the same log, so
+   * a job that it triggers would otherwise slow a majority of the disks at once.
+   */
+  public long getSlotOffsetNanos(long windowNanos) {
+    return (long) ((directory.getIdentity().nodeId() - 1) * GOLDEN_RATIO % 1 * windowNanos);
+  }
+
+  /** Completes after {@link #getSlotOffsetNanos}, or soon after {@code isUrgent} holds. */
+  public CompletableFuture<Void> waitForSlot(long windowNanos, BooleanSupplier isUrgent) {
+    long slotNanos = getNanoTime() + getSlotOffsetNanos(windowNanos);
+    return runJob(
+        () ->
+            isUrgent.getAsBoolean()
+                ? 0
+                : Math.clamp(slotNanos - getNanoTime(), 0, SLOT_POLL_INTERVAL_NANOS));
+  }
+
+  public long getNanoTime() {
+    return environment.nanoTime();
   }
 
   /** Returns the positive interval that the rate limit requires for writing {@code byteCount}. */

@@ -1,5 +1,7 @@
 package io.revmirror.server.log;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.revmirror.engine.disk.DiskFile;
 import io.revmirror.server.disk.BackgroundIo;
 import io.revmirror.server.disk.DataDirectory;
@@ -18,6 +20,11 @@ import org.slf4j.LoggerFactory;
 final class SegmentPrewriter implements SegmentSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentPrewriter.class);
   private static final int FIRST_SEGMENT_BYTES = 256 << 10;
+  private static final long MAX_START_WINDOW_NANOS = SECONDS.toNanos(4);
+
+  /** The next segment is still ready in time if the write rate quadruples. */
+  private static final int FILL_TIME_TO_WINDOW_RATIO = 4;
+
   private static final byte[] ZEROS = new byte[BackgroundIo.SYNC_INTERVAL_BYTES];
 
   private final DataDirectory directory;
@@ -25,6 +32,7 @@ final class SegmentPrewriter implements SegmentSource {
   private final int maxSegmentBytes;
   private int segmentBytes;
   private long lastNumber;
+  private long lastStartNanos;
   private boolean isPrewriting;
   private @Nullable NewSegment readySegment;
 
@@ -35,6 +43,7 @@ final class SegmentPrewriter implements SegmentSource {
     this.maxSegmentBytes = maxSegmentBytes;
     this.segmentBytes = Math.min(FIRST_SEGMENT_BYTES, maxSegmentBytes);
     this.lastNumber = lastNumber;
+    lastStartNanos = background.getNanoTime();
   }
 
   @Override
@@ -52,9 +61,13 @@ final class SegmentPrewriter implements SegmentSource {
   synchronized void startPrewriting() {
     isPrewriting = true;
     NewSegment segment = new NewSegment(++lastNumber, segmentBytes, true);
+    long fillNanos = background.getNanoTime() - lastStartNanos;
+    lastStartNanos += fillNanos;
+    long windowNanos = Math.min(fillNanos / FILL_TIME_TO_WINDOW_RATIO, MAX_START_WINDOW_NANOS);
     var _ =
         background
-            .runJob(() -> writeZeros(segment))
+            .waitForSlot(windowNanos, () -> isSuperseded(segment))
+            .thenCompose(_ -> background.runJob(() -> writeZeros(segment)))
             .whenComplete((_, error) -> finishPrewriting(segment, error));
   }
 

@@ -20,9 +20,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes checkpoints from pinned views, one at a time and in the background. All nodes write at
- * once, so each spreads its write over a third of the time since the previous request, within
- * bounds.
+ * Writes checkpoints from pinned views, one at a time and in the background. All nodes get a
+ * request at the same entry, so each waits for its own slot, and then spreads its write over a
+ * third of the time since the previous request, within bounds.
  *
  * <p>A request that arrives during a write waits, and replaces the one that was waiting, so all
  * nodes end with the same checkpoint. While one waits, or after a failure, writing is not paced: a
@@ -38,6 +38,7 @@ public final class CheckpointWriter {
   /** A longer write means more history for a loading mirror, and a longer wait for a backup. */
   private static final long MAX_PACED_DURATION_NANOS = SECONDS.toNanos(30);
 
+  private static final long MAX_START_WINDOW_NANOS = SECONDS.toNanos(10);
   private static final long MAX_CHUNK_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
   /** The keys and values for each chunk, where rows are small and have one index. */
@@ -121,8 +122,11 @@ public final class CheckpointWriter {
         Math.min(
             (nanoClock.getAsLong() - lastRequestNanos) / INTERVAL_TO_DURATION_RATIO,
             MAX_PACED_DURATION_NANOS);
-    long chunkCount = 1 + view.getDataBytes() / ESTIMATED_DATA_BYTES_PER_CHUNK;
-    return Math.min(durationNanos / chunkCount, MAX_CHUNK_INTERVAL_NANOS);
+    return Math.min(durationNanos / estimateChunkCount(view), MAX_CHUNK_INTERVAL_NANOS);
+  }
+
+  private static long estimateChunkCount(EngineView view) {
+    return 1 + view.getDataBytes() / ESTIMATED_DATA_BYTES_PER_CHUNK;
   }
 
   private void startWaitingRequest() {
@@ -132,9 +136,14 @@ public final class CheckpointWriter {
     }
     activeRequest = request;
     waitingRequest = null;
+    long durationNanos = request.chunkIntervalNanos() * estimateChunkCount(request.view());
     DiskTasks.handleResult(
         background
-            .submitTask(() -> store.createCheckpoint(BackgroundIo.SYNC_INTERVAL_BYTES))
+            .waitForSlot(Math.min(durationNanos, MAX_START_WINDOW_NANOS), () -> !isPaced())
+            .thenCompose(
+                _ ->
+                    background.submitTask(
+                        () -> store.createCheckpoint(BackgroundIo.SYNC_INTERVAL_BYTES)))
             .thenCompose(file -> writeFile(request, file)),
         coreLoop,
         _ -> finishRequest(request, null),

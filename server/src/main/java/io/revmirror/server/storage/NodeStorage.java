@@ -186,7 +186,9 @@ public final class NodeStorage {
         files -> {
           NodeStorage storage =
               new NodeStorage(config, environment, coreLoop, listener, threads, files);
-          storage.scheduleRetention();
+          storage.scheduleRetention(
+              RETENTION_INTERVAL_NANOS
+                  - storage.background.getSlotOffsetNanos(RETENTION_INTERVAL_NANOS));
           result.complete(new Opened(storage, files.raftState(), files.checkpoint()));
         },
         error -> {
@@ -331,12 +333,12 @@ public final class NodeStorage {
     }
   }
 
-  private void scheduleRetention() {
+  private void scheduleRetention(long delayNanos) {
     coreLoop.schedule(
-        RETENTION_INTERVAL_NANOS,
+        delayNanos,
         () -> {
           if (closeResult == null) {
-            scheduleRetention();
+            scheduleRetention(RETENTION_INTERVAL_NANOS);
             retention.deleteObsoleteFiles(listener::onCompactLog);
             if (checkpointWriter.isIdleFor(MIN_CHECKPOINT_GAP_NANOS)) {
               retention.requestCheckpointIfDue(listener::onCheckpointNeeded);
