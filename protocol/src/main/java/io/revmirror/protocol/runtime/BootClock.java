@@ -36,11 +36,8 @@ final class BootClock {
                     ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.ADDRESS),
                 Linker.Option.critical(true));
 
-    /** Saves 64 bytes in each read. A virtual thread is too short-lived to reuse a thread local. */
-    private static final ThreadLocal<long[]> TIMESPEC = ThreadLocal.withInitial(() -> new long[2]);
-
     static long nanoTime() {
-      long[] timespec = Thread.currentThread().isVirtual() ? new long[2] : TIMESPEC.get();
+      long[] timespec = new long[2];
       int result;
       try {
         result = (int) CLOCK_GETTIME.invokeExact(CLOCK_ID, MemorySegment.ofArray(timespec));
