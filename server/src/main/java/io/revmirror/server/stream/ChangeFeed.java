@@ -2,6 +2,7 @@ package io.revmirror.server.stream;
 
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.runtime.Connection;
@@ -13,7 +14,9 @@ import io.revmirror.server.log.DurableLog;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -38,6 +41,7 @@ public final class ChangeFeed implements History {
   private final EventLoop timerLoop;
   private final RecentBatches recentBatches;
   private final List<SubscriberGroup> groups = new CopyOnWriteArrayList<>();
+  private final Map<Long, Subscription> subscriptionsBySession = new ConcurrentHashMap<>();
   private volatile Head head = new Head(Engine.INITIAL_REVISION, 0);
   private volatile long storedRevision;
   private volatile long compactedRevision;
@@ -79,6 +83,7 @@ public final class ChangeFeed implements History {
     if (batch.hasCommits()) {
       recentBatches.addBatch(batch);
       head = new Head(batch.getRevision(), batch.getHistoryHash());
+      notifyCommitOwners(batch);
       groups.forEach(group -> group.onBatch(batch));
     }
   }
@@ -175,6 +180,15 @@ public final class ChangeFeed implements History {
     return count;
   }
 
+  /** Exempts the commits of {@code sessionId} from coalescing for {@code subscription}. */
+  void addSession(long sessionId, Subscription subscription) {
+    subscriptionsBySession.put(sessionId, subscription);
+  }
+
+  void removeSession(long sessionId, Subscription subscription) {
+    subscriptionsBySession.remove(sessionId, subscription);
+  }
+
   void renewLease(long revision) {
     leases.renewLease(revision);
   }
@@ -210,6 +224,16 @@ public final class ChangeFeed implements History {
             + revision
             + " precedes the retained history, which starts at "
             + getOldestRevision());
+  }
+
+  private void notifyCommitOwners(ChangeBatch batch) {
+    ChangeCursor cursor = batch.openCursor();
+    while (cursor.nextCommit()) {
+      Subscription owner = subscriptionsBySession.get(cursor.getTransactionId().sessionId());
+      if (owner != null) {
+        owner.onOwnCommit(cursor.getRevision());
+      }
+    }
   }
 
   private @Nullable Failure checkRequest(Subscribe request) {

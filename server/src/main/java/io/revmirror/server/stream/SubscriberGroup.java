@@ -4,11 +4,8 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.revmirror.engine.batch.ChangeBatch;
-import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.protocol.runtime.EventLoop;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -30,7 +27,6 @@ final class SubscriberGroup {
   private final ChangeFeed feed;
   private final EventLoop loop;
   private final List<Subscription> subscriptions = new CopyOnWriteArrayList<>();
-  private final Map<Long, Subscription> subscriptionsBySession = new ConcurrentHashMap<>();
   private final AtomicBoolean isScheduled = new AtomicBoolean();
   private final FrameCompressor compressor = new FrameCompressor(subscriptions::size);
 
@@ -62,15 +58,8 @@ final class SubscriberGroup {
     subscriptions.add(subscription);
   }
 
-  void removeSubscription(Subscription subscription, long sessionId) {
+  void removeSubscription(Subscription subscription) {
     subscriptions.remove(subscription);
-    subscriptionsBySession.remove(sessionId, subscription);
-  }
-
-  /** Exempts the commits of {@code newSessionId} from coalescing for {@code subscription}. */
-  void replaceSession(Subscription subscription, long oldSessionId, long newSessionId) {
-    subscriptionsBySession.remove(oldSessionId, subscription);
-    subscriptionsBySession.put(newSessionId, subscription);
   }
 
   /** Arranges for a delivery once the feed has {@code revision}. */
@@ -84,14 +73,6 @@ final class SubscriberGroup {
     if (batch.getBytes().length >= MIN_UNCOALESCED_BYTES) {
       lastLargeRevision = batch.getRevision();
       isAwaited = true;
-    }
-    ChangeCursor cursor = batch.openCursor();
-    while (!subscriptionsBySession.isEmpty() && cursor.nextCommit()) {
-      Subscription owner = subscriptionsBySession.get(cursor.getTransactionId().sessionId());
-      if (owner != null) {
-        owner.setOwnRevision(cursor.getRevision());
-        isAwaited = true;
-      }
     }
     if (isAwaited) {
       scheduleDelivery();

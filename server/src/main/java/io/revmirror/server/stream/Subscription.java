@@ -99,7 +99,8 @@ public final class Subscription {
   public void addDemand(StreamDemand demand) {
     group.getLoop().checkThread();
     if (demand.sessionId() != 0 && !closed) {
-      group.replaceSession(this, awaitedSessionId, demand.sessionId());
+      feed.removeSession(awaitedSessionId, this);
+      feed.addSession(demand.sessionId(), this);
       awaitedSessionId = demand.sessionId();
     }
     if (demand.revision() != awaitedRevision) {
@@ -114,9 +115,10 @@ public final class Subscription {
     }
   }
 
-  /** Records, on the core loop, the last commit of the subscriber's session. */
-  void setOwnRevision(long commitRevision) {
+  /** Arranges, on the core loop, for a commit of the subscriber's session to be delivered now. */
+  void onOwnCommit(long commitRevision) {
     ownRevision = commitRevision;
+    group.scheduleDelivery();
   }
 
   /** Resumes if the subscriber lacks {@code urgentRevision}, or an available one that it awaits. */
@@ -150,7 +152,8 @@ public final class Subscription {
   public void close() {
     group.getLoop().checkThread();
     closed = true;
-    group.removeSubscription(this, awaitedSessionId);
+    group.removeSubscription(this);
+    feed.removeSession(awaitedSessionId, this);
   }
 
   private void readFromLog() {
