@@ -93,6 +93,7 @@ the [performance targets](../docs/performance.md).
 
 - [etcd-api](etcd-api.md): Serve a subset of etcd's API, with `Txn` as a procedure in the leader's pipeline.
 - [etcd-watches](etcd-watches.md): A restarted node answers only once it has caught up, and watch streams share their bytes within a total bound.
+- [etcd-ranges](etcd-ranges.md): The rows of a large `Range` are encoded in native memory, so the collector does not copy them.
 - [command-line](command-line.md): A dynamic class archive shortens each command's start.
 - [import-export](import-export.md): Declare types, resume by line number, and refuse ambiguous input.
 - [operator-status](operator-status.md): Report silent mirrors as unresponsive, and count a node as caught up only once it has applied the log.

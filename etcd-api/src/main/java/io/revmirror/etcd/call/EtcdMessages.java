@@ -34,9 +34,13 @@ public final class EtcdMessages {
 
   /** Shares the arrays of {@code row}, which are never modified. */
   public static KeyValue toKeyValue(StoredRow row) {
+    return toKeyValue(row, true);
+  }
+
+  public static KeyValue toKeyValue(StoredRow row, boolean includesValue) {
     return KeyValue.newBuilder()
         .setKey(UnsafeByteOperations.unsafeWrap(row.key()))
-        .setValue(UnsafeByteOperations.unsafeWrap(row.value()))
+        .setValue(includesValue ? UnsafeByteOperations.unsafeWrap(row.value()) : ByteString.EMPTY)
         .setCreateRevision(row.createRevision())
         .setModRevision(row.modRevision())
         .setVersion(row.version())

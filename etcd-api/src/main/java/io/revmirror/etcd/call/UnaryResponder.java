@@ -14,6 +14,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,30 +54,37 @@ public final class UnaryResponder {
   /** Runs {@code operation} and sends its result or failure. Call it from the service method. */
   public <T extends MessageLite> void sendResponse(
       StreamObserver<T> observer, Supplier<CompletableFuture<T>> operation) {
+    var _ = sendResponse(observer, MessageLite::getSerializedSize, operation);
+  }
+
+  /** The future completes once gRPC has copied the response, or the call has failed. */
+  public <T> CompletableFuture<T> sendResponse(
+      StreamObserver<T> observer,
+      ToIntFunction<T> sizeGetter,
+      Supplier<CompletableFuture<T>> operation) {
     ServerCallStreamObserver<T> call = (ServerCallStreamObserver<T>) observer;
     Caller caller = Caller.getCurrent();
     Http2Call transport = Http2Call.getCurrent();
     CompletableFuture<@Nullable Void> callEnd = new CompletableFuture<>();
     call.setOnCloseHandler(() -> callEnd.complete(null));
     call.setOnCancelHandler(() -> callEnd.complete(null));
-    var _ =
-        CompletableFuture.completedFuture(operation)
-            .thenCompose(Supplier::get)
-            .whenComplete(
-                (response, exception) -> {
-                  if (exception != null) {
-                    Status status = EtcdErrors.fromException(exception);
-                    if (status.getCode() == Status.Code.PERMISSION_DENIED) {
-                      caller.onDenied().run();
-                    }
-                    call.onError(status.asRuntimeException());
-                    return;
-                  }
-                  addResponse(transport, caller.clientId(), response.getSerializedSize());
-                  var _ = callEnd.thenRun(() -> removeResponse(transport));
-                  call.onNext(response);
-                  call.onCompleted();
-                });
+    return CompletableFuture.completedFuture(operation)
+        .thenCompose(Supplier::get)
+        .whenComplete(
+            (response, exception) -> {
+              if (exception != null) {
+                Status status = EtcdErrors.fromException(exception);
+                if (status.getCode() == Status.Code.PERMISSION_DENIED) {
+                  caller.onDenied().run();
+                }
+                call.onError(status.asRuntimeException());
+                return;
+              }
+              addResponse(transport, caller.clientId(), sizeGetter.applyAsInt(response));
+              var _ = callEnd.thenRun(() -> removeResponse(transport));
+              call.onNext(response);
+              call.onCompleted();
+            });
   }
 
   private synchronized void addResponse(Http2Call call, long clientId, int byteCount) {

@@ -1,22 +1,28 @@
 package io.revmirror.etcd.kv;
 
+import static io.grpc.stub.ServerCalls.asyncUnaryCall;
+
+import com.google.protobuf.ByteString;
+import io.grpc.BindableService;
 import io.grpc.Context;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
+import io.grpc.protobuf.ProtoUtils;
 import io.grpc.stub.StreamObserver;
 import io.revmirror.engine.EngineView;
 import io.revmirror.etcd.api.CompactionRequest;
 import io.revmirror.etcd.api.CompactionResponse;
 import io.revmirror.etcd.api.DeleteRangeRequest;
 import io.revmirror.etcd.api.DeleteRangeResponse;
+import io.revmirror.etcd.api.EncodedTxnResponse;
 import io.revmirror.etcd.api.KVGrpc;
 import io.revmirror.etcd.api.LeaderRequest;
 import io.revmirror.etcd.api.PutRequest;
 import io.revmirror.etcd.api.PutResponse;
 import io.revmirror.etcd.api.RangeRequest;
-import io.revmirror.etcd.api.RangeResponse;
 import io.revmirror.etcd.api.RequestOp;
 import io.revmirror.etcd.api.TxnRequest;
-import io.revmirror.etcd.api.TxnResponse;
 import io.revmirror.etcd.call.Caller;
 import io.revmirror.etcd.call.EtcdErrors;
 import io.revmirror.etcd.call.EtcdMessages;
@@ -30,14 +36,20 @@ import io.revmirror.server.validation.CostMeter;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 
 /**
  * Validates and authorizes each request, then runs it on this node or, if it writes, on the leader.
  */
-public final class KvService extends KVGrpc.KVImplBase {
+public final class KvService implements BindableService {
   private static final Duration ROW_HISTORY_RETENTION = Duration.ofMinutes(1);
   static final int SMALL_RESPONSE_BYTES = 16 << 10;
+  private static final long MAX_READ_RESPONSE_BYTES = 64 << 20;
+
+  /** The leader returns this response in one frame. */
+  private static final long MAX_WRITE_RESPONSE_BYTES = 16 << 20;
 
   private final StoreService store;
   private final MonotonicRevision revisions;
@@ -58,52 +70,65 @@ public final class KvService extends KVGrpc.KVImplBase {
   }
 
   @Override
-  public void range(RangeRequest request, StreamObserver<RangeResponse> observer) {
-    responder.sendResponse(
-        observer,
-        () ->
-            runOperation(RequestOp.newBuilder().setRequestRange(request))
-                .thenApply(
-                    txn ->
-                        txn.getResponses(0).getResponseRange().toBuilder()
-                            .setHeader(txn.getHeader())
-                            .build()));
+  public ServerServiceDefinition bindService() {
+
+    return ServerServiceDefinition.builder(KVGrpc.SERVICE_NAME)
+        .addMethod(
+            replaceResponse(KVGrpc.getRangeMethod(), new EncodedMessageMarshaller()),
+            asyncUnaryCall(this::handleRange))
+        .addMethod(KVGrpc.getPutMethod(), asyncUnaryCall(this::handlePut))
+        .addMethod(KVGrpc.getDeleteRangeMethod(), asyncUnaryCall(this::handleDeleteRange))
+        .addMethod(
+            replaceResponse(
+                KVGrpc.getTxnMethod(),
+                ProtoUtils.marshaller(EncodedTxnResponse.getDefaultInstance())),
+            asyncUnaryCall(this::handleTxn))
+        .addMethod(KVGrpc.getCompactMethod(), asyncUnaryCall(this::handleCompact))
+        .build();
   }
 
-  @Override
-  public void put(PutRequest request, StreamObserver<PutResponse> observer) {
-    responder.sendResponse(
-        observer,
-        () ->
-            runOperation(RequestOp.newBuilder().setRequestPut(request))
-                .thenApply(
-                    txn ->
-                        txn.getResponses(0).getResponsePut().toBuilder()
-                            .setHeader(txn.getHeader())
-                            .build()));
+  private static <Q, R> MethodDescriptor<Q, R> replaceResponse(
+      MethodDescriptor<Q, ?> method, MethodDescriptor.Marshaller<R> marshaller) {
+    return method.toBuilder(method.getRequestMarshaller(), marshaller).build();
   }
 
-  @Override
-  public void deleteRange(
+  private void handleRange(RangeRequest request, StreamObserver<ByteString> observer) {
+    answerTransaction(
+        toTransaction(RequestOp.newBuilder().setRequestRange(request)),
+        observer,
+        ByteString::size,
+        txn ->
+            txn.getResponses(0)
+                .getResponseRange()
+                .concat(TxnExecutor.encodeHeader(txn.getHeader())));
+  }
+
+  private void handlePut(PutRequest request, StreamObserver<PutResponse> observer) {
+    answerTransaction(
+        toTransaction(RequestOp.newBuilder().setRequestPut(request)),
+        observer,
+        PutResponse::getSerializedSize,
+        txn -> txn.getResponses(0).getResponsePut().toBuilder().setHeader(txn.getHeader()).build());
+  }
+
+  private void handleDeleteRange(
       DeleteRangeRequest request, StreamObserver<DeleteRangeResponse> observer) {
-    responder.sendResponse(
+    answerTransaction(
+        toTransaction(RequestOp.newBuilder().setRequestDeleteRange(request)),
         observer,
-        () ->
-            runOperation(RequestOp.newBuilder().setRequestDeleteRange(request))
-                .thenApply(
-                    txn ->
-                        txn.getResponses(0).getResponseDeleteRange().toBuilder()
-                            .setHeader(txn.getHeader())
-                            .build()));
+        DeleteRangeResponse::getSerializedSize,
+        txn ->
+            txn.getResponses(0).getResponseDeleteRange().toBuilder()
+                .setHeader(txn.getHeader())
+                .build());
   }
 
-  @Override
-  public void txn(TxnRequest request, StreamObserver<TxnResponse> observer) {
-    responder.sendResponse(observer, () -> runTransaction(request));
+  private void handleTxn(TxnRequest request, StreamObserver<EncodedTxnResponse> observer) {
+    answerTransaction(request, observer, EncodedTxnResponse::getSerializedSize, txn -> txn);
   }
 
-  @Override
-  public void compact(CompactionRequest request, StreamObserver<CompactionResponse> observer) {
+  private void handleCompact(
+      CompactionRequest request, StreamObserver<CompactionResponse> observer) {
     responder.sendResponse(
         observer,
         () -> {
@@ -121,18 +146,32 @@ public final class KvService extends KVGrpc.KVImplBase {
   }
 
   /** A compaction has no revision to wait for, so a read waits until this node has applied it. */
-  private CompletableFuture<CompactionResponse> finishCompaction(TxnResponse reply) {
+  private CompletableFuture<CompactionResponse> finishCompaction(EncodedTxnResponse reply) {
     return store
         .openLinearizableView()
         .thenAccept(EngineView::close)
         .handle((_, _) -> CompactionResponse.newBuilder().setHeader(reply.getHeader()).build());
   }
 
-  private CompletableFuture<TxnResponse> runOperation(RequestOp.Builder operation) {
-    return runTransaction(TxnRequest.newBuilder().addSuccess(operation).build());
+  private static TxnRequest toTransaction(RequestOp.Builder operation) {
+    return TxnRequest.newBuilder().addSuccess(operation).build();
   }
 
-  private CompletableFuture<TxnResponse> runTransaction(TxnRequest request) {
+  private <T> void answerTransaction(
+      TxnRequest request,
+      StreamObserver<T> observer,
+      ToIntFunction<T> sizeGetter,
+      Function<EncodedTxnResponse, T> converter) {
+    ResponseMemory memory = new ResponseMemory(MAX_READ_RESPONSE_BYTES);
+    var _ =
+        responder
+            .sendResponse(
+                observer, sizeGetter, () -> runTransaction(request, memory).thenApply(converter))
+            .whenComplete((_, _) -> memory.close());
+  }
+
+  private CompletableFuture<EncodedTxnResponse> runTransaction(
+      TxnRequest request, ResponseMemory memory) {
     Caller caller = Caller.getCurrent();
     return switch (TxnValidator.validateRequest(request, caller.identity())) {
       case WRITE -> {
@@ -145,32 +184,37 @@ public final class KvService extends KVGrpc.KVImplBase {
                 .setReason(caller.reason())
                 .build());
       }
-      case LINEARIZABLE_READ -> runRead(caller, request, store.openLinearizableView());
-      case LOCAL_READ -> runRead(caller, request, revisions.openLocalView());
+      case LINEARIZABLE_READ -> runRead(caller, request, memory, store.openLinearizableView());
+      case LOCAL_READ -> runRead(caller, request, memory, revisions.openLocalView());
     };
   }
 
   /** A read that proves expensive starts again in its client's turn, on a view at least as new. */
-  private CompletableFuture<TxnResponse> runRead(
-      Caller caller, TxnRequest request, CompletableFuture<EngineView> firstView) {
+  private CompletableFuture<EncodedTxnResponse> runRead(
+      Caller caller,
+      TxnRequest request,
+      ResponseMemory memory,
+      CompletableFuture<EngineView> firstView) {
     Context context = Context.current();
-    Supplier<TxnResponse> expensiveRead =
+    Supplier<EncodedTxnResponse> expensiveRead =
         () -> {
           EtcdErrors.requireCondition(!context.isCancelled(), Status.CANCELLED);
-          return executeRead(caller, request, store.openLocalView(), Long.MAX_VALUE);
+          return executeRead(caller, request, memory, store.openLocalView(), Long.MAX_VALUE);
         };
     return firstView
         .thenApplyAsync(
-            view -> executeRead(caller, request, view, CostMeter.MAX_INLINE_NANOS), readers)
+            view -> executeRead(caller, request, memory, view, CostMeter.MAX_INLINE_NANOS), readers)
         .exceptionallyCompose(
-            error ->
-                error.getCause() instanceof CostLimitException
-                    ? CompletableFuture.supplyAsync(
-                        expensiveRead, store.getReadExecutor(caller.clientId()))
-                    : CompletableFuture.failedFuture(error));
+            error -> {
+              memory.close();
+              return error.getCause() instanceof CostLimitException
+                  ? CompletableFuture.supplyAsync(
+                      expensiveRead, store.getReadExecutor(caller.clientId()))
+                  : CompletableFuture.failedFuture(error);
+            });
   }
 
-  private CompletableFuture<TxnResponse> submitWrite(LeaderRequest request) {
+  private CompletableFuture<EncodedTxnResponse> submitWrite(LeaderRequest request) {
     return writes
         .submitRequest(request)
         .thenApply(
@@ -180,19 +224,30 @@ public final class KvService extends KVGrpc.KVImplBase {
             });
   }
 
-  private TxnResponse.Builder executeWrite(TxnRequest request, CommitDraft draft) {
-    try (EngineView view = store.openLocalView()) {
-      return new TxnExecutor(view, draft, store.getCompactRevision(), pageCounts, draft.getMeter())
+  private EncodedTxnResponse.Builder executeWrite(TxnRequest request, CommitDraft draft) {
+    try (EngineView view = store.openLocalView();
+        ResponseMemory memory = new ResponseMemory(MAX_WRITE_RESPONSE_BYTES)) {
+      return new TxnExecutor(
+              view, draft, store.getCompactRevision(), pageCounts, draft.getMeter(), memory)
           .executeTransaction(request);
     }
   }
 
-  private TxnResponse executeRead(
-      Caller caller, TxnRequest request, EngineView view, long maxCostNanos) {
+  private EncodedTxnResponse executeRead(
+      Caller caller,
+      TxnRequest request,
+      ResponseMemory memory,
+      EngineView view,
+      long maxCostNanos) {
     try (view) {
-      TxnResponse response =
+      EncodedTxnResponse response =
           new TxnExecutor(
-                  view, null, store.getCompactRevision(), pageCounts, new CostMeter(maxCostNanos))
+                  view,
+                  null,
+                  store.getCompactRevision(),
+                  pageCounts,
+                  new CostMeter(maxCostNanos),
+                  memory)
               .executeTransaction(request)
               .setHeader(EtcdMessages.createHeader(store, view.getRevision()))
               .build();

@@ -2,10 +2,10 @@ package io.revmirror.etcd.kv;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.revmirror.engine.batch.CommitAuthor;
+import io.revmirror.etcd.api.EncodedTxnResponse;
 import io.revmirror.etcd.api.LeaderRequest;
 import io.revmirror.etcd.api.ResponseHeader;
 import io.revmirror.etcd.api.TxnRequest;
-import io.revmirror.etcd.api.TxnResponse;
 import io.revmirror.etcd.call.EtcdMessages;
 import io.revmirror.server.commit.Procedure;
 import io.revmirror.server.commit.ProcedureResult;
@@ -22,16 +22,16 @@ import java.util.function.BiFunction;
 final class LeaderWrites {
 
   private final StoreService store;
-  private final BiFunction<TxnRequest, CommitDraft, TxnResponse.Builder> transactionExecutor;
+  private final BiFunction<TxnRequest, CommitDraft, EncodedTxnResponse.Builder> transactionExecutor;
 
   LeaderWrites(
       StoreService store,
-      BiFunction<TxnRequest, CommitDraft, TxnResponse.Builder> transactionExecutor) {
+      BiFunction<TxnRequest, CommitDraft, EncodedTxnResponse.Builder> transactionExecutor) {
     this.transactionExecutor = transactionExecutor;
     this.store = store;
   }
 
-  CompletableFuture<TxnResponse> submitRequest(LeaderRequest request) {
+  CompletableFuture<EncodedTxnResponse> submitRequest(LeaderRequest request) {
     return store
         .callLeader(request.getClientId(), request.toByteArray())
         .thenCompose(this::completeReply);
@@ -47,7 +47,7 @@ final class LeaderWrites {
     if (request.hasCompaction()) {
       return store
           .raiseCompactRevision(request.getCompaction().getRevision())
-          .thenApply(revision -> encodeReply(TxnResponse.newBuilder(), revision));
+          .thenApply(revision -> encodeReply(EncodedTxnResponse.newBuilder(), revision));
     }
 
     CommitAuthor author =
@@ -58,11 +58,11 @@ final class LeaderWrites {
         .thenCompose(result -> encodeResult(request, result));
   }
 
-  private Procedure<TxnResponse> createProcedure(TxnRequest request, CommitAuthor author) {
+  private Procedure<EncodedTxnResponse> createProcedure(TxnRequest request, CommitAuthor author) {
     return new Procedure<>() {
       @Override
-      public TxnResponse execute(CommitDraft draft) {
-        TxnResponse response = transactionExecutor.apply(request, draft).build();
+      public EncodedTxnResponse execute(CommitDraft draft) {
+        EncodedTxnResponse response = transactionExecutor.apply(request, draft).build();
         var _ = response.getSerializedSize(); // Memoized, so the core loop need not compute it.
         return response;
       }
@@ -86,24 +86,24 @@ final class LeaderWrites {
 
   /** Runs on the core loop, which encodes only a small response. */
   private CompletableFuture<byte[]> encodeResult(
-      LeaderRequest request, ProcedureResult<TxnResponse> result) {
+      LeaderRequest request, ProcedureResult<EncodedTxnResponse> result) {
     boolean isSmall = result.value().getSerializedSize() <= KvService.SMALL_RESPONSE_BYTES;
     return CompletableFuture.supplyAsync(
         () -> encodeReply(TxnRevisions.rebaseResponse(request.getTxn(), result), result.revision()),
         isSmall ? Runnable::run : store.getReadExecutor(request.getClientId()));
   }
 
-  private static byte[] encodeReply(TxnResponse.Builder response, long revision) {
+  private static byte[] encodeReply(EncodedTxnResponse.Builder response, long revision) {
     return response
         .setHeader(ResponseHeader.newBuilder().setRevision(revision))
         .build()
         .toByteArray();
   }
 
-  private CompletableFuture<TxnResponse> completeReply(byte[] replyBytes) {
-    TxnResponse.Builder response;
+  private CompletableFuture<EncodedTxnResponse> completeReply(byte[] replyBytes) {
+    EncodedTxnResponse.Builder response;
     try {
-      response = TxnResponse.newBuilder().mergeFrom(replyBytes);
+      response = EncodedTxnResponse.newBuilder().mergeFrom(replyBytes);
     } catch (InvalidProtocolBufferException e) {
       return CompletableFuture.failedFuture(e);
     }

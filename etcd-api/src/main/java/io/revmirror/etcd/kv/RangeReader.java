@@ -1,19 +1,14 @@
 package io.revmirror.etcd.kv;
 
+import com.google.protobuf.ByteString;
 import io.revmirror.engine.RowReader;
 import io.revmirror.engine.model.KeyRange;
-import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.etcd.api.RangeRequest;
 import io.revmirror.etcd.api.RangeRequest.SortOrder;
 import io.revmirror.etcd.api.RangeRequest.SortTarget;
 import io.revmirror.etcd.api.RangeResponse;
 import io.revmirror.etcd.call.EtcdMessages;
-import java.util.ArrayDeque;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,50 +16,55 @@ import org.jspecify.annotations.Nullable;
  * the whole range but keeps only the first rows. Rows that sort equally stay in key order.
  */
 final class RangeReader {
-  private static final byte[] NO_VALUE = {};
-  private static final Comparator<StoredRow> KEY_ORDER =
-      Comparator.comparing(StoredRow::key, Keys.ORDER);
+  /** At least the encoded size of a row's revisions, version and field tags. */
+  static final int ROW_OVERHEAD_BYTES = 48;
+
+  private static final int MIN_SORT_INTERVAL_BYTES = 1 << 20;
 
   private final RangeRequest request;
-  private final ResponseBudget budget;
+  private final ResponseMemory memory;
+  private final boolean chargesScannedRows;
   private final long limit;
   private final boolean isKeyOrder;
-  private final Comparator<StoredRow> order;
+  private final EncodedRows selectedRows;
 
-  /** The head is the row that sorts last. */
-  private final Queue<StoredRow> selectedRows;
-
+  private byte[] lastSelectedKey = {};
+  private long nextSortBytes = MIN_SORT_INTERVAL_BYTES;
   private long scannedRowCount;
   private boolean hasMore;
 
-  RangeReader(RangeRequest request, ResponseBudget budget) {
+  /** With {@code chargesScannedRows}, the limit of {@code memory} also bounds the scan. */
+  RangeReader(RangeRequest request, ResponseMemory memory, boolean chargesScannedRows) {
     this.request = request;
-    this.budget = budget;
+    this.memory = memory;
+    this.chargesScannedRows = chargesScannedRows;
     limit = request.getLimit() > 0 ? request.getLimit() : Long.MAX_VALUE;
     isKeyOrder = request.getSortTarget() == SortTarget.KEY;
-    Comparator<StoredRow> ascending = getAscendingOrder(request.getSortTarget());
-    order = (isDescending() ? ascending.reversed() : ascending).thenComparing(KEY_ORDER);
-    selectedRows =
-        isKeyOrder
-            ? Collections.asLifoQueue(new ArrayDeque<>())
-            : new PriorityQueue<>(order.reversed());
+    selectedRows = new EncodedRows(request, memory);
   }
 
-  /** Pass {@code pageCounts} only for committed rows: a pending revision may get other content. */
-  RangeResponse.Builder readRange(RowReader rows, @Nullable PageCounts pageCounts) {
+  /**
+   * Returns an encoded {@link RangeResponse} without a header. Pass {@code pageCounts} only for
+   * committed rows: a pending revision may get other content.
+   */
+  ByteString readRange(RowReader rows, @Nullable PageCounts pageCounts) {
     KeyRange range = EtcdMessages.toKeyRange(request.getKey(), request.getRangeEnd());
     if (!request.getCountOnly()) {
       rows.scanRows(range, isKeyOrder && isDescending(), this::visitRow);
     }
+    if (!isKeyOrder) {
+      selectedRows.sortRows(limit, true);
+    }
+    if (!chargesScannedRows) {
+      memory.chargeBytes(selectedRows.getByteCount());
+    }
     boolean hasScannedAll = !request.getCountOnly() && !(hasMore && isKeyOrder);
-    RangeResponse.Builder response =
-        RangeResponse.newBuilder()
-            .setCount(hasScannedAll ? scannedRowCount : countRows(rows, range, pageCounts))
-            .setMore(hasMore);
-    selectedRows.stream()
-        .sorted(order)
-        .forEach(row -> response.addKvs(EtcdMessages.toKeyValue(projectRow(row))));
-    return response;
+    return RangeResponse.newBuilder()
+        .setCount(hasScannedAll ? scannedRowCount : countRows(rows, range, pageCounts))
+        .setMore(hasMore)
+        .build()
+        .toByteString()
+        .concat(selectedRows.getBytes());
   }
 
   private long countRows(RowReader rows, KeyRange range, @Nullable PageCounts pageCounts) {
@@ -76,35 +76,38 @@ final class RangeReader {
     if (isUnfilteredPage) {
       pageCounts.recordCount(
           rows.getRevision(),
-          range.getRemainingRange(selectedRows.element().key(), isDescending()),
+          range.getRemainingRange(lastSelectedKey, isDescending()),
           rowCount - limit);
     }
     return rowCount;
   }
 
-  private boolean visitRow(StoredRow scannedRow) {
+  private boolean visitRow(StoredRow row) {
     scannedRowCount++;
-    StoredRow row =
-        request.getSortTarget() == SortTarget.VALUE ? scannedRow : projectRow(scannedRow);
-    budget.chargeRow(row);
+    if (chargesScannedRows) {
+      boolean hasValue = !request.getKeysOnly() || request.getSortTarget() == SortTarget.VALUE;
+      memory.chargeBytes(
+          ROW_OVERHEAD_BYTES + row.key().length + (hasValue ? row.value().length : 0));
+    }
     if (!isWithinBounds(row.modRevision(), request.getMinModRevision(), request.getMaxModRevision())
         || !isWithinBounds(
             row.createRevision(), request.getMinCreateRevision(), request.getMaxCreateRevision())) {
-      budget.discardRow(row);
       return true;
     }
-    selectedRows.add(row);
-    if (selectedRows.size() > limit) {
-      hasMore = true;
-      budget.discardRow(selectedRows.remove());
+    hasMore |= selectedRows.getRowCount() >= limit;
+    if (hasMore && isKeyOrder) {
+      return false;
     }
-    return !(hasMore && isKeyOrder);
-  }
-
-  private StoredRow projectRow(StoredRow row) {
-    return request.getKeysOnly()
-        ? new StoredRow(row.key(), NO_VALUE, row.createRevision(), row.modRevision(), row.version())
-        : row;
+    selectedRows.addRow(row);
+    lastSelectedKey = row.key();
+    if (hasMore && selectedRows.getByteCount() >= nextSortBytes) {
+      selectedRows.sortRows(limit, false);
+      nextSortBytes = 2 * selectedRows.getByteCount() + MIN_SORT_INTERVAL_BYTES;
+    }
+    if (!chargesScannedRows && selectedRows.getRowCount() <= limit) {
+      memory.requireRoom(selectedRows.getByteCount());
+    }
+    return true;
   }
 
   private boolean isDescending() {
@@ -114,15 +117,5 @@ final class RangeReader {
   /** A {@code maxRevision} of 0 is no bound. */
   private static boolean isWithinBounds(long revision, long minRevision, long maxRevision) {
     return revision >= minRevision && (maxRevision == 0 || revision <= maxRevision);
-  }
-
-  private static Comparator<StoredRow> getAscendingOrder(SortTarget target) {
-    return switch (target) {
-      case KEY, UNRECOGNIZED -> KEY_ORDER;
-      case VERSION -> Comparator.comparingLong(StoredRow::version);
-      case CREATE -> Comparator.comparingLong(StoredRow::createRevision);
-      case MOD -> Comparator.comparingLong(StoredRow::modRevision);
-      case VALUE -> Comparator.comparing(StoredRow::value, Keys.ORDER);
-    };
   }
 }

@@ -2,12 +2,16 @@ package io.revmirror.etcd.kv;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.RowReader;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.etcd.api.DeleteRangeRequest;
 import io.revmirror.etcd.api.DeleteRangeResponse;
+import io.revmirror.etcd.api.EncodedResponseOp;
+import io.revmirror.etcd.api.EncodedTxnResponse;
 import io.revmirror.etcd.api.KeyValue;
 import io.revmirror.etcd.api.PutRequest;
 import io.revmirror.etcd.api.PutResponse;
@@ -15,9 +19,7 @@ import io.revmirror.etcd.api.RangeRequest;
 import io.revmirror.etcd.api.RangeResponse;
 import io.revmirror.etcd.api.RequestOp;
 import io.revmirror.etcd.api.ResponseHeader;
-import io.revmirror.etcd.api.ResponseOp;
 import io.revmirror.etcd.api.TxnRequest;
-import io.revmirror.etcd.api.TxnResponse;
 import io.revmirror.etcd.call.EtcdMessages;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.server.validation.CommitDraft;
@@ -35,10 +37,6 @@ import org.jspecify.annotations.Nullable;
  * code and message when the leader returns it to another node.
  */
 final class TxnExecutor {
-  private static final long MAX_READ_RESPONSE_BYTES = 64 << 20;
-
-  /** The leader returns this response in one frame. */
-  private static final long MAX_WRITE_RESPONSE_BYTES = 16 << 20;
 
   /** Counting rows at an old revision is a scan, which other expensive writes wait for. */
   private static final long MAX_HISTORICAL_ROWS_IN_WRITE = 1000;
@@ -49,7 +47,7 @@ final class TxnExecutor {
   private final RowReader rows;
   private final CostMeter meter;
   private final long compactRevision;
-  private final ResponseBudget budget;
+  private final ResponseMemory memory;
   private final Deque<Boolean> branchChoices = new ArrayDeque<>();
 
   /**
@@ -57,29 +55,29 @@ final class TxnExecutor {
    *
    * @param view the applied state, which also serves reads of older revisions
    * @param draft the pending state, or null if the transaction writes nothing
+   * @param memory backs the response of a transaction that writes nothing
    */
   TxnExecutor(
       EngineView view,
       @Nullable CommitDraft draft,
       long compactRevision,
       PageCounts pageCounts,
-      CostMeter meter) {
+      CostMeter meter,
+      ResponseMemory memory) {
     this.meter = meter;
     this.pageCounts = pageCounts;
     this.view = view;
     this.draft = draft;
     this.compactRevision = compactRevision;
     rows = draft != null ? draft : new MeteredRows(view, meter);
-    budget =
-        new ResponseBudget(
-            draft != null ? MAX_WRITE_RESPONSE_BYTES : MAX_READ_RESPONSE_BYTES, draft == null);
+    this.memory = memory;
   }
 
   static CommitException createKeyNotFound() {
     return new CommitException(ErrorCode.INVALID_REQUEST, "etcdserver: key not found");
   }
 
-  TxnResponse.Builder executeTransaction(TxnRequest request) {
+  EncodedTxnResponse.Builder executeTransaction(TxnRequest request) {
     chooseBranches(request);
     return executeBranch(request);
   }
@@ -102,10 +100,10 @@ final class TxnExecutor {
     }
   }
 
-  private TxnResponse.Builder executeBranch(TxnRequest request) {
+  private EncodedTxnResponse.Builder executeBranch(TxnRequest request) {
     boolean succeeded = branchChoices.removeFirst();
-    TxnResponse.Builder response =
-        TxnResponse.newBuilder()
+    EncodedTxnResponse.Builder response =
+        EncodedTxnResponse.newBuilder()
             .setHeader(ResponseHeader.getDefaultInstance())
             .setSucceeded(succeeded);
     getBranch(request, succeeded)
@@ -113,12 +111,14 @@ final class TxnExecutor {
     return response;
   }
 
-  private ResponseOp.Builder executeOperation(RequestOp operation) {
-    ResponseOp.Builder response = ResponseOp.newBuilder();
+  private EncodedResponseOp.Builder executeOperation(RequestOp operation) {
+    EncodedResponseOp.Builder response = EncodedResponseOp.newBuilder();
     return switch (operation.getRequestCase()) {
       case REQUEST_RANGE ->
           response.setResponseRange(
-              readRange(operation.getRequestRange()).setHeader(createHeader()));
+              retainRange(
+                  readRange(operation.getRequestRange())
+                      .concat(encodeHeader(createHeader().build()))));
       case REQUEST_PUT ->
           response.setResponsePut(putRow(operation.getRequestPut()).setHeader(createHeader()));
       case REQUEST_DELETE_RANGE ->
@@ -129,7 +129,17 @@ final class TxnExecutor {
     };
   }
 
-  private RangeResponse.Builder readRange(RangeRequest request) {
+  /** Returns bytes that set the header of the encoded range that they follow. */
+  static ByteString encodeHeader(ResponseHeader header) {
+    return RangeResponse.newBuilder().setHeader(header).build().toByteString();
+  }
+
+  /** The response of a write outlives {@link #memory}. */
+  private ByteString retainRange(ByteString range) {
+    return draft == null ? range : UnsafeByteOperations.unsafeWrap(range.toByteArray());
+  }
+
+  private ByteString readRange(RangeRequest request) {
     long revision = request.getRevision();
     if (revision > view.getRevision()) {
       throw new CommitException(
@@ -152,7 +162,7 @@ final class TxnExecutor {
     if (revision > 0 && !request.getRangeEnd().isEmpty()) {
       meter.markExpensive(); // The engine skips later rows without the meter seeing them.
     }
-    return new RangeReader(request, budget)
+    return new RangeReader(request, memory, draft != null)
         .readRange(
             revision > 0 ? new MeteredRows(view.getRowsAt(revision), meter) : rows,
             draft == null ? pageCounts : null);
@@ -192,7 +202,7 @@ final class TxnExecutor {
   }
 
   private KeyValue toChargedKeyValue(StoredRow row) {
-    budget.chargeRow(row);
+    memory.chargeBytes(RangeReader.ROW_OVERHEAD_BYTES + row.key().length + row.value().length);
     return EtcdMessages.toKeyValue(row);
   }
 

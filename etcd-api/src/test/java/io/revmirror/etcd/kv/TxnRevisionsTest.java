@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.grpc.StatusRuntimeException;
 import io.revmirror.engine.Engine;
 import io.revmirror.etcd.RandomRequests;
+import io.revmirror.etcd.api.EncodedTxnResponse;
 import io.revmirror.etcd.api.TxnRequest;
-import io.revmirror.etcd.api.TxnResponse;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.server.commit.ProcedureResult;
 import io.revmirror.server.validation.CommitDraft;
@@ -17,8 +17,10 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class TxnRevisionsTest {
+
   private static final int OVERTAKING_COMMIT_COUNT = 3;
 
+  @AutoClose private final ResponseMemory memory = new ResponseMemory(Long.MAX_VALUE);
   @AutoClose private final Engine engine = Engine.createEmpty(1, 0);
   private final PendingState state = new PendingState(engine);
 
@@ -40,7 +42,7 @@ class TxnRevisionsTest {
   private int compareExecutions(TxnRequest request) {
     TxnValidator.validateRequest(request, Identity.LOOPBACK);
     long evaluatedRevision = state.getRevision();
-    TxnResponse early = executeRequest(request, state.createDraft(1 << 20));
+    EncodedTxnResponse early = executeRequest(request, state.createDraft(1 << 20));
     for (int count = 0; count < OVERTAKING_COMMIT_COUNT; count++) {
       state.addCommit(state.createDraft(1 << 20).buildChangeSet());
     }
@@ -48,7 +50,7 @@ class TxnRevisionsTest {
       return 0;
     }
     CommitDraft draft = state.createDraft(1 << 20);
-    TxnResponse expected = executeRequest(request, draft);
+    EncodedTxnResponse expected = executeRequest(request, draft);
     state.addCommit(draft.buildChangeSet());
     var result =
         new ProcedureResult<>(
@@ -57,10 +59,11 @@ class TxnRevisionsTest {
     return 1;
   }
 
-  private TxnResponse executeRequest(TxnRequest request, CommitDraft draft) {
+  private EncodedTxnResponse executeRequest(TxnRequest request, CommitDraft draft) {
     return state.readState(
         () ->
-            new TxnExecutor(engine.getWriterView(), draft, 0, new PageCounts(), draft.getMeter())
+            new TxnExecutor(
+                    engine.getWriterView(), draft, 0, new PageCounts(), draft.getMeter(), memory)
                 .executeTransaction(request)
                 .build());
   }
