@@ -2,8 +2,8 @@ package io.revmirror.cli.data;
 
 import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.InstantFormat;
 import java.time.DateTimeException;
-import java.time.Instant;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -63,7 +63,9 @@ final class IndexFieldSyntax {
       }
       case INTEGER, INSTANT -> {
         try {
-          yield field.type() == FieldType.INSTANT ? Instant.parse(text) : Long.valueOf(text);
+          yield field.type() == FieldType.INSTANT
+              ? InstantFormat.parseInstant(text)
+              : Long.valueOf(text);
         } catch (NumberFormatException | DateTimeException e) {
           throw new IllegalArgumentException(message, e);
         }

@@ -38,7 +38,7 @@ final class FieldEncoder {
       case BOOLEAN -> builder.appendBoolean(parseBoolean(segment, field)).build();
       case INSTANT ->
           encodeInstant(
-              () -> Instant.parse(new String(segment, US_ASCII)),
+              () -> InstantFormat.parseInstant(new String(segment, US_ASCII)),
               "key segment " + field.segmentIndex());
     };
   }
@@ -87,7 +87,8 @@ final class FieldEncoder {
 
   private static Instant readInstant(byte[] document, JsonValue value) {
     if (value.token == JsonToken.VALUE_STRING) {
-      return Instant.parse(StrictJson.parseFragment(document, value.offset, JsonParser::getText));
+      return InstantFormat.parseInstant(
+          StrictJson.parseFragment(document, value.offset, JsonParser::getText));
     }
     String seconds = readNumberText(document, value.offset);
     if (seconds.length() > MAX_SECONDS_LENGTH) {

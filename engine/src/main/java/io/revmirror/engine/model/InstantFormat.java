@@ -5,6 +5,8 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
 import java.util.Locale;
 
 /**
@@ -19,11 +21,35 @@ public final class InstantFormat {
   private static final DateTimeFormatter FORMATTER =
       new DateTimeFormatterBuilder().appendInstant(FRACTION_DIGITS).toFormatter(Locale.ROOT);
 
+  /** Reads what {@link Instant#parse} does not: no seconds, or an offset without a colon. */
+  private static final DateTimeFormatter SHORT_FORM_PARSER =
+      new DateTimeFormatterBuilder()
+          .parseCaseInsensitive()
+          .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+          .parseLenient()
+          .appendOffset("+HH", "Z")
+          .toFormatter(Locale.ROOT)
+          .withResolverStyle(ResolverStyle.STRICT);
+
   private InstantFormat() {}
 
   public static String formatInstant(Instant instant) {
     requireFourDigitYear(instant);
     return FORMATTER.format(instant);
+  }
+
+  /**
+   * Parses an ISO 8601 date and time with an offset: {@code Z}, {@code +02}, {@code +0200} or
+   * {@code +02:00}. The seconds are optional.
+   *
+   * @throws DateTimeException for any other text, such as a local time
+   */
+  public static Instant parseInstant(String text) {
+    try {
+      return Instant.parse(text);
+    } catch (DateTimeParseException _) {
+      return SHORT_FORM_PARSER.parse(text, Instant::from);
+    }
   }
 
   /** Converts the decimal epoch seconds that Jackson 2's {@code JavaTimeModule} writes. */

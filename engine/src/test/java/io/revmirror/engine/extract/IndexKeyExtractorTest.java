@@ -194,8 +194,8 @@ class IndexKeyExtractorTest {
   @Test
   void everySpellingOfAnInstantHasOneEntry() {
     String value =
-        "{'at':['2030-05-06T12:00:00.5Z','2030-05-06T14:00:00.500+02:00',1904299200.5 ,1.9042992005e+9]}";
-    assertThat(extractValues(BY_INSTANT, "d/2030-05-06T12:00:00Z", value.replace('\'', '"')))
+        "{'at':['2030-05-06T12:00:00.5Z','2030-05-06T14:00:00.500+02:00','2030-05-06T14:00:00.5+02','2030-05-06T09:30:00.5-0230',1904299200.5 ,1.9042992005e+9]}";
+    assertThat(extractValues(BY_INSTANT, "d/2030-05-06T12:00Z", value.replace('\'', '"')))
         .hasToString("[[2030-05-06T12:00:00.500000000Z, 2030-05-06T12:00:00.000000000Z]]");
   }
 
@@ -203,6 +203,10 @@ class IndexKeyExtractorTest {
   @ValueSource(
       strings = {
         "'noon'",
+        "'2030-02-30T12:00Z'",
+        "'2030-05-06T12:00+2'",
+        "'2030-05-06T12:00+020'",
+        "'2030-05-06T12:00+02Z'",
         "'2030-05-06T12:00:00'",
         "'+10000-01-01T00:00:00Z'",
         "1904299200",

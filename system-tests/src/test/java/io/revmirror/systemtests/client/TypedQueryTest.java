@@ -4,11 +4,16 @@ import static io.revmirror.systemtests.client.ClientFixture.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.revmirror.client.ChangeListener;
 import io.revmirror.client.Client;
+import io.revmirror.client.CommitEvent;
+import io.revmirror.client.Mirror;
 import io.revmirror.client.Query;
 import io.revmirror.client.Row;
 import io.revmirror.client.Table;
+import io.revmirror.client.View;
 import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
@@ -18,6 +23,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,6 +41,45 @@ class TypedQueryTest {
   private static final Table<Grant> GRANTS = Table.ofJson("grants/", Grant.class);
   private static final UUID USER = new UUID(1, 2);
   private static final Instant NOON = Instant.parse("2030-05-06T12:00:00Z");
+
+  @Test
+  void rowThatAQueryWouldMissDoesNotDecode(@TempDir Path directory) throws IOException {
+    record Device(@JsonAlias("tenant") String owner) {}
+    Table<Device> devices = Table.ofJson("trucks/", Device.class);
+    try (ClientFixture fixture = new ClientFixture(directory, 1)) {
+      Client writer = fixture.connectStoreClient();
+      Mirror mirror = fixture.connectMirror();
+      writer.put(ClientFixture.TEXT, "trucks/1", "{\"tenant\":\"acme\"}");
+      assertThat(writer.read(view -> view.get(devices, "1")).value()).contains(new Device("acme"));
+      fixture.createIndex(IndexSpec.of("trucks", "trucks/", IndexField.ofJson("/owner")));
+      BlockingQueue<CommitEvent> events = new LinkedBlockingQueue<>();
+      mirror.readFresh(View::getRevision);
+      mirror.addListener(
+          new ChangeListener() {
+            @Override
+            public void onCommit(CommitEvent event) {
+              events.add(event);
+            }
+
+            @Override
+            public void onReload(long revision) {}
+          });
+      writer.put(ClientFixture.TEXT, "trucks/1", "{\"tenant\":\"globex\"}");
+      writer.put(new byte[] {'b', (byte) 0xE9}, new byte[0]);
+
+      assertThatThrownBy(() -> events.take().getChanges(devices))
+          .hasMessageContainingAll("trucks/1", "/owner");
+      for (Client client : List.of(writer, mirror)) {
+        assertThatThrownBy(() -> client.readFresh(view -> view.get(devices, "1")))
+            .hasMessageContainingAll("trucks/1", "/owner", "tenant");
+        assertThatThrownBy(() -> client.read(view -> view.find(devices.selectAll())))
+            .hasMessageContaining("trucks/1");
+        assertFailsWith(
+            ErrorCode.INVALID_KEY,
+            () -> client.read(view -> view.findKeys(Table.RAW.selectPrefix("b"))));
+      }
+    }
+  }
 
   @Test
   void selectsRowsInTimeOrder(@TempDir Path directory) throws IOException {

@@ -7,6 +7,7 @@ import io.revmirror.client.Table;
 import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.batch.ChangeType;
 import io.revmirror.engine.model.CommitOrigin;
+import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.engine.model.TransactionId;
 import java.util.ArrayList;
@@ -19,13 +20,15 @@ final class DefaultCommitEvent extends CommitEvent {
   private record RawChange(byte[] key, @Nullable StoredRow row) {}
 
   private final long revision;
+  private final IndexCatalog catalog;
   private final TransactionId transactionId;
   private final Optional<CommitOrigin> origin;
   private final List<RawChange> changes = new ArrayList<>();
   private volatile boolean hasDecodeFailure;
 
   /** Copies the row changes of the current commit of {@code cursor}. */
-  DefaultCommitEvent(ChangeCursor cursor) {
+  DefaultCommitEvent(ChangeCursor cursor, IndexCatalog catalog) {
+    this.catalog = catalog;
     revision = cursor.getRevision();
     transactionId = cursor.getTransactionId();
     origin = cursor.getOrigin();
@@ -77,7 +80,7 @@ final class DefaultCommitEvent extends CommitEvent {
 
   private <T> Row<T> decodeRow(Table<T> table, StoredRow row) {
     try {
-      return DefaultTable.from(table).decodeRow(row);
+      return DefaultTable.from(table).decodeRow(row, () -> catalog);
     } catch (RuntimeException e) {
       hasDecodeFailure = true;
       throw e;

@@ -1,6 +1,5 @@
 package io.revmirror.client.internal.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.client.Index;
@@ -10,6 +9,7 @@ import io.revmirror.client.Row;
 import io.revmirror.client.Table;
 import io.revmirror.client.ValueCodec;
 import io.revmirror.client.internal.codec.BytesCodec;
+import io.revmirror.client.internal.codec.CatalogSource;
 import io.revmirror.client.internal.codec.JsonCodec;
 import io.revmirror.client.internal.codec.QueryValues;
 import io.revmirror.client.internal.codec.Utf8Codec;
@@ -18,6 +18,7 @@ import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.protocol.ErrorCode;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -76,25 +77,31 @@ final class DefaultTable<T> extends Table<T> {
 
   @Override
   protected String toKey(byte[] rawKey) {
-    return new String(rawKey, prefix.length, rawKey.length - prefix.length, UTF_8);
+    try {
+      return Utf8Codec.decodeText(rawKey, prefix.length);
+    } catch (CharacterCodingException _) {
+      // With replacement characters, the text would address another row.
+      throw new RejectedException(
+          ErrorCode.INVALID_KEY,
+          "key %s is not UTF-8; use its raw key".formatted(Keys.toDisplayString(rawKey)));
+    }
   }
 
   boolean containsKey(byte[] rawKey) {
     return Keys.hasPrefix(rawKey, prefix);
   }
 
-  Row<T> decodeRow(StoredRow row) {
+  Row<T> decodeRow(StoredRow row, CatalogSource indexes) {
+    T value = decodeValue(row.key(), row.value(), indexes);
     return new Row<>(
-        this, row.key(), decodeValue(row), row.createRevision(), row.modRevision(), row.version());
+        this, row.key(), value, row.createRevision(), row.modRevision(), row.version());
   }
 
-  T decodeValue(StoredRow row) {
-    return decodeValue(row.key(), row.value());
-  }
-
-  T decodeValue(byte[] rawKey, byte[] bytes) {
+  T decodeValue(byte[] rawKey, byte[] bytes, CatalogSource indexes) {
     try {
-      return codec.decode(bytes);
+      return codec instanceof JsonCodec<T> json
+          ? json.decodeRow(rawKey, bytes, indexes)
+          : codec.decode(bytes);
     } catch (IOException e) {
       throw createCodecException("decode", rawKey, e);
     }

@@ -45,13 +45,13 @@ class DefaultView implements View {
   @Override
   public final Optional<Row<byte[]>> getRow(byte[] key) {
     return Optional.ofNullable(getSource().getRow(key.clone()))
-        .map(DefaultTable.from(Table.RAW)::decodeRow);
+        .map(row -> DefaultTable.from(Table.RAW).decodeRow(row, source));
   }
 
   @Override
   public final <T> Optional<Row<T>> getRow(Table<T> table, String key) {
     return Optional.ofNullable(getSource().getRow(table.toRawKey(key)))
-        .map(DefaultTable.from(table)::decodeRow);
+        .map(row -> DefaultTable.from(table).decodeRow(row, source));
   }
 
   @Override
@@ -75,7 +75,7 @@ class DefaultView implements View {
 
   @Override
   public final <T> List<Row<T>> find(Query<T> query) {
-    RowCollector<T> collector = new RowCollector<>(getTable(query));
+    RowCollector<T> collector = new RowCollector<>(getTable(query), source);
     scanQuery(DefaultQuery.from(query), /* keysOnly= */ false, collector);
     return collector.getRows();
   }
@@ -88,7 +88,7 @@ class DefaultView implements View {
         scanPage(
             DefaultQuery.from(query),
             /* keysOnly= */ false,
-            row -> rows.add(getTable(query).decodeRow(row))));
+            row -> rows.add(getTable(query).decodeRow(row, source))));
   }
 
   @Override
@@ -119,7 +119,7 @@ class DefaultView implements View {
         DefaultQuery.from(query),
         /* keysOnly= */ false,
         (_, row) -> {
-          action.accept(getTable(query).decodeRow(row));
+          action.accept(getTable(query).decodeRow(row, source));
           return true;
         });
   }
@@ -147,7 +147,7 @@ class DefaultView implements View {
     byte[] bytes = getSource().getValue(rawKey);
     return bytes == null
         ? Optional.empty()
-        : Optional.of(DefaultTable.from(table).decodeValue(rawKey, bytes));
+        : Optional.of(DefaultTable.from(table).decodeValue(rawKey, bytes, source));
   }
 
   private <T> List<Optional<T>> getValues(Table<T> table, List<byte[]> rawKeys) {

@@ -4,6 +4,7 @@ import io.revmirror.client.ChangeListener;
 import io.revmirror.client.internal.sync.BatchSubscriber;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeCursor;
+import io.revmirror.engine.model.IndexCatalog;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -50,13 +51,13 @@ final class ListenerDispatcher implements BatchSubscriber {
   }
 
   @Override
-  public synchronized void onBatch(ChangeBatch batch) {
+  public synchronized void onBatch(ChangeBatch batch, IndexCatalog catalog) {
     lastRevision = batch.getRevision();
     int byteCount = batch.getBytes().length;
     if (queuedBytes + byteCount > MAX_QUEUED_BYTES) {
       onReload(batch.getRevision());
     } else {
-      addDelivery(new Delivery(() -> deliverCommits(batch), byteCount));
+      addDelivery(new Delivery(() -> deliverCommits(batch, catalog), byteCount));
     }
   }
 
@@ -145,10 +146,10 @@ final class ListenerDispatcher implements BatchSubscriber {
     return delivery;
   }
 
-  private boolean deliverCommits(ChangeBatch batch) {
+  private boolean deliverCommits(ChangeBatch batch, IndexCatalog catalog) {
     ChangeCursor cursor = batch.openCursor();
     while (!isClosed && cursor.nextCommit()) {
-      DefaultCommitEvent event = new DefaultCommitEvent(cursor);
+      DefaultCommitEvent event = new DefaultCommitEvent(cursor, catalog);
       if (event.hasChanges()) {
         listener.onCommit(event);
       }

@@ -1,6 +1,7 @@
 package io.revmirror.client.internal.api;
 
 import io.revmirror.client.Row;
+import io.revmirror.client.internal.codec.CatalogSource;
 import io.revmirror.engine.IndexMemberVisitor;
 import io.revmirror.engine.model.StoredRow;
 import java.util.ArrayList;
@@ -9,9 +10,11 @@ import java.util.List;
 /** Decodes the members of a scan into a list, and allocates nothing else. */
 final class RowCollector<T> implements IndexMemberVisitor {
   private final DefaultTable<T> table;
+  private final CatalogSource indexes;
   private final ArrayList<Row<T>> rows = new ArrayList<>(0);
 
-  RowCollector(DefaultTable<T> table) {
+  RowCollector(DefaultTable<T> table, CatalogSource indexes) {
+    this.indexes = indexes;
     this.table = table;
   }
 
@@ -26,7 +29,7 @@ final class RowCollector<T> implements IndexMemberVisitor {
 
   @Override
   public boolean visitMember(byte[] indexKey, StoredRow row) {
-    return rows.add(table.decodeRow(row));
+    return rows.add(table.decodeRow(row, indexes));
   }
 
   @Override
@@ -38,6 +41,12 @@ final class RowCollector<T> implements IndexMemberVisitor {
       long modRevision,
       long version) {
     return rows.add(
-        new Row<>(table, key, table.decodeValue(key, value), createRevision, modRevision, version));
+        new Row<>(
+            table,
+            key,
+            table.decodeValue(key, value, indexes),
+            createRevision,
+            modRevision,
+            version));
   }
 }

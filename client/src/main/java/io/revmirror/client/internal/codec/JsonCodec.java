@@ -2,6 +2,7 @@ package io.revmirror.client.internal.codec;
 
 import io.revmirror.client.ValueCodec;
 import io.revmirror.client.internal.codec.decoder.RecordDecoder;
+import io.revmirror.client.internal.codec.decoder.SpellingVerifier;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ public final class JsonCodec<T> implements ValueCodec<T> {
   private final ClassCatalog catalog;
   private final QueryValues queryValues;
   private final @Nullable RecordDecoder<T> recordDecoder;
+  private final SpellingVerifier verifier;
 
   /**
    * Creates the codec of {@code type}.
@@ -29,16 +31,34 @@ public final class JsonCodec<T> implements ValueCodec<T> {
     this.queryValues = new QueryValues(type, binding, catalog);
     new AnnotationCheck(binding.getVersion(), catalog).checkClass(type);
     this.recordDecoder = RecordDecoder.tryCreate(type, binding.createInspector());
+    this.verifier = new SpellingVerifier(type, binding.createInspector(), binding::writeProperty);
   }
 
   public QueryValues getQueryValues() {
     return queryValues;
   }
 
+  /** Decodes {@code bytes} without verifying their spellings. */
   @Override
   public T decode(byte[] bytes) throws IOException {
     T decoded = recordDecoder == null ? null : recordDecoder.tryDecode(bytes);
-    T value = decoded != null ? decoded : binding.readValue(bytes);
+    return decoded != null ? decoded : readValue(bytes);
+  }
+
+  /** Decodes the row at {@code key}, and fails if the mapper guesses or a query would miss it. */
+  public T decodeRow(byte[] key, byte[] bytes, CatalogSource indexes) throws IOException {
+    T decoded = recordDecoder == null ? null : recordDecoder.tryDecode(bytes);
+    return decoded != null ? decoded : readVerifiedValue(key, bytes, indexes);
+  }
+
+  private T readVerifiedValue(byte[] key, byte[] bytes, CatalogSource indexes) throws IOException {
+    T value = readValue(bytes);
+    verifier.verifyDocument(bytes, path -> IndexedPaths.isIndexed(indexes.getCatalog(), key, path));
+    return value;
+  }
+
+  private T readValue(byte[] bytes) throws IOException {
+    T value = binding.readValue(bytes);
     if (value == null) {
       throw new IOException("the value is JSON null");
     }

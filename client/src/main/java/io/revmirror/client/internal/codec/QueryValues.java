@@ -74,9 +74,9 @@ public final class QueryValues {
   /** Returns the last property on the path. Other segments are map keys and array indexes. */
   private Optional<Member> resolvePointer(String pointer) {
     Member member = null;
-    for (String segment : pointer.substring(1).split("/", -1)) {
+    for (String segment : IndexedPaths.splitPointer(pointer)) {
       Class<?> type = member == null ? rootClass : member.property().valueClass();
-      member = findMember(type, segment.replace("~1", "/").replace("~0", "~")).orElse(member);
+      member = findMember(type, segment).orElse(member);
     }
     return Optional.ofNullable(member);
   }

@@ -28,12 +28,20 @@ public final class Utf8Codec implements ValueCodec<String> {
     return text.getBytes(UTF_8);
   }
 
-  @Override
-  public String decode(byte[] bytes) throws CharacterCodingException {
-    String text = new String(bytes, UTF_8);
+  /** Returns the text of {@code bytes} from {@code offset} on. */
+  public static String decodeText(byte[] bytes, int offset) throws CharacterCodingException {
+    String text = new String(bytes, offset, bytes.length - offset, UTF_8);
     return text.indexOf(REPLACEMENT_CHARACTER) < 0
         ? text
-        : UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+        : UTF_8
+            .newDecoder()
+            .decode(ByteBuffer.wrap(bytes, offset, bytes.length - offset))
+            .toString();
+  }
+
+  @Override
+  public String decode(byte[] bytes) throws CharacterCodingException {
+    return decodeText(bytes, 0);
   }
 
   @Override

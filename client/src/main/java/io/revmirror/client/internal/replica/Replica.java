@@ -8,6 +8,7 @@ import io.revmirror.client.internal.read.StalenessBound;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.protocol.read.ProbeReply;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -87,6 +88,11 @@ public final class Replica {
   /** Returns whether the current copy has caught up once. */
   public boolean hasConfirmedCopy() {
     return confirmation != null;
+  }
+
+  /** Returns the indexes of the installed engine, to its writer's thread. */
+  public IndexCatalog getCatalog() {
+    return requireNonNull(engine).getWriterView().getCatalog();
   }
 
   public boolean hasServed() {

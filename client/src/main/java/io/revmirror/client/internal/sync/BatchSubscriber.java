@@ -1,10 +1,11 @@
 package io.revmirror.client.internal.sync;
 
 import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.model.IndexCatalog;
 
 /** Receives what readers of a mirror can see. It is called on the event loop and must not block. */
 public interface BatchSubscriber {
-  void onBatch(ChangeBatch batch);
+  void onBatch(ChangeBatch batch, IndexCatalog catalog);
 
   /** The mirror serves {@code revision}, and the batches that led to it were not passed on. */
   void onReload(long revision);

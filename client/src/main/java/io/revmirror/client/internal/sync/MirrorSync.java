@@ -203,7 +203,7 @@ public final class MirrorSync
     waiters.releaseRevisionWaiters();
     for (BatchSubscriber subscriber : state.subscribers) {
       cluster.raiseRevisionFloor(batch.getRevision());
-      subscriber.onBatch(batch);
+      subscriber.onBatch(batch, replica.getCatalog());
     }
   }
 

@@ -8,6 +8,7 @@ import io.revmirror.client.CommitEvent;
 import io.revmirror.client.RejectedException;
 import io.revmirror.client.Table;
 import io.revmirror.engine.batch.ChangeBatchBuilder;
+import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.TransactionId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -91,7 +92,7 @@ class ListenerDispatcherTest implements ChangeListener {
       builder.beginCommit(TransactionId.NONE);
       builder.putRow(new byte[] {1}, value, 1, 1);
       builder.endCommit();
-      dispatcher.onBatch(builder.build(new byte[0]));
+      dispatcher.onBatch(builder.build(new byte[0]), IndexCatalog.EMPTY);
     }
   }
 }

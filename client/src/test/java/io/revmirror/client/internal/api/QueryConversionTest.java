@@ -13,6 +13,7 @@ import io.revmirror.client.Query;
 import io.revmirror.client.RejectedException;
 import io.revmirror.client.Table;
 import io.revmirror.engine.model.FieldType;
+import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
@@ -142,7 +143,10 @@ class QueryConversionTest {
 
   private static Instant decodeInstant(String json) {
     return DefaultTable.from(Table.ofJson("", Event.class))
-        .decodeValue(new StoredRow(KEY, Keys.fromString("{\"at\":" + json + "}"), 1, 1, 1))
+        .decodeRow(
+            new StoredRow(KEY, Keys.fromString("{\"at\":" + json + "}"), 1, 1, 1),
+            () -> IndexCatalog.EMPTY)
+        .value()
         .at();
   }
 

@@ -7,6 +7,7 @@ import io.revmirror.client.MirrorState;
 import io.revmirror.client.internal.ScriptedCluster;
 import io.revmirror.client.internal.ScriptedNode;
 import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
@@ -122,7 +123,7 @@ class MirrorSyncTest implements BatchSubscriber {
   }
 
   @Override
-  public void onBatch(ChangeBatch batch) {
+  public void onBatch(ChangeBatch batch, IndexCatalog catalog) {
     events.add("batch " + batch.getRevision());
   }
 

@@ -41,10 +41,13 @@ final class JsonInput {
   }
 
   private final byte[] json;
+  private final boolean declinesUnusualText;
   private int position;
   private boolean isDeclined;
 
-  JsonInput(byte[] json) {
+  /** With {@code declinesUnusualText}, it also declines JSON that Jackson may read differently. */
+  JsonInput(byte[] json, boolean declinesUnusualText) {
+    this.declinesUnusualText = declinesUnusualText;
     this.json = json;
   }
 
@@ -147,6 +150,18 @@ final class JsonInput {
     return -1;
   }
 
+  /**
+   * Returns whether the ASCII from {@code start} to the position resembles one of {@code names}.
+   */
+  boolean resemblesName(int start, byte[][] names) {
+    for (byte[] name : names) {
+      if (Spellings.resemblesAscii(json, start, position, name)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   String readString() {
     declineUnless(trySkipByte('"'));
     int start = position;
@@ -189,6 +204,24 @@ final class JsonInput {
     return isNegative ? -magnitude : magnitude;
   }
 
+  /** Skips the next value if it is a number without a fraction or exponent. */
+  boolean trySkipInteger() {
+    int start = peekByte() == '-' ? position + 1 : position;
+    int end = start;
+    while (isDigit(getByte(end))) {
+      end++;
+    }
+    int next = getByte(end);
+    boolean isInteger = end > start && next != '.' && next != 'e' && next != 'E';
+    position = isInteger ? end : position;
+    return isInteger;
+  }
+
+  /** Returns the JSON from {@code start} to the current position. */
+  String copyText(int start) {
+    return new String(json, start, position - start, UTF_8);
+  }
+
   double readDouble() {
     int start = position;
     skipNumber();
@@ -225,7 +258,7 @@ final class JsonInput {
     int start = position;
     String key = readString();
     // Jackson's table of names pads them to four bytes, and may confuse padding with U+0000.
-    declineUnless(position - start <= MAX_TOKEN_BYTES && key.indexOf(0) < 0);
+    declineUnlessUsual(position - start <= MAX_TOKEN_BYTES && key.indexOf(0) < 0);
     skipColon();
     return key;
   }
@@ -250,7 +283,7 @@ final class JsonInput {
       trySkipByte(peekByte() == '+' ? '+' : '-');
       skipDigits();
     }
-    declineUnless(position - start <= MAX_TOKEN_BYTES);
+    declineUnlessUsual(position - start <= MAX_TOKEN_BYTES);
   }
 
   private void skipDigits() {
@@ -271,7 +304,8 @@ final class JsonInput {
       text = builder.toString();
     }
     // The JDK replaces malformed UTF-8, some of which Jackson accepts.
-    declineUnless(trySkipByte('"') && text.indexOf(REPLACEMENT_CHARACTER) < 0);
+    declineUnless(trySkipByte('"'));
+    declineUnlessUsual(text.indexOf(REPLACEMENT_CHARACTER) < 0);
     return text;
   }
 
@@ -280,7 +314,11 @@ final class JsonInput {
     for (int next = peekByte(); next >= ' ' && next != '"' && next != '\\'; next = peekByte()) {
       position++;
     }
-    return new String(json, start, position - start, UTF_8);
+    return copyText(start);
+  }
+
+  private void declineUnlessUsual(boolean isUsual) {
+    declineUnless(isUsual || !declinesUnusualText);
   }
 
   private char readEscape() {
@@ -295,7 +333,8 @@ final class JsonInput {
     while (position < end && HexFormat.isHexDigit(peekByte())) {
       codeUnit = codeUnit * 16 + HexFormat.fromHexDigit(json[position++]);
     }
-    declineUnless(position == end && !Character.isSurrogate((char) codeUnit));
+    declineUnless(position == end);
+    declineUnlessUsual(!Character.isSurrogate((char) codeUnit));
     return (char) codeUnit;
   }
 
@@ -342,7 +381,7 @@ final class JsonInput {
     return true;
   }
 
-  private int peekByte() {
+  int peekByte() {
     return getByte(position);
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Type;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Reports how a mapper of either Jackson version decodes. {@link StandardBindings} judges it. */
@@ -17,10 +18,15 @@ public interface MapperInspector {
       long documentLength,
       long tokenCount) {}
 
+  /** Returns the features of {@code family} for which {@code isChanged} holds. */
+  static <F extends Enum<F>> Stream<Enum<?>> filterFeatures(F[] family, Predicate<F> isChanged) {
+    return Stream.of(family).filter(isChanged).map(feature -> feature);
+  }
+
   /** Returns the replaceable objects that take part in building or running every deserializer. */
   Stream<Object> streamComponents();
 
-  /** Returns the mapper, deserialization and parser features that differ from their defaults. */
+  /** Returns the changed features of every family that decoding can read. */
   Stream<Enum<?>> streamChangedFeatures();
 
   /**
@@ -36,6 +42,8 @@ public interface MapperInspector {
 
   /** Returns whether {@code type} has a mix-in or a configuration override. */
   boolean hasOverride(Class<?> type);
+
+  TypeDescription describeType(Type type);
 
   Object findDeserializer(Type type) throws IOException;
 

@@ -68,12 +68,17 @@ final class MemberCursor {
     return true;
   }
 
-  /** Declines a member that occurs twice, or is one of the first {@code readCount} components. */
+  /**
+   * Declines a repeated component, also of the first {@code readCount}, or a name that resembles
+   * one.
+   */
   private int[] findPositions(byte[][] names, int readCount, boolean isAtMember) {
     int[] found = new int[names.length + 1];
     int expectedIndex = readCount;
     for (boolean hasMember = isAtMember; hasMember; hasMember = input.seekNextItem('}')) {
+      int nameStart = input.getPosition();
       int index = input.readName(names, expectedIndex);
+      input.declineUnless(index >= 0 || !input.resemblesName(nameStart, names));
       input.skipColon();
       if (index >= 0) {
         input.declineUnless(index >= readCount && found[index] == ABSENT);

@@ -41,6 +41,8 @@ final class ReaderCompiler {
   private static final MethodHandles.Lookup LOOKUP = MethodHandles.lookup();
   private static final Pattern PLAIN_STRING = Pattern.compile("\"[ -~&&[^\"\\\\]]{1,256}\"");
 
+  private static final Instant SAMPLE_INSTANT = Instant.parse("2030-05-06T12:34:56.123456789Z");
+
   /** Bounds the linear search for a constant. */
   private static final int MAX_ENUM_CONSTANT_COUNT = 256;
 
@@ -109,6 +111,17 @@ final class ReaderCompiler {
     requireSupported(
         boxedType != Double.class || Double.valueOf(1).equals(mapper.readValue(type, "1")),
         "the coercion of integers to double");
+    requireSupported(
+        type != UUID.class
+            || mapper
+                .writeValue(ValueReaders.SAMPLE_UUID)
+                .equals("\"" + ValueReaders.SAMPLE_UUID + '"'),
+        "the encoding of UUID");
+    // The features of Jackson 2's JavaTimeModule cannot be read from its mapper.
+    requireSupported(
+        type != Instant.class
+            || SAMPLE_INSTANT.equals(mapper.readValue(type, "\"" + SAMPLE_INSTANT + '"')),
+        "the decoding of Instant");
     return findMethod(scalar.readerClass, scalar.readerName);
   }
 

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
  * <p>Safety: it never rejects a value. It returns what the mapper would return, or declines, and
  * the caller then asks the mapper. It exists only if {@link StandardBindings} knows every class,
  * feature and annotation that the mapper would use. Member names, enum names and collection classes
- * are taken from the mapper.
+ * are taken from the mapper. It declines every row that {@link SpellingVerifier} could fail.
  */
 public final class RecordDecoder<T> {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecordDecoder.class);
@@ -40,7 +40,7 @@ public final class RecordDecoder<T> {
   /** Returns null if only the mapper can decode or reject {@code json}. */
   @SuppressWarnings("unchecked") // The reader was compiled for T.
   public @Nullable T tryDecode(byte[] json) {
-    JsonInput input = new JsonInput(json);
+    JsonInput input = new JsonInput(json, /* declinesUnusualText= */ true);
     input.declineUnless(json.length <= Limits.MAX_VALUE_BYTES);
     input.skipWhitespace();
     try {

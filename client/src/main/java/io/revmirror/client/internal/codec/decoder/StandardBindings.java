@@ -10,9 +10,11 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import io.revmirror.engine.model.Limits;
+import java.io.IOException;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Executable;
+import java.lang.reflect.Type;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -44,7 +46,10 @@ final class StandardBindings {
           "ParameterNamesAnnotationIntrospector",
           "JavaTimeDeserializerModifier");
 
-  private static final Set<String> FEATURES =
+  private static final Set<String> CONVERTERS =
+      Set.of("StdDelegatingDeserializer", "StdConvertingDeserializer");
+
+  static final Set<String> FEATURES =
       Set.of(
           // Every table sets these two.
           "FAIL_ON_UNKNOWN_PROPERTIES",
@@ -59,6 +64,8 @@ final class StandardBindings {
           "READ_UNKNOWN_ENUM_VALUES_AS_NULL",
           "READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE",
           "USE_BIG_DECIMAL_FOR_FLOATS",
+          "ONE_BASED_MONTHS",
+          "STRIP_TRAILING_BIGDECIMAL_ZEROES",
           // The decoder asks the mapper for the effect of these.
           "ALLOW_COERCION_OF_SCALARS",
           "ALLOW_FINAL_FIELDS_AS_MUTATORS",
@@ -69,7 +76,11 @@ final class StandardBindings {
           "DEFAULT_VIEW_INCLUSION",
           "INCLUDE_SOURCE_IN_LOCATION",
           "SORT_CREATOR_PROPERTIES_FIRST",
-          "SORT_PROPERTIES_ALPHABETICALLY");
+          "SORT_PROPERTIES_ALPHABETICALLY",
+          "WRITE_DATES_AS_TIMESTAMPS",
+          "WRITE_DATE_TIMESTAMPS_AS_NANOSECONDS",
+          "WRITE_DURATIONS_AS_TIMESTAMPS",
+          "WRITE_ENUMS_USING_TO_STRING");
 
   private StandardBindings() {}
 
@@ -96,6 +107,16 @@ final class StandardBindings {
         (isJacksonClass(type) || type.getNestHost().getName().equals(DEFAULT_MAPPER_CLASS))
             && simpleNames.contains(type.getSimpleName()),
         type.getName());
+  }
+
+  /** Returns whether the application's own code, or a converter, reads {@code type}. */
+  static boolean hasCustomDeserializer(MapperInspector mapper, Type type) {
+    try {
+      Class<?> implementation = mapper.findDeserializer(type).getClass();
+      return !isJacksonClass(implementation) || CONVERTERS.contains(implementation.getSimpleName());
+    } catch (IOException | RuntimeException _) {
+      return true; // The mapper has read the value, so its owner has a custom deserializer.
+    }
   }
 
   /** Checks the overrides and annotations of {@code type}, including those that it inherits. */
@@ -134,7 +155,7 @@ final class StandardBindings {
     };
   }
 
-  private static boolean isJacksonClass(Class<?> type) {
+  static boolean isJacksonClass(Class<?> type) {
     return JACKSON_PACKAGES.stream().anyMatch(type.getName()::startsWith);
   }
 }

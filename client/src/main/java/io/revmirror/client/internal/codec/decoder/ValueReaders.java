@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the values that are neither records nor JSON's own scalars. */
 final class ValueReaders {
-  // In a pattern, 0 stands for a decimal digit and x for a hexadecimal digit.
+  static final UUID SAMPLE_UUID = UUID.fromString("01234567-89ab-cdef-0123-456789abcdef");
+
+  // In a pattern, 0 stands for a decimal digit and x for a lowercase hexadecimal digit.
   private static final String UUID_PATTERN = "xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx";
   private static final String INSTANT_PATTERN = "0000-00-00T00:00:00.000000000";
   private static final int DECIMAL_POINT_INDEX = INSTANT_PATTERN.indexOf('.');
@@ -54,9 +56,14 @@ final class ValueReaders {
 
   static @Nullable UUID readUuid(JsonInput input) {
     String text = input.readString();
-    input.declineUnless(
-        text.length() == UUID_PATTERN.length() && matchesPrefix(text, text.length(), UUID_PATTERN));
+    input.declineUnless(isStandardUuid(text));
     return input.isDeclined() ? null : UUID.fromString(text);
+  }
+
+  /** Returns whether {@code text} is what {@link UUID#toString} gives. */
+  static boolean isStandardUuid(String text) {
+    return text.length() == UUID_PATTERN.length()
+        && matchesPrefix(text, text.length(), UUID_PATTERN);
   }
 
   /** Reads ISO 8601 in UTC. Throws for a leap second, hour 24 or a date that does not exist. */
@@ -97,7 +104,7 @@ final class ValueReaders {
       boolean isMatch =
           switch (pattern.charAt(index)) {
             case '0' -> actual >= '0' && actual <= '9';
-            case 'x' -> HexFormat.isHexDigit(actual);
+            case 'x' -> HexFormat.isHexDigit(actual) && (actual & ' ') != 0;
             default -> actual == pattern.charAt(index);
           };
       if (!isMatch) {

@@ -63,7 +63,7 @@ final class DefaultMapper {
         throws IOException {
       try {
         return switch (parser.currentToken()) {
-          case VALUE_STRING -> Instant.parse(parser.getText());
+          case VALUE_STRING -> InstantFormat.parseInstant(parser.getText());
           case VALUE_NUMBER_FLOAT -> InstantFormat.convertSeconds(parser.getDecimalValue());
           default -> (Instant) context.handleUnexpectedToken(Instant.class, parser);
         };

@@ -1,6 +1,7 @@
 package io.revmirror.client.internal.codec.jackson2;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationConfig;
@@ -8,6 +9,8 @@ import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.cfg.EnumFeature;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.deser.BeanDeserializer;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerFactory;
 import com.fasterxml.jackson.databind.deser.DefaultDeserializationContext;
@@ -15,6 +18,7 @@ import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.ValueInstantiator;
 import com.fasterxml.jackson.databind.deser.std.StdValueInstantiator;
 import io.revmirror.client.internal.codec.decoder.MapperInspector;
+import io.revmirror.client.internal.codec.decoder.TypeDescription;
 import java.io.IOException;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Type;
@@ -37,13 +41,25 @@ record Jackson2Inspector(ObjectMapper mapper, DeserializationConfig config)
 
   @Override
   public Stream<Enum<?>> streamChangedFeatures() {
-    return Stream.<Stream<? extends Enum<?>>>of(
-            Stream.of(MapperFeature.values())
-                .filter(feature -> config.isEnabled(feature) != feature.enabledByDefault()),
-            Stream.of(DeserializationFeature.values())
-                .filter(feature -> config.isEnabled(feature) != feature.enabledByDefault()),
-            Stream.of(JsonParser.Feature.values())
-                .filter(feature -> mapper.isEnabled(feature) != feature.enabledByDefault()))
+    return Stream.of(
+            MapperInspector.filterFeatures(
+                MapperFeature.values(),
+                feature -> config.isEnabled(feature) != feature.enabledByDefault()),
+            MapperInspector.filterFeatures(
+                DeserializationFeature.values(),
+                feature -> config.isEnabled(feature) != feature.enabledByDefault()),
+            MapperInspector.filterFeatures(
+                EnumFeature.values(),
+                feature -> config.isEnabled(feature) != feature.enabledByDefault()),
+            MapperInspector.filterFeatures(
+                JsonNodeFeature.values(),
+                feature -> config.isEnabled(feature) != feature.enabledByDefault()),
+            MapperInspector.filterFeatures(
+                JsonParser.Feature.values(),
+                feature -> mapper.isEnabled(feature) != feature.enabledByDefault()),
+            MapperInspector.filterFeatures(
+                JsonFactory.Feature.values(),
+                feature -> mapper.isEnabled(feature) != feature.enabledByDefault()))
         .flatMap(features -> features);
   }
 
@@ -80,6 +96,11 @@ record Jackson2Inspector(ObjectMapper mapper, DeserializationConfig config)
   @Override
   public boolean hasOverride(Class<?> type) {
     return config.findMixInClassFor(type) != null || config.findConfigOverride(type) != null;
+  }
+
+  @Override
+  public TypeDescription describeType(Type type) {
+    return new Jackson2Types(config).describeType(mapper.constructType(type));
   }
 
   @Override

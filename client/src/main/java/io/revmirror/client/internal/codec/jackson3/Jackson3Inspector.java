@@ -2,6 +2,7 @@ package io.revmirror.client.internal.codec.jackson3;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import io.revmirror.client.internal.codec.decoder.MapperInspector;
+import io.revmirror.client.internal.codec.decoder.TypeDescription;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Type;
 import java.util.List;
@@ -9,11 +10,16 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.ObjectMapper;
+import tools.jackson.databind.cfg.DateTimeFeature;
+import tools.jackson.databind.cfg.EnumFeature;
+import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.cfg.MapperBuilder;
 import tools.jackson.databind.deser.BeanDeserializerFactory;
 import tools.jackson.databind.deser.SettableBeanProperty;
@@ -41,13 +47,34 @@ record Jackson3Inspector(ObjectMapper mapper, DeserializationConfig config)
 
   @Override
   public Stream<Enum<?>> streamChangedFeatures() {
-    return Stream.<Stream<? extends Enum<?>>>of(
-            Stream.of(MapperFeature.values())
-                .filter(feature -> config.isEnabled(feature) != feature.enabledByDefault()),
-            Stream.of(DeserializationFeature.values())
-                .filter(feature -> config.isEnabled(feature) != feature.enabledByDefault()),
-            Stream.of(StreamReadFeature.values())
-                .filter(feature -> mapper.isEnabled(feature) != feature.enabledByDefault()))
+    JsonFactory factory = (JsonFactory) mapper.tokenStreamFactory();
+    return Stream.of(
+            MapperInspector.filterFeatures(
+                MapperFeature.values(),
+                feature -> config.isEnabled(feature) != feature.enabledByDefault()),
+            MapperInspector.filterFeatures(
+                DeserializationFeature.values(),
+                feature -> config.isEnabled(feature) != feature.enabledByDefault()),
+            MapperInspector.filterFeatures(
+                EnumFeature.values(),
+                feature -> config.isEnabled(feature) != feature.enabledByDefault()),
+            MapperInspector.filterFeatures(
+                JsonNodeFeature.values(),
+                feature -> config.isEnabled(feature) != feature.enabledByDefault()),
+            MapperInspector.filterFeatures(
+                DateTimeFeature.values(),
+                feature -> config.isEnabled(feature) != feature.enabledByDefault()),
+            MapperInspector.filterFeatures(
+                StreamReadFeature.values(),
+                feature -> mapper.isEnabled(feature) != feature.enabledByDefault()),
+            MapperInspector.filterFeatures(
+                JsonReadFeature.values(),
+                feature ->
+                    feature.enabledIn(config.getFormatReadFeatures())
+                        != feature.enabledByDefault()),
+            MapperInspector.filterFeatures(
+                TokenStreamFactory.Feature.values(),
+                feature -> factory.isEnabled(feature) != feature.enabledByDefault()))
         .flatMap(features -> features);
   }
 
@@ -84,6 +111,11 @@ record Jackson3Inspector(ObjectMapper mapper, DeserializationConfig config)
   @Override
   public boolean hasOverride(Class<?> type) {
     return config.findMixInClassFor(type) != null || config.findConfigOverride(type) != null;
+  }
+
+  @Override
+  public TypeDescription describeType(Type type) {
+    return new Jackson3Types(config).describeType(mapper.constructType(type));
   }
 
   @Override

@@ -107,7 +107,7 @@ final class MapperConfigurationTest {
     var jackson3 =
         createJackson3Builder()
             .propertyNamingStrategy(tools.jackson.databind.PropertyNamingStrategies.SNAKE_CASE);
-    byte[] json = "{\"user_name\":\"a\",\"userName\":\"b\",\"groups\":[\"c\"]}".getBytes(UTF_8);
+    byte[] json = "{\"user_name\":\"a\",\"roles\":\"b\",\"groups\":[\"c\"]}".getBytes(UTF_8);
     for (JsonBinding<User> binding :
         List.of(
             new Jackson2Binding<>(User.class, jackson2.build()),

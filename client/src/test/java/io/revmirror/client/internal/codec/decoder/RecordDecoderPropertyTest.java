@@ -3,13 +3,14 @@ package io.revmirror.client.internal.codec.decoder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import io.revmirror.client.internal.codec.JsonBinding;
 import io.revmirror.client.internal.codec.jackson2.Jackson2Binding;
 import io.revmirror.client.internal.codec.jackson3.Jackson3Binding;
+import java.beans.Statement;
+import java.io.File;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -17,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -69,29 +72,73 @@ final class RecordDecoderPropertyTest {
   }
 
   @Test
-  void matchesMapperWithAnyFeatureInverted() {
+  void matchesMapperWithAnyFeatureInverted() throws Exception {
     List<JsonBinding<?>> bindings = new ArrayList<>();
     record Root(Scalars scalars, Nested nested) {}
-    for (DeserializationFeature feature : DeserializationFeature.values()) {
-      var builder = createJackson2Builder().configure(feature, !feature.enabledByDefault());
-      bindings.add(new Jackson2Binding<>(Root.class, builder.build()));
-    }
-    for (MapperFeature feature : MapperFeature.values()) {
-      var builder = createJackson2Builder().configure(feature, !feature.enabledByDefault());
-      bindings.add(new Jackson2Binding<>(Root.class, builder.build()));
-    }
-    for (var feature : tools.jackson.databind.DeserializationFeature.values()) {
-      var builder = createJackson3Builder().configure(feature, !feature.enabledByDefault());
-      bindings.add(new Jackson3Binding<>(Root.class, builder.build()));
-    }
-    for (var feature : tools.jackson.databind.MapperFeature.values()) {
-      var builder = createJackson3Builder().configure(feature, !feature.enabledByDefault());
-      bindings.add(new Jackson3Binding<>(Root.class, builder.build()));
+    for (Class<?> family : findFeatureFamilies()) {
+      for (Object feature : family.getEnumConstants()) {
+        bindings.add(createInvertedBinding(Root.class, (Enum<?>) feature));
+      }
     }
     assertThat(
             bindings.stream()
                 .filter(binding -> fuzzDecoder(Root.class, binding, SEED_COUNT / 15) > 0))
         .hasSizeGreaterThan(25);
+  }
+
+  @Test
+  void declinesEveryFeatureThatIsNotAllowed() throws Exception {
+    for (Class<?> family : findFeatureFamilies()) {
+      for (Object constant : family.getEnumConstants()) {
+        Enum<?> feature = (Enum<?>) constant;
+        if (!StandardBindings.FEATURES.contains(feature.name())) {
+          MapperInspector mapper = createInvertedBinding(Single.class, feature).createInspector();
+          assertThat(RecordDecoder.tryCreate(Single.class, mapper)).as("%s", feature).isNull();
+        }
+      }
+    }
+  }
+
+  /** Searches the jars, so that a family that a new Jackson version adds is tested too. */
+  private static List<Class<?>> findFeatureFamilies() throws Exception {
+    List<Class<?>> families = new ArrayList<>();
+    for (Class<?> anchor :
+        List.of(
+            JsonFactory.class,
+            JsonMapper.class,
+            tools.jackson.core.JsonParser.class,
+            tools.jackson.databind.ObjectMapper.class)) {
+      try (JarFile jar =
+          new JarFile(
+              new File(anchor.getProtectionDomain().getCodeSource().getLocation().toURI()))) {
+        for (String name : jar.stream().map(JarEntry::getName).toList()) {
+          if (name.endsWith("Feature.class")
+              && !name.matches(".*(Write|Generator|/Serialization).*")) {
+            families.add(Class.forName(name.replace(".class", "").replace('/', '.')));
+          }
+        }
+      }
+    }
+    return families.stream().filter(Class::isEnum).toList();
+  }
+
+  private static JsonBinding<?> createInvertedBinding(Class<?> type, Enum<?> feature)
+      throws Exception {
+    Class<?> family = feature.getDeclaringClass();
+    boolean isJackson3 = family.getName().startsWith("tools.");
+    boolean isEnabled = !(boolean) family.getMethod("enabledByDefault").invoke(feature);
+    Object builder = isJackson3 ? createJackson3Builder() : createJackson2Builder();
+    if (feature instanceof JsonFactory.Feature jackson2) {
+      builder = JsonMapper.builder(JsonFactory.builder().configure(jackson2, isEnabled).build());
+    } else if (feature instanceof tools.jackson.core.TokenStreamFactory.Feature jackson3) {
+      builder =
+          tools.jackson.databind.json.JsonMapper.builder(
+              tools.jackson.core.json.JsonFactory.builder().configure(jackson3, isEnabled).build());
+    } else {
+      new Statement(builder, "configure", new Object[] {feature, isEnabled}).execute();
+    }
+    Object mapper = builder.getClass().getMethod("build").invoke(builder);
+    return isJackson3 ? new Jackson3Binding<>(type, mapper) : new Jackson2Binding<>(type, mapper);
   }
 
   private static List<JsonBinding<?>> createBindings(Class<?> type) {
@@ -133,6 +180,8 @@ final class RecordDecoderPropertyTest {
     }
     try {
       Object expected = binding.readValue(json);
+      new SpellingVerifier(actual.getClass(), binding.createInspector(), binding::writeProperty)
+          .verifyDocument(json, _ -> true);
       assertThat(actual).isEqualTo(expected).hasToString(expected.toString());
       return true;
     } catch (IOException | AssertionError e) {

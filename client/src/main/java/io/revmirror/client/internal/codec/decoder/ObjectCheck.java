@@ -1,0 +1,113 @@
+package io.revmirror.client.internal.codec.decoder;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the member names of a bean, and passes each known member to its own check. */
+final class ObjectCheck implements SpellingCheck {
+  /** A property. {@code prefix} is its quoted name with the colon. */
+  record MemberCheck(
+      String name, List<String> aliases, SpellingCheck check, JsonInput.Literal prefix) {
+    MemberCheck(String name, List<String> aliases, SpellingCheck check) {
+      this(name, aliases, check, JsonInput.Literal.of('"' + name + "\":"));
+    }
+  }
+
+  private final MemberCheck[] members;
+  private final boolean ignoresCase;
+  private final Map<String, Integer> indexesByNameOrAlias = new HashMap<>();
+  private final List<String> namesAndAliases;
+
+  ObjectCheck(List<MemberCheck> members, boolean ignoresCase) {
+    this.members = members.toArray(MemberCheck[]::new);
+    this.ignoresCase = ignoresCase;
+    for (int index = 0; index < members.size(); index++) {
+      indexesByNameOrAlias.put(members.get(index).name, index);
+      for (String alias : members.get(index).aliases) {
+        indexesByNameOrAlias.putIfAbsent(alias, index);
+      }
+    }
+    namesAndAliases = List.copyOf(indexesByNameOrAlias.keySet());
+  }
+
+  @Override
+  public void checkValue(SpellingScan scan) throws IOException {
+    JsonInput input = scan.input;
+    if (input.peekByte() != '{') {
+      scan.skipValue();
+      return;
+    }
+    int objectStart = input.getPosition();
+    int nextIndex = 0;
+    for (boolean hasMember = input.seekFirstItem('{', '}');
+        hasMember;
+        hasMember = input.seekNextItem('}')) {
+      if (nextIndex < members.length && input.trySkipLiteral(members[nextIndex].prefix)) {
+        input.skipWhitespace();
+        checkMember(scan, members[nextIndex++]);
+        continue;
+      }
+      String storedName = input.readKey();
+      Integer index = indexesByNameOrAlias.get(storedName);
+      if (index != null && members[index].name.equals(storedName)) {
+        checkMember(scan, members[index]);
+        nextIndex = index + 1;
+      } else {
+        checkOtherName(scan, storedName, objectStart);
+      }
+    }
+  }
+
+  private static void checkMember(SpellingScan scan, MemberCheck member) throws IOException {
+    scan.enterMember(member.name);
+    scan.checkValue(member.check);
+    scan.exitMember();
+  }
+
+  private void checkOtherName(SpellingScan scan, String storedName, int objectStart)
+      throws IOException {
+    String knownName =
+        indexesByNameOrAlias.containsKey(storedName)
+            ? storedName
+            : Spellings.findResembling(storedName, namesAndAliases);
+    Integer index = indexesByNameOrAlias.get(knownName);
+    if (index == null) {
+      scan.skipValue();
+      return;
+    }
+    MemberCheck member = members[index];
+    int valueStart = scan.input.getPosition();
+    String storedText = scan.readText();
+    String exactText = findMemberText(scan, objectStart, member.name);
+    scan.input.setPosition(valueStart);
+    scan.enterMember(member.name);
+    if (ignoresCase ? storedName.equalsIgnoreCase(knownName) : storedName.equals(knownName)) {
+      if (!storedText.equals(exactText)) {
+        scan.rejectIfIndexed(storedName);
+      }
+      scan.checkValue(member.check);
+    } else if (exactText == null) {
+      scan.reject("is absent, and the mapper ignores the similar name '" + storedName + "'");
+    } else {
+      scan.skipValue();
+    }
+    scan.exitMember();
+  }
+
+  private static @Nullable String findMemberText(SpellingScan scan, int objectStart, String name) {
+    JsonInput input = scan.input;
+    input.setPosition(objectStart);
+    for (boolean hasMember = input.seekFirstItem('{', '}');
+        hasMember;
+        hasMember = input.seekNextItem('}')) {
+      if (input.readKey().equals(name)) {
+        return scan.readText();
+      }
+      scan.skipValue();
+    }
+    return null;
+  }
+}

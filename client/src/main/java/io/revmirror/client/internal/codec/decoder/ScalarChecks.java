@@ -1,0 +1,161 @@
+package io.revmirror.client.internal.codec.decoder;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The checks of the scalars for which Jackson reads more than one spelling. */
+final class ScalarChecks {
+  /** Returns the text, without quotes, that the mapper writes for a value of one member. */
+  @FunctionalInterface
+  interface TextWriter {
+    String writeText(Object value) throws IOException;
+  }
+
+  private static final Pattern CANONICAL_INTEGER = Pattern.compile("0|-?[1-9]\\d*");
+  private static final Pattern ORDINAL = Pattern.compile("\\s*[+-]?\\d+\\s*");
+  private static final Pattern UUID_DIGITS = Pattern.compile("\\p{XDigit}{32}");
+  private static final Set<Class<?>> INTEGER_CLASSES =
+      Set.of(Byte.class, Short.class, Integer.class, Long.class, BigInteger.class);
+
+  private ScalarChecks() {}
+
+  /** Returns the check of a number or boolean, or none for any other {@code boxedClass}. */
+  static SpellingCheck createCoercionCheck(Class<?> boxedClass) {
+    if (boxedClass == Boolean.class) {
+      return ScalarChecks::checkBoolean;
+    }
+    if (INTEGER_CLASSES.contains(boxedClass)) {
+      return ScalarChecks::checkInteger;
+    }
+    return Number.class.isAssignableFrom(boxedClass)
+        ? ScalarChecks::checkDecimal
+        : SpellingCheck.NONE;
+  }
+
+  /** A UUID also appears in keys, so another spelling fails even without an index. */
+  static SpellingCheck createUuidCheck(TextWriter writer) throws IOException {
+    boolean isStandard =
+        writer.writeText(ValueReaders.SAMPLE_UUID).equals(ValueReaders.SAMPLE_UUID.toString());
+    return scan -> {
+      String text = scan.readText();
+      if (isStandard ? !ValueReaders.isStandardUuid(text) : !matchesWriter(text, writer)) {
+        scan.reject("is '" + text + "', but a query needs the UUID as the mapper writes it");
+      }
+    };
+  }
+
+  static SpellingCheck createEnumCheck(Class<?> type, TextWriter writer, MapperInspector mapper)
+      throws IOException {
+    Map<String, Object> written = new HashMap<>();
+    Map<String, Object> constants = new HashMap<>();
+    for (Object constant : type.getEnumConstants()) {
+      written.put(writer.writeText(constant), constant);
+      constants.put(((Enum<?>) constant).name(), constant);
+    }
+    constants.putAll(written);
+    return scan -> {
+      int start = scan.input.getPosition();
+      boolean isObject = scan.input.peekByte() == '{';
+      String text = scan.readText();
+      if (written.containsKey(text) || isObject) {
+        return;
+      }
+      Object decoded = tryRead(mapper, type, scan.input.copyText(start));
+      String similar = Spellings.findResembling(text, constants.keySet());
+      if (similar != null
+          ? !Objects.equals(constants.get(similar), decoded)
+          : text.isBlank() || ORDINAL.matcher(text).matches()) {
+        scan.reject("is '%s', which is not a constant of %s".formatted(text, type.getName()));
+      } else if (decoded != null) {
+        scan.rejectIfIndexed(text);
+      }
+    };
+  }
+
+  /** An unknown type id may select the default subtype, but a misspelled one must not. */
+  static SpellingCheck createTypeIdCheck(Set<String> typeIds) {
+    return scan -> {
+      String text = scan.readText();
+      String similar = typeIds.contains(text) ? null : Spellings.findResembling(text, typeIds);
+      if (similar != null) {
+        scan.reject("is '%s', expected type id '%s'".formatted(text, similar));
+      }
+    };
+  }
+
+  private static void checkBoolean(SpellingScan scan) throws IOException {
+    int firstByte = scan.input.peekByte();
+    if (firstByte == 't' || firstByte == 'f') {
+      scan.skipValue();
+      return;
+    }
+    String text = scan.readText();
+    if (firstByte == '"' ? isNullText(text) : !text.equals("0") && !text.equals("1")) {
+      scan.reject("is '" + text + "', expected a boolean");
+    } else if (firstByte == '"' && !text.equals("true") && !text.equals("false")) {
+      scan.rejectIfIndexed(text);
+    }
+  }
+
+  private static void checkInteger(SpellingScan scan) throws IOException {
+    if (scan.input.trySkipInteger()) {
+      return;
+    }
+    boolean isString = scan.input.peekByte() == '"';
+    String text = scan.readText();
+    if (isString ? isNullText(text) : !isWholeNumber(text)) {
+      scan.reject("is '" + text + "', expected an integer");
+    } else if (isString && !CANONICAL_INTEGER.matcher(text).matches()) {
+      scan.rejectIfIndexed(text);
+    }
+  }
+
+  private static void checkDecimal(SpellingScan scan) throws IOException {
+    if (scan.input.peekByte() != '"') {
+      scan.skipValue();
+    } else if (isNullText(scan.readText())) {
+      scan.reject("is a string without a number");
+    }
+  }
+
+  /** Jackson reads these strings as null, zero or false. */
+  private static boolean isNullText(String text) {
+    return text.trim().isEmpty() || text.trim().equals("null");
+  }
+
+  private static boolean isWholeNumber(String text) {
+    try {
+      return new BigDecimal(text).stripTrailingZeros().scale() <= 0;
+    } catch (NumberFormatException | ArithmeticException _) {
+      return false;
+    }
+  }
+
+  /** Returns true also for text in the application's own format, of which nothing is known. */
+  private static boolean matchesWriter(String text, TextWriter writer) throws IOException {
+    String digits = text.replace("-", "");
+    if (!UUID_DIGITS.matcher(digits).matches()) {
+      return true;
+    }
+    BigInteger bits = new BigInteger(digits, 16);
+    return text.equals(
+        writer.writeText(new UUID(bits.shiftRight(Long.SIZE).longValue(), bits.longValue())));
+  }
+
+  /** Returns {@code type} itself if only an annotation of the member lets the mapper read it. */
+  private static @Nullable Object tryRead(MapperInspector mapper, Class<?> type, String json) {
+    try {
+      return mapper.readValue(type, json);
+    } catch (IOException | RuntimeException _) {
+      return type;
+    }
+  }
+}

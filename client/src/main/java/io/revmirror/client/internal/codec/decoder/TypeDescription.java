@@ -1,0 +1,43 @@
+package io.revmirror.client.internal.codec.decoder;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.lang.reflect.Type;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** How a mapper of either Jackson version reads a type. */
+public sealed interface TypeDescription {
+  static boolean isScalar(Class<?> type) {
+    return type.isEnum()
+        || type.getPackageName().startsWith("java.")
+        || StandardBindings.isJacksonClass(type);
+  }
+
+  static boolean ignoresCase(JsonFormat.@Nullable Value format) {
+    return format != null
+        && Boolean.TRUE.equals(
+            format.getFeature(JsonFormat.Feature.ACCEPT_CASE_INSENSITIVE_PROPERTIES));
+  }
+
+  /** An enum, or a class of the JDK or of Jackson that is not a container. */
+  record ScalarType(Class<?> rawClass) implements TypeDescription {}
+
+  /** A collection, an array, a reference, or a class that is written as its {@code @JsonValue}. */
+  record WrapperType(Type contentType) implements TypeDescription {}
+
+  record MapType(Type keyType, Type valueType) implements TypeDescription {}
+
+  /** A class with properties. {@code subtypes} are by type id. */
+  record BeanType(
+      Class<?> rawClass,
+      List<Member> members,
+      boolean ignoresCase,
+      JsonTypeInfo.@Nullable Value typeInfo,
+      Map<String, Class<?>> subtypes)
+      implements TypeDescription {}
+
+  /** A property. {@code isCustom} is true if it has its own deserializer or converter. */
+  record Member(String name, List<String> aliases, Type type, boolean isCustom) {}
+}

@@ -1,0 +1,80 @@
+package io.revmirror.client.internal.codec.jackson2;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.databind.AnnotationIntrospector;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.DeserializationConfig;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.PropertyName;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import com.fasterxml.jackson.databind.jsontype.NamedType;
+import io.revmirror.client.internal.codec.decoder.TypeDescription;
+import io.revmirror.client.internal.codec.decoder.TypeDescription.Member;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Describes how a Jackson 2 mapper reads types. */
+record Jackson2Types(DeserializationConfig config) {
+  TypeDescription describeType(JavaType type) {
+    Class<?> rawClass = type.getRawClass();
+    if (type.getContentType() != null) {
+      return type.isMapLikeType()
+          ? new TypeDescription.MapType(type.getKeyType(), type.getContentType())
+          : new TypeDescription.WrapperType(type.getContentType());
+    }
+    if (TypeDescription.isScalar(rawClass)) {
+      return new TypeDescription.ScalarType(rawClass);
+    }
+    BeanDescription bean = config.introspect(type);
+    if (bean.findJsonValueAccessor() != null) {
+      return new TypeDescription.WrapperType(bean.findJsonValueAccessor().getType());
+    }
+    AnnotationIntrospector annotations = config.getAnnotationIntrospector();
+    JsonFormat.Value format = annotations.findFormat(bean.getClassInfo());
+    return new TypeDescription.BeanType(
+        rawClass,
+        bean.findProperties().stream()
+            .filter(property -> property.getPrimaryMember() != null)
+            .map(this::describeMember)
+            .toList(),
+        config.isEnabled(MapperFeature.ACCEPT_CASE_INSENSITIVE_PROPERTIES)
+            || TypeDescription.ignoresCase(format),
+        annotations.findPolymorphicTypeInfo(config, bean.getClassInfo()),
+        findSubtypes(bean));
+  }
+
+  private Map<String, Class<?>> findSubtypes(BeanDescription bean) {
+    Map<String, Class<?>> subtypes = new LinkedHashMap<>();
+    for (NamedType subtype :
+        config
+            .getSubtypeResolver()
+            .collectAndResolveSubtypesByTypeId(config, bean.getClassInfo())) {
+      subtypes.put(
+          subtype.hasName() ? subtype.getName() : subtype.getType().getSimpleName(),
+          subtype.getType());
+    }
+    return subtypes;
+  }
+
+  private Member describeMember(BeanPropertyDefinition property) {
+    AnnotationIntrospector annotations = config.getAnnotationIntrospector();
+    AnnotatedMember member = property.getPrimaryMember();
+    return new Member(
+        property.getName(),
+        Stream.ofNullable(annotations.findPropertyAliases(member))
+            .flatMap(List::stream)
+            .map(PropertyName::getSimpleName)
+            .toList(),
+        property.getPrimaryType(),
+        Stream.of(
+                annotations.findDeserializer(member),
+                annotations.findContentDeserializer(member),
+                annotations.findDeserializationConverter(member))
+            .anyMatch(Objects::nonNull));
+  }
+}

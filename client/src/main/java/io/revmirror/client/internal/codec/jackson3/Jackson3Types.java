@@ -1,0 +1,84 @@
+package io.revmirror.client.internal.codec.jackson3;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import io.revmirror.client.internal.codec.decoder.TypeDescription;
+import io.revmirror.client.internal.codec.decoder.TypeDescription.Member;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import tools.jackson.databind.AnnotationIntrospector;
+import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.DeserializationConfig;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.PropertyName;
+import tools.jackson.databind.introspect.AnnotatedMember;
+import tools.jackson.databind.introspect.BeanPropertyDefinition;
+import tools.jackson.databind.introspect.ClassIntrospector;
+import tools.jackson.databind.jsontype.NamedType;
+
+/** Describes how a Jackson 3 mapper reads types. */
+record Jackson3Types(DeserializationConfig config) {
+  TypeDescription describeType(JavaType type) {
+    Class<?> rawClass = type.getRawClass();
+    if (type.getContentType() != null) {
+      return type.isMapLikeType()
+          ? new TypeDescription.MapType(type.getKeyType(), type.getContentType())
+          : new TypeDescription.WrapperType(type.getContentType());
+    }
+    if (TypeDescription.isScalar(rawClass)) {
+      return new TypeDescription.ScalarType(rawClass);
+    }
+    ClassIntrospector introspector = config.classIntrospectorInstance();
+    BeanDescription bean =
+        introspector.introspectForDeserialization(
+            type, introspector.introspectClassAnnotations(type));
+    if (bean.findJsonValueAccessor() != null) {
+      return new TypeDescription.WrapperType(bean.findJsonValueAccessor().getType());
+    }
+    AnnotationIntrospector annotations = config.getAnnotationIntrospector();
+    JsonFormat.Value format = annotations.findFormat(config, bean.getClassInfo());
+    return new TypeDescription.BeanType(
+        rawClass,
+        bean.findProperties().stream()
+            .filter(property -> property.getPrimaryMember() != null)
+            .map(this::describeMember)
+            .toList(),
+        config.isEnabled(MapperFeature.ACCEPT_CASE_INSENSITIVE_PROPERTIES)
+            || TypeDescription.ignoresCase(format),
+        annotations.findPolymorphicTypeInfo(config, bean.getClassInfo()),
+        findSubtypes(bean));
+  }
+
+  private Map<String, Class<?>> findSubtypes(BeanDescription bean) {
+    Map<String, Class<?>> subtypes = new LinkedHashMap<>();
+    for (NamedType subtype :
+        config
+            .getSubtypeResolver()
+            .collectAndResolveSubtypesByTypeId(config, bean.getClassInfo())) {
+      subtypes.put(
+          subtype.hasName() ? subtype.getName() : subtype.getType().getSimpleName(),
+          subtype.getType());
+    }
+    return subtypes;
+  }
+
+  private Member describeMember(BeanPropertyDefinition property) {
+    AnnotationIntrospector annotations = config.getAnnotationIntrospector();
+    AnnotatedMember member = property.getPrimaryMember();
+    return new Member(
+        property.getName(),
+        Stream.ofNullable(annotations.findPropertyAliases(config, member))
+            .flatMap(List::stream)
+            .map(PropertyName::getSimpleName)
+            .toList(),
+        property.getPrimaryType(),
+        Stream.of(
+                annotations.findDeserializer(config, member),
+                annotations.findContentDeserializer(config, member),
+                annotations.findDeserializationConverter(config, member))
+            .anyMatch(Objects::nonNull));
+  }
+}

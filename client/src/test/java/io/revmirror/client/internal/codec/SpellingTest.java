@@ -1,0 +1,274 @@
+package io.revmirror.client.internal.codec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import io.revmirror.client.internal.codec.jackson2.Jackson2Binding;
+import io.revmirror.client.internal.codec.jackson3.Jackson3Binding;
+import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.IndexSpec;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The rows that a mapper decodes, but a table must not. */
+class SpellingTest {
+  private static final String LOWER = "01234567-89ab-cdef-0123-456789abcdef";
+  private static final String UPPER = "01234567-89AB-CDEF-0123-456789ABCDEF";
+
+  enum Role {
+    @JsonEnumDefaultValue
+    VIEWER,
+    @JsonAlias("root")
+    SUPER_USER
+  }
+
+  /** The record decoder reads this class. */
+  record Flat(UUID user, Role role, long expiresAt, boolean revoked, Double weight) {}
+
+  record UserId(@JsonValue UUID value) {
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    UserId {}
+  }
+
+  record Box<T>(T content) {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type", defaultImpl = Everyone.class)
+  @JsonSubTypes(@JsonSubTypes.Type(value = Team.class, name = "team"))
+  interface Subject {}
+
+  record Team(UUID teamId) implements Subject {}
+
+  record Everyone() implements Subject {}
+
+  /** Only the mapper reads this class. */
+  static final class Bean {
+    @JsonAlias("tenant")
+    public String owner;
+
+    public UserId creator;
+    public List<Flat> grants;
+    public Map<String, List<UUID>> groups;
+    public Map<Role, String> labels;
+    public Box<Flat> box;
+    public Subject subject;
+    public Bean parent;
+    public Map<String, Object> extras;
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "{'user':'" + UPPER + "'} | /user",
+        "{'user':'ASNFZ4mrze8BI0VniavN7w=='} | /user",
+        "{'user':''} | /user",
+        "{'role':'super_user'} | /role",
+        "{'role':'SUPER-USER'} | /role",
+        "{'role':'SUPER_USER\\u200b'} | /role",
+        "{'role':1} | /role",
+        "{'role':'1'} | /role",
+        "{'expiresAt':1.5} | /expiresAt",
+        "{'expiresAt':''} | /expiresAt",
+        "{'expiresAt':'null'} | /expiresAt",
+        "{'revoked':''} | /revoked",
+        "{'revoked':2} | /revoked",
+        "{'weight':' '} | /weight",
+        "{'Revoked':true} | /revoked",
+        "{'expires_at':5} | /expiresAt",
+        "{' expiresAt':5} | /expiresAt",
+        "{'\\ufeffrole':'VIEWER'} | /role",
+        "{'note':'\\ud83d\\ude00','EXPIRESAT':5} | /expiresAt"
+      })
+  void nearlyRightMemberFailsWithoutAnIndex(String json, String member) throws IOException {
+    for (JacksonVersion version : JacksonVersion.values()) {
+      assertFails(TestCodecs.createCodec(version, Flat.class), json, null, member);
+      JsonCodec<Bean> codec = TestCodecs.createCodec(version, Bean.class);
+      assertFails(codec, "{'grants':[null,{}," + json + "]}", null, "/grants" + member);
+      assertFails(
+          codec,
+          "{ 'parent' : {'box':{'content':" + json + "}}}",
+          null,
+          "/parent/box/content" + member);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "{'creator':'" + UPPER + "'} | /creator",
+        "{'groups':{'a':['" + LOWER + "','" + UPPER + "']}} | /groups/a",
+        "{'labels':{'super_user':'a'}} | /labels",
+        "{'subject':{'type':'Team'}} | /subject/type",
+        "{'subject':{'Type':'team'}} | /subject/type",
+        "{'subject':{'teamId':'" + UPPER + "','type':'team'}} | /subject/teamId",
+        "{'Tenant':'a'} | /owner"
+      })
+  void nearlyRightMemberFailsInEveryKindOfType(String json, String member) throws IOException {
+    for (JacksonVersion version : JacksonVersion.values()) {
+      assertFails(TestCodecs.createCodec(version, Bean.class), json, null, member);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "{'tenant':'a'} | /owner | /owner",
+        "{'owner':'b','tenant':'a'} | /owner | /owner",
+        "{'grants':[{'role':'root'}]} | /grants/role | /grants/role",
+        "{'grants':[{'role':'AUDITOR'}]} | /grants/0/role | /grants/role",
+        "{'grants':[{'expiresAt':'05'}]} | /grants/expiresAt | /grants/expiresAt",
+        "{'grants':[{'revoked':'TRUE'}]} | /grants/revoked | /grants/revoked"
+      })
+  void otherSpellingFailsOnlyIfItIsIndexed(String json, String pointer, String member)
+      throws IOException {
+    for (JacksonVersion version : JacksonVersion.values()) {
+      JsonCodec<Bean> codec = TestCodecs.createCodec(version, Bean.class);
+      assertFails(codec, json, pointer, member);
+      assertThat(decodeRow(codec, json, "/grants/user")).isNotNull();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'owner':'a','tenant':'a','Owner':'b','creator':'" + LOWER + "','unknown':{'Owner':1}}",
+        "{'grants':[{'role':'SUPER_USER','expiresAt':'5','revoked':1},{'expiresAt':1e3}]}",
+        "{'labels':{'VIEWER':'a'},'extras':{'Owner':'" + UPPER + "'},'subject':{'type':'robot'}}"
+      })
+  void exactRowDecodesUnderAnyIndex(String json) throws IOException {
+    for (JacksonVersion version : JacksonVersion.values()) {
+      for (String pointer : List.of("/owner", "/grants/role", "/grants/expiresAt")) {
+        assertThat(decodeRow(TestCodecs.createCodec(version, Bean.class), json, pointer))
+            .isNotNull();
+      }
+    }
+  }
+
+  @Test
+  void caseInsensitiveMapperMatchesOnlyUnindexedMembers() throws IOException {
+    record Grant(String owner, Role role) {}
+    var jackson2 =
+        JsonMapper.builder()
+            .enable(
+                MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS,
+                MapperFeature.ACCEPT_CASE_INSENSITIVE_PROPERTIES);
+    var jackson3 =
+        tools.jackson.databind.json.JsonMapper.builder()
+            .enable(
+                tools.jackson.databind.MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS,
+                tools.jackson.databind.MapperFeature.ACCEPT_CASE_INSENSITIVE_PROPERTIES);
+    String json = "{'Owner':'a','role':'super_user'}";
+    for (JsonBinding<Grant> binding :
+        List.of(
+            new Jackson2Binding<>(Grant.class, jackson2.build()),
+            new Jackson3Binding<>(Grant.class, jackson3.build()))) {
+      JsonCodec<Grant> codec = new JsonCodec<>(Grant.class, binding);
+      assertThat(decodeRow(codec, json, null)).isEqualTo(new Grant("a", Role.SUPER_USER));
+      assertFails(codec, json, "/owner", "/owner");
+      assertFails(codec, json, "/role", "/role");
+    }
+  }
+
+  @Test
+  void uuidMustBeSpelledAsTheMapperWritesIt() throws IOException {
+    var serializer =
+        new JsonSerializer<UUID>() {
+          @Override
+          public void serialize(UUID value, JsonGenerator generator, SerializerProvider provider)
+              throws IOException {
+            generator.writeString(value.toString().toUpperCase(Locale.ROOT));
+          }
+        };
+    var mapper =
+        JsonMapper.builder().addModule(new SimpleModule().addSerializer(UUID.class, serializer));
+    JsonCodec<Flat> codec =
+        new JsonCodec<>(Flat.class, new Jackson2Binding<>(Flat.class, mapper.build()));
+    assertThat(decodeRow(codec, "{'user':'" + UPPER + "'}", "/user").user()).hasToString(LOWER);
+    assertFails(codec, "{'user':'" + LOWER + "'}", null, "/user");
+  }
+
+  static final class CentsDeserializer extends JsonDeserializer<Long> {
+    @Override
+    public Long deserialize(JsonParser parser, DeserializationContext context) throws IOException {
+      return parser.getDecimalValue().movePointRight(2).longValueExact();
+    }
+  }
+
+  @Test
+  void customDeserializerDecidesWhatItsMemberMeans() throws IOException {
+    record Price(@JsonDeserialize(using = CentsDeserializer.class) long cents) {}
+    assertThat(
+            decodeRow(
+                TestCodecs.createCodec(JacksonVersion.JACKSON_2, Price.class),
+                "{'cents':1.5}",
+                null))
+        .isEqualTo(new Price(150));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "12:00:00Z",
+        "12:00Z",
+        "12:00:00+0000",
+        "14:00:00.000+02",
+        "09:30-0230",
+        "14:00+02:00"
+      })
+  void defaultMapperReadsOrdinaryIso8601(String time) throws IOException {
+    record Lease(Instant end) {}
+    JsonCodec<Lease> codec = new JsonCodec<>(Lease.class, new Jackson2Binding<>(Lease.class));
+    assertThat(decodeRow(codec, "{'end':'2030-05-06T" + time + "'}", "/end").end())
+        .isEqualTo("2030-05-06T12:00:00Z");
+  }
+
+  private static void assertFails(JsonCodec<?> codec, String json, String pointer, String member)
+      throws IOException {
+    assertThat(codec.decode(TestCodecs.toJson(json))).isNotNull();
+    assertThatThrownBy(() -> decodeRow(codec, json, pointer), "%s", json)
+        .isInstanceOf(IOException.class)
+        .hasMessageStartingWith("member " + member + " ");
+  }
+
+  /** Decodes {@code json} under an index on {@code pointer}, or under none if that is null. */
+  private static <T> T decodeRow(JsonCodec<T> codec, String json, String pointer)
+      throws IOException {
+    IndexCatalog catalog =
+        pointer == null
+            ? IndexCatalog.EMPTY
+            : IndexCatalog.EMPTY.withIndex(
+                IndexDefinition.ofReady(1, IndexSpec.of("index", "k", IndexField.ofJson(pointer))));
+    return codec.decodeRow(new byte[] {'k'}, TestCodecs.toJson(json), () -> catalog);
+  }
+}
