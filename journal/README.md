@@ -87,6 +87,7 @@ the [performance targets](../docs/performance.md).
 - [client-hosts](client-hosts.md): After an error such as an exhausted heap, replace threads and sockets but keep an intact copy.
 - [client-boundary](client-boundary.md): The API package reaches its implementation through a service provider, which removes a package cycle.
 - [client-packaging](client-packaging.md): Publish jars with relocated dependencies, built in separate modules.
+- [typed-spellings](typed-spellings.md): Scan each row that the mapper decodes for guessed spellings; those that the application allows fail only under an index.
 - [typed-put](typed-put.md): A put merges only into a row that the transaction has read or guarded, and refuses to guess an object's identity.
 
 ## Interfaces and operations

@@ -60,13 +60,16 @@ final class StatusText {
                         backup.mirror().revision(),
                         backup.mirror().lagRevisions())),
             formatTable(
-                List.of("INDEX", "STATE", "ROWS"),
+                List.of("INDEX", "STATE", "ROWS", "ENTRIES"),
                 status.indexes(),
                 index ->
                     List.of(
                         index.name(),
                         index.state(),
-                        index.indexedRowCount() + "/" + index.coveredRowCount())),
+                        index.indexedRowCount() + "/" + index.coveredRowCount(),
+                        index.entryCount() == IndexStatus.UNKNOWN_COUNT
+                            ? "?"
+                            : index.entryCount())),
             status.indexes().stream()
                 .flatMap(StatusText::formatProblems)
                 .collect(Collectors.joining("\n")),

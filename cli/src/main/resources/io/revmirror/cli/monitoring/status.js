@@ -10,6 +10,7 @@
  *   state: string, revision: number,
  *   lag_revisions: number, loaded_bytes: number, total_bytes: number}} MirrorStatus
  * @typedef {{name: string, state: string, indexed_row_count: number, covered_row_count: number,
+ *   entry_count: number,
  *   failure: string}} IndexStatus
  * @typedef {{index_name: string, key: string, conflict_count: number}} HotEntry
  * @typedef {{cluster_id: string | null, leader_id: number | null, revision: number | null,
@@ -170,6 +171,7 @@ function renderTables(status) {
       State: index.state,
       Rows: formatNumber(index.covered_row_count),
       Build: index.failure || formatProgress(index.indexed_row_count, index.covered_row_count),
+      Entries: index.entry_count < 0 ? "?" : index.entry_count,
     }),
   );
   renderTable(

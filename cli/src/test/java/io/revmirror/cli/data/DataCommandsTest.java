@@ -136,6 +136,8 @@ class DataCommandsTest {
         .contains("0 entries for 1 rows", "no row matched: none has a value at /Owner");
     assertThat(createIndex("wrong_prefix", "D/", "/owner"))
         .contains("no row matched: no key starts with 'D/'");
+    assertThat(runForJson("status").get("indexes").findValuesAsText("entry_count"))
+        .containsExactly("1", "0", "0");
   }
 
   private String createIndex(String name, String prefix, String field) {

@@ -10,16 +10,30 @@ import io.revmirror.engine.model.IndexState;
  * @param indexedRowCount how many of the {@code coveredRowCount} rows the backfill has passed
  * @param failure one line for each problem: a failed build, a violating row or an unfinished
  *     upgrade
+ * @param entryCount counts an entry once for each of its rows; {@link #UNKNOWN_COUNT} from a 0.3.0
+ *     node
  */
 public record IndexStatus(
-    String name, IndexState state, long indexedRowCount, long coveredRowCount, String failure) {
+    String name,
+    IndexState state,
+    long indexedRowCount,
+    long coveredRowCount,
+    String failure,
+    long entryCount) {
+  public static final long UNKNOWN_COUNT = -1;
+
   public static IndexStatus readFrom(ByteReader reader) {
     return new IndexStatus(
         reader.readString(),
         reader.readEnum(IndexState.values()),
         reader.readVarLong(),
         reader.readVarLong(),
-        reader.readString());
+        reader.readString(),
+        UNKNOWN_COUNT);
+  }
+
+  IndexStatus withEntryCount(long count) {
+    return new IndexStatus(name, state, indexedRowCount, coveredRowCount, failure, count);
   }
 
   public void writeTo(ByteWriter writer) {

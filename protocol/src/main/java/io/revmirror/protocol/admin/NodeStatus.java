@@ -54,7 +54,7 @@ public record NodeStatus(
     CommitLatency commitLatency = CommitLatency.readFrom(reader);
     List<FollowerProgress> followers = reader.readList(FollowerProgress::readFrom);
     List<MirrorStatus> mirrors = new ArrayList<>(reader.readList(MirrorStatus::readFrom));
-    List<IndexStatus> indexes = reader.readList(IndexStatus::readFrom);
+    List<IndexStatus> indexes = new ArrayList<>(reader.readList(IndexStatus::readFrom));
     List<HotEntryStatus> hotEntries = reader.readList(HotEntryStatus::readFrom);
 
     LogStatus log = LogStatus.readFrom(reader);
@@ -67,6 +67,9 @@ public record NodeStatus(
     List<String> revokedNames = reader.readList(ByteReader::readString);
     UpgradeState upgrade =
         reader.hasRemaining() ? reader.readEnum(UpgradeState.values()) : UpgradeState.OUTDATED;
+    if (reader.hasRemaining()) {
+      indexes.replaceAll(index -> index.withEntryCount(reader.readLong()));
+    }
     return new NodeStatus(
         clusterId,
         nodeId,
@@ -78,7 +81,7 @@ public record NodeStatus(
         commitLatency,
         followers,
         List.copyOf(mirrors),
-        indexes,
+        List.copyOf(indexes),
         hotEntries,
         log,
         upgrade,
@@ -121,5 +124,6 @@ public record NodeStatus(
   @Override
   public void writeExtensionTo(ByteWriter writer) {
     writer.writeEnum(upgrade);
+    indexes.forEach(index -> writer.writeLong(index.entryCount()));
   }
 }

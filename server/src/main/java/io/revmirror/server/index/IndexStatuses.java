@@ -20,7 +20,7 @@ public final class IndexStatuses {
     String name = index.spec().name();
     if (index.state() == IndexState.FAILED) {
       return new IndexStatus(
-          name, index.state(), 0, coveredRowCount, toSingleLine(index.failure()));
+          name, index.state(), 0, coveredRowCount, toSingleLine(index.failure()), 0);
     }
     long indexedRowCount =
         index.isReady() && index.upgrade().phase() != Phase.REPAIRING
@@ -31,7 +31,8 @@ public final class IndexStatuses {
         index.getQueryState(),
         indexedRowCount,
         coveredRowCount,
-        describeUpgrade(index.upgrade()));
+        describeUpgrade(index.upgrade()),
+        view.countIndex(index.id(), KeyRange.ALL));
   }
 
   /** A message can quote a field value with a line break. */

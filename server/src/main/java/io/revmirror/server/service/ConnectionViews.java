@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The server-side views of one connection. Confined to its loop.
@@ -27,25 +29,36 @@ import java.util.function.Consumer;
  *
  * <p>Long scans run on a worker, one at a time, because the loop also carries commits and streams.
  */
+@SuppressWarnings("ReferenceEquality") // A future identifies its view.
 final class ConnectionViews {
   private static final int MAX_VIEW_COUNT = 8192;
 
   private record PendingRead(
       CompletableFuture<EngineView> view, ViewRequest request, Consumer<Message> receiver) {}
 
-  private final StoreService store;
+  private final Supplier<CompletableFuture<EngineView>> viewOpener;
   private final Connection connection;
   private final ViewReader reader;
   private final Map<Long, CompletableFuture<EngineView>> viewsById = new LinkedHashMap<>();
   private final Deque<PendingRead> readyReads = new ArrayDeque<>();
   private final Deque<PendingRead> longScans = new ArrayDeque<>();
   private final Executor scanExecutor;
-  private boolean isScanning;
+
+  /** The view that the worker is reading. Closing it waits for the worker. */
+  private @Nullable CompletableFuture<EngineView> scannedView;
+
   private boolean isClosed;
 
   ConnectionViews(StoreService store, Connection connection, long clientId) {
-    this.scanExecutor = store.getReadExecutor(clientId);
-    this.store = store;
+    this(store::openLinearizableView, store.getReadExecutor(clientId), connection);
+  }
+
+  ConnectionViews(
+      Supplier<CompletableFuture<EngineView>> viewOpener,
+      Executor scanExecutor,
+      Connection connection) {
+    this.viewOpener = viewOpener;
+    this.scanExecutor = scanExecutor;
     this.connection = connection;
     reader = new ViewReader(connection.getIdentity());
   }
@@ -59,7 +72,7 @@ final class ConnectionViews {
       return;
     }
     CompletableFuture<EngineView> view =
-        viewsById.computeIfAbsent(request.viewId(), _ -> store.openLinearizableView());
+        viewsById.computeIfAbsent(request.viewId(), _ -> viewOpener.get());
     PendingRead read = new PendingRead(view, request, receiver);
     if (view.isDone()) {
       enqueueRead(read);
@@ -75,16 +88,20 @@ final class ConnectionViews {
       PendingRead read = readyReads.removeFirst();
       read.receiver().accept(executeRead(read));
     }
-    if (!isScanning && !longScans.isEmpty() && (isClosed || connection.isWritable())) {
-      isScanning = true;
+    while (scannedView == null && !longScans.isEmpty() && (isClosed || connection.isWritable())) {
       PendingRead scan = longScans.removeFirst();
-      scanExecutor.execute(() -> answerLongScan(scan));
+      if (isViewOpen(scan)) {
+        scannedView = scan.view();
+        scanExecutor.execute(() -> answerLongScan(scan));
+      } else {
+        scan.receiver().accept(executeRead(scan));
+      }
     }
   }
 
   void closeView(long viewId) {
     CompletableFuture<EngineView> view = viewsById.remove(viewId);
-    if (view != null) {
+    if (view != null && view != scannedView) {
       var _ = view.thenAccept(EngineView::close);
     }
   }
@@ -116,16 +133,23 @@ final class ConnectionViews {
         .getEventLoop()
         .execute(
             () -> {
-              isScanning = false;
+              scannedView = null;
+              if (!isViewOpen(scan)) {
+                scan.view().join().close();
+              }
               answerReadyRequests();
             });
   }
 
   private Message executeRead(PendingRead read) {
-    long viewId = read.request().viewId();
-    return viewsById.containsKey(viewId)
+    return isViewOpen(read)
         ? readView(read)
-        : new Failure(ErrorCode.CLOSED, "view " + viewId + " is closed");
+        : new Failure(ErrorCode.CLOSED, "view " + read.request().viewId() + " is closed");
+  }
+
+  /** A closed view's id may belong to another view by now. */
+  private boolean isViewOpen(PendingRead read) {
+    return read.view() == viewsById.get(read.request().viewId());
   }
 
   private Message readView(PendingRead read) {

@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Records the messages that a service sends. */
-final class TestConnection implements Connection {
+public final class TestConnection implements Connection {
   private final EventLoop loop;
   private final List<Message> sentMessages = new ArrayList<>();
   private Identity identity = Identity.LOOPBACK;
@@ -20,7 +20,7 @@ final class TestConnection implements Connection {
   private boolean closed;
   private boolean usesPreviousVersion;
 
-  TestConnection(EventLoop loop) {
+  public TestConnection(EventLoop loop) {
     this.loop = loop;
   }
 

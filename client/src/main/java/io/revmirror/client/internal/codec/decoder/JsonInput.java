@@ -30,6 +30,18 @@ final class JsonInput {
   private static final Literal TRUE = Literal.of("true");
   private static final Literal FALSE = Literal.of("false");
 
+  private static final byte[] UUID_SHAPE =
+      "\"00000000-0000-0000-0000-000000000000\"".getBytes(UTF_8);
+
+  /** Maps each lowercase hexadecimal digit to '0', and any other byte to itself. */
+  private static final byte[] SHAPES = new byte[256];
+
+  static {
+    for (int value = 0; value < SHAPES.length; value++) {
+      SHAPES[value] = (byte) (isDigit(value) || (value >= 'a' && value <= 'f') ? '0' : value);
+    }
+  }
+
   /** Text that is compared eight bytes at a time. The JIT folds the fields of a constant record. */
   record Literal(byte[] bytes, int length, long firstWord, long lastWord) {
     static Literal of(String text) {
@@ -204,6 +216,19 @@ final class JsonInput {
     return isNegative ? -magnitude : magnitude;
   }
 
+  /** Skips the next value if it is a string that {@code UUID.toString} gives. */
+  boolean trySkipStandardUuid() {
+    if (json.length - position < UUID_SHAPE.length) {
+      return false;
+    }
+    int difference = 0;
+    for (int index = 0; index < UUID_SHAPE.length; index++) {
+      difference |= SHAPES[json[position + index] & 0xFF] ^ UUID_SHAPE[index];
+    }
+    position += difference == 0 ? UUID_SHAPE.length : 0;
+    return difference == 0;
+  }
+
   /** Skips the next value if it is a number without a fraction or exponent. */
   boolean trySkipInteger() {
     int start = peekByte() == '-' ? position + 1 : position;
@@ -365,7 +390,7 @@ final class JsonInput {
   }
 
   @SuppressWarnings("deprecation") // Exact for ASCII, and small enough to be inlined.
-  private String copyAscii(int start, int end) {
+  String copyAscii(int start, int end) {
     return new String(json, 0, start, end - start);
   }
 

@@ -19,6 +19,9 @@ final class ScalarChecks {
     String writeText(Object value) throws IOException;
   }
 
+  /** Comparing more constants in place would be slower than copying the text for a lookup. */
+  private static final int MAX_LITERAL_COUNT = 8;
+
   private static final Pattern CANONICAL_INTEGER = Pattern.compile("0|-?[1-9]\\d*");
   private static final Pattern ORDINAL = Pattern.compile("\\s*[+-]?\\d+\\s*");
   private static final Pattern UUID_DIGITS = Pattern.compile("\\p{XDigit}{32}");
@@ -45,8 +48,11 @@ final class ScalarChecks {
     boolean isStandard =
         writer.writeText(ValueReaders.SAMPLE_UUID).equals(ValueReaders.SAMPLE_UUID.toString());
     return scan -> {
+      if (isStandard && scan.input.trySkipStandardUuid()) {
+        return;
+      }
       String text = scan.readText();
-      if (isStandard ? !ValueReaders.isStandardUuid(text) : !matchesWriter(text, writer)) {
+      if (!matchesWriter(text, writer, /* isOwnFormatPossible= */ !isStandard)) {
         scan.reject("is '" + text + "', but a query needs the UUID as the mapper writes it");
       }
     };
@@ -61,7 +67,18 @@ final class ScalarChecks {
       constants.put(((Enum<?>) constant).name(), constant);
     }
     constants.putAll(written);
+    JsonInput.Literal[] literals =
+        written.keySet().stream()
+            .filter(text -> text.indexOf('"') < 0 && text.indexOf('\\') < 0)
+            .limit(MAX_LITERAL_COUNT)
+            .map(text -> JsonInput.Literal.of('"' + text + '"'))
+            .toArray(JsonInput.Literal[]::new);
     return scan -> {
+      for (JsonInput.Literal literal : literals) {
+        if (scan.input.trySkipLiteral(literal)) {
+          return;
+        }
+      }
       int start = scan.input.getPosition();
       boolean isObject = scan.input.peekByte() == '{';
       String text = scan.readText();
@@ -139,11 +156,11 @@ final class ScalarChecks {
     }
   }
 
-  /** Returns true also for text in the application's own format, of which nothing is known. */
-  private static boolean matchesWriter(String text, TextWriter writer) throws IOException {
+  private static boolean matchesWriter(String text, TextWriter writer, boolean isOwnFormatPossible)
+      throws IOException {
     String digits = text.replace("-", "");
     if (!UUID_DIGITS.matcher(digits).matches()) {
-      return true;
+      return isOwnFormatPossible;
     }
     BigInteger bits = new BigInteger(digits, 16);
     return text.equals(

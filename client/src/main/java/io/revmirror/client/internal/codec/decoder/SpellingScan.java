@@ -1,7 +1,7 @@
 package io.revmirror.client.internal.codec.decoder;
 
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -13,7 +13,9 @@ final class SpellingScan {
   final JsonInput input;
 
   /** The member names that lead to the current value, as the class spells them. */
-  private final List<String> path = new ArrayList<>(4);
+  private String[] path = new String[4];
+
+  private int depth;
 
   private final Predicate<List<String>> isIndexed;
 
@@ -36,11 +38,14 @@ final class SpellingScan {
   }
 
   void enterMember(String name) {
-    path.add(name);
+    if (depth == path.length) {
+      path = Arrays.copyOf(path, 2 * depth);
+    }
+    path[depth++] = name;
   }
 
   void exitMember() {
-    path.removeLast();
+    depth--;
   }
 
   void skipValue() {
@@ -60,14 +65,18 @@ final class SpellingScan {
   /** Fails the row, unless the mapper accepts nonstandard JSON and the scan has met some. */
   void reject(String problem) throws IOException {
     if (!input.isDeclined()) {
-      throw new IOException("member /" + String.join("/", path) + " " + problem);
+      throw new IOException("member /" + String.join("/", getPath()) + " " + problem);
     }
   }
 
   /** Fails the row if an index reads the current member or a part of it. */
   void rejectIfIndexed(String storedText) throws IOException {
-    if (isIndexed.test(path)) {
+    if (isIndexed.test(getPath())) {
       reject("is indexed and stored as '" + storedText + "', so a query for its value misses it");
     }
+  }
+
+  private List<String> getPath() {
+    return Arrays.asList(path).subList(0, depth);
   }
 }

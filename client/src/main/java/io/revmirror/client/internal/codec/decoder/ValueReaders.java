@@ -5,7 +5,6 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.Collection;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.UUID;
@@ -16,8 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class ValueReaders {
   static final UUID SAMPLE_UUID = UUID.fromString("01234567-89ab-cdef-0123-456789abcdef");
 
-  // In a pattern, 0 stands for a decimal digit and x for a lowercase hexadecimal digit.
-  private static final String UUID_PATTERN = "xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx";
+  // In the pattern, 0 stands for a decimal digit.
   private static final String INSTANT_PATTERN = "0000-00-00T00:00:00.000000000";
   private static final int DECIMAL_POINT_INDEX = INSTANT_PATTERN.indexOf('.');
 
@@ -55,15 +53,11 @@ final class ValueReaders {
   }
 
   static @Nullable UUID readUuid(JsonInput input) {
-    String text = input.readString();
-    input.declineUnless(isStandardUuid(text));
-    return input.isDeclined() ? null : UUID.fromString(text);
-  }
-
-  /** Returns whether {@code text} is what {@link UUID#toString} gives. */
-  static boolean isStandardUuid(String text) {
-    return text.length() == UUID_PATTERN.length()
-        && matchesPrefix(text, text.length(), UUID_PATTERN);
+    int start = input.getPosition();
+    input.declineUnless(input.trySkipStandardUuid());
+    return input.isDeclined()
+        ? null
+        : UUID.fromString(input.copyAscii(start + 1, input.getPosition() - 1));
   }
 
   /** Reads ISO 8601 in UTC. Throws for a leap second, hour 24 or a date that does not exist. */
@@ -74,7 +68,7 @@ final class ValueReaders {
         (zoneIndex == DECIMAL_POINT_INDEX || zoneIndex > DECIMAL_POINT_INDEX + 1)
             && zoneIndex <= INSTANT_PATTERN.length()
             && text.charAt(zoneIndex) == 'Z'
-            && matchesPrefix(text, zoneIndex, INSTANT_PATTERN));
+            && matchesInstantPattern(text, zoneIndex));
     if (input.isDeclined()) {
       return null;
     }
@@ -98,16 +92,11 @@ final class ValueReaders {
     return value;
   }
 
-  private static boolean matchesPrefix(String text, int length, String pattern) {
+  private static boolean matchesInstantPattern(String text, int length) {
     for (int index = 0; index < length; index++) {
       char actual = text.charAt(index);
-      boolean isMatch =
-          switch (pattern.charAt(index)) {
-            case '0' -> actual >= '0' && actual <= '9';
-            case 'x' -> HexFormat.isHexDigit(actual) && (actual & ' ') != 0;
-            default -> actual == pattern.charAt(index);
-          };
-      if (!isMatch) {
+      char expected = INSTANT_PATTERN.charAt(index);
+      if (expected == '0' ? actual < '0' || actual > '9' : actual != expected) {
         return false;
       }
     }
