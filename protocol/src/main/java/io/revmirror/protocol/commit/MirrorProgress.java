@@ -9,18 +9,19 @@ import io.revmirror.protocol.Message;
  * to what the mirrors absorb. The reply is a success without content.
  *
  * @param revision the revision of that batch
- * @param isSaturated whether applying has taken most of the time since the previous report
  */
-public record MirrorProgress(long revision, boolean isSaturated) implements Message {
+public record MirrorProgress(long revision) implements Message {
   /** Smaller batches are not reported, so ordinary transactions cause no reports. */
   public static final int MIN_BATCH_BYTES = 8 << 10;
 
   public static MirrorProgress readFrom(ByteReader reader) {
-    return new MirrorProgress(reader.readVarLong(), reader.readBoolean());
+    MirrorProgress progress = new MirrorProgress(reader.readVarLong());
+    reader.readBoolean();
+    return progress;
   }
 
   @Override
   public void writeTo(ByteWriter writer) {
-    writer.writeVarLong(revision).writeBoolean(isSaturated);
+    writer.writeVarLong(revision).writeBoolean(false); // Reserved.
   }
 }

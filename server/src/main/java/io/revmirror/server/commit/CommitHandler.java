@@ -28,6 +28,7 @@ import io.revmirror.server.validation.PreparedWrites;
 import io.revmirror.server.validation.ReadScan;
 import io.revmirror.server.validation.ReadValidator;
 import io.revmirror.server.validation.WriteValidator;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -186,6 +187,11 @@ final class CommitHandler {
     @Override
     public long getEstimatedNanos() {
       return estimatedNanos;
+    }
+
+    @Override
+    public long getClientLatencyNanos() {
+      return TimeUnit.MICROSECONDS.toNanos(request.timing().latencyMicros());
     }
 
     @Override

@@ -1,8 +1,6 @@
 package io.revmirror.server.scheduler;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.server.validation.CostLimitException;
@@ -13,72 +11,48 @@ import io.revmirror.server.validation.WriteLockedException;
 final class CheapLane extends Lane<Operation> {
   private static final long QUANTUM_NANOS = MICROSECONDS.toNanos(50);
 
-  // A burst or a stall is absorbed. In a standing queue, reads would age until most conflict.
-  private static final long MAX_BURST_NANOS = SECONDS.toNanos(2);
-  private static final long MAX_STANDING_DELAY_NANOS = MILLISECONDS.toNanos(100);
+  /** The cost that all clients together may commit in a round, whatever the pacer's rate. */
+  private static final long UNPACED_COST_NANOS = 2 * Pacer.ROUND_NANOS;
 
-  /**
-   * The limit while the loop is saturated. A conflict and its retry cost several commits, so with
-   * older reads it would stay saturated at half of its capacity. See journal/commit-cost.md.
-   */
-  private static final long MAX_SATURATED_DELAY_NANOS = MILLISECONDS.toNanos(10);
-
-  private static final long MAX_SATURATED_BURST_NANOS = MILLISECONDS.toNanos(250);
-  private static final long MAX_SATURATION_NANOS = SECONDS.toNanos(3);
+  private static final int MIN_CLIENT_COUNT = 10;
 
   private final ExpensiveLane expensiveLane;
   private final CostMeter meter;
   private final Pacer pacer;
-
-  /** Rises with the time in which loop tasks use their whole budget, and falls with all other. */
-  private long saturatedNanos;
-
-  private long lastTaskNanos;
+  private final EventLoop coreLoop;
+  private final Runnable onResumed;
 
   CheapLane(
       ExpensiveLane expensiveLane,
       CostMeter meter,
       Pacer pacer,
       EventLoop coreLoop,
-      Runnable onReady) {
-    super(QUANTUM_NANOS, coreLoop, onReady);
+      Runnable onResumed) {
+    super(QUANTUM_NANOS);
     this.expensiveLane = expensiveLane;
     this.meter = meter;
     this.pacer = pacer;
+    this.coreLoop = coreLoop;
+    this.onResumed = onResumed;
   }
 
-  @Override
-  boolean isOverdue(Flow<Operation> flow, long nowNanos) {
-    boolean isSaturated = saturatedNanos > MAX_BURST_NANOS;
-    return flow.getBacklogNanos(nowNanos)
-            > (isSaturated ? MAX_SATURATED_BURST_NANOS : MAX_BURST_NANOS)
-        && flow.getWaitNanos(nowNanos)
-            > (isSaturated ? MAX_SATURATED_DELAY_NANOS : MAX_STANDING_DELAY_NANOS);
-  }
-
-  /** Records the end of a loop task, and whether only its time budget stopped it. */
-  void recordTask(boolean hasExhaustedBudget, long nowNanos) {
-    long elapsedNanos = Math.max(0, nowNanos - lastTaskNanos);
-    // A stall or an idle period before the task is not saturation.
-    long changeNanos =
-        hasExhaustedBudget ? Math.min(elapsedNanos, MAX_STANDING_DELAY_NANOS) : -elapsedNanos;
-    saturatedNanos = Math.clamp(saturatedNanos + changeNanos, 0, MAX_SATURATION_NANOS);
-    lastTaskNanos = nowNanos;
-  }
-
-  /** Executes or refuses the next operation, and returns false if none can run. */
+  /** Executes the next operation, and returns false if none can run. */
   boolean runNextOperation(long nowNanos) {
     Flow<Operation> flow = queue.selectFlow();
     if (flow == null) {
       return false;
     }
-    if (isOverdue(flow, nowNanos)) {
-      flow.dropFirst().refuse(OVERLOADED);
-      return true;
-    }
-    long costNanos = executeOperation(flow.removeFirst(), /* hasPriority= */ false, nowNanos);
+    Operation operation = flow.removeFirst();
+    long costNanos = executeOperation(operation, /* hasPriority= */ false, nowNanos);
     flow.deficitNanos -= costNanos;
-    pauseFlow(flow, pacer.chargeCheapOperation(flow, costNanos, queue.getFlows().size(), nowNanos));
+    long shareNanos = UNPACED_COST_NANOS / Math.max(MIN_CLIENT_COUNT, queue.getFlows().size());
+    if (flow.addRoundCost(costNanos, nowNanos) > shareNanos) {
+      paceFlow(flow, costNanos, nowNanos);
+    } else if (flow.previousRoundCostNanos <= shareNanos
+        && operation instanceof WriteOperation write) {
+      // The latency of a paced client would only show its own pacing.
+      pacer.recordOrdinaryCommit(write.getClientId(), write.getClientLatencyNanos());
+    }
     return true;
   }
 
@@ -107,5 +81,21 @@ final class CheapLane extends Lane<Operation> {
       expensiveLane.addBlockedOperation(write);
     }
     return CostMeter.OPERATION_NANOS + Math.max(write.getEstimatedNanos(), meter.getCostNanos());
+  }
+
+  /** A flood of cheap commits is a bulk job too, and would make the mirrors stale. */
+  private void paceFlow(Flow<Operation> flow, long costNanos, long nowNanos) {
+    pacer.chargeCost(costNanos, nowNanos);
+    long delayNanos =
+        Math.min(pacer.requestDelayNanos(nowNanos), flow.getRemainingRoundNanos(nowNanos));
+    if (delayNanos > 0) {
+      flow.isSuspended = true;
+      coreLoop.schedule(
+          delayNanos,
+          () -> {
+            queue.resumeFlow(flow);
+            onResumed.run();
+          });
+    }
   }
 }

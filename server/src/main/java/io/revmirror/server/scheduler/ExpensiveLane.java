@@ -2,7 +2,6 @@ package io.revmirror.server.scheduler;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.protocol.Failure;
@@ -11,8 +10,10 @@ import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.server.validation.CostMeter;
 import io.revmirror.server.validation.Evaluation;
 import io.revmirror.server.validation.PendingState;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -26,35 +27,37 @@ import org.jspecify.annotations.Nullable;
 final class ExpensiveLane extends Lane<WriteOperation> {
   private static final long QUANTUM_NANOS = MICROSECONDS.toNanos(500);
 
-  /** Below the client's reply timeout, after which it would have to resolve the outcome. */
-  private static final long MAX_WAIT_NANOS = SECONDS.toNanos(3);
-
   /** A repetition is outdated only if it reads further rows, or if its view expires. */
   private static final int MAX_EVALUATION_COUNT = 8;
 
-  /** A transaction needs the core loop to be validated, and again to be committed. */
-  private static final int CORE_LOOP_PASS_COUNT = 2;
-
-  /** Long evaluations delay others too, by their decoding and by the collection of their data. */
-  private static final int WORKER_TO_STALL_RATIO = 3;
+  /** An evaluation runs beside other commits, and delays them only by its decoding and garbage. */
+  private static final int EVALUATION_DIVISOR = 3;
 
   private static final class Run {
     final Flow<WriteOperation> flow;
     final WriteOperation operation;
+    final boolean isRetry;
     final long startNanos;
     int evaluationCount;
     long workerNanos;
     @Nullable Evaluation finishedEvaluation;
 
-    Run(Flow<WriteOperation> flow, long startNanos) {
+    Run(Flow<WriteOperation> flow, WriteOperation operation, boolean isRetry, long startNanos) {
       this.flow = flow;
-      this.operation = flow.removeFirst();
+      this.operation = operation;
+      this.isRetry = isRetry;
       this.startNanos = startNanos;
       flow.isSuspended = true;
     }
   }
 
   private final List<Operation> blockedOperations = new ArrayList<>();
+
+  /**
+   * Operations whose first attempt has waited for the pacer. Waiting again would age their reads.
+   */
+  private final Queue<WriteOperation> retries = new ArrayDeque<>();
+
   private final OperationScheduler scheduler;
   private final PendingState pending;
   private final Pacer pacer;
@@ -70,7 +73,7 @@ final class ExpensiveLane extends Lane<WriteOperation> {
       Environment environment,
       EventLoop coreLoop,
       Executor worker) {
-    super(QUANTUM_NANOS, coreLoop, scheduler::scheduleTask);
+    super(QUANTUM_NANOS);
     this.scheduler = scheduler;
     this.pending = pending;
     this.pacer = pacer;
@@ -79,19 +82,17 @@ final class ExpensiveLane extends Lane<WriteOperation> {
     this.worker = worker;
   }
 
-  /** With {@code hasPriority}, {@code operation} overtakes those of its own client only. */
   void addOperation(WriteOperation operation, boolean hasPriority, long nowNanos) {
-    queue.addItem(operation.getClientId(), operation, hasPriority, nowNanos);
+    if (hasPriority) {
+      retries.add(operation);
+    } else {
+      queue.addItem(operation.getClientId(), operation, nowNanos);
+    }
   }
 
   /** Holds {@code operation} until the current run has released its locks. */
   void addBlockedOperation(Operation operation) {
     blockedOperations.add(operation);
-  }
-
-  @Override
-  boolean isOverdue(Flow<WriteOperation> flow, long nowNanos) {
-    return flow.getWaitNanos(nowNanos) > MAX_WAIT_NANOS;
   }
 
   /**
@@ -100,6 +101,9 @@ final class ExpensiveLane extends Lane<WriteOperation> {
   long findDelayNanos() {
     if (currentRun != null) {
       return currentRun.finishedEvaluation != null ? 0 : Long.MAX_VALUE;
+    }
+    if (!retries.isEmpty()) {
+      return 0;
     }
     return queue.selectFlow() == null
         ? Long.MAX_VALUE
@@ -111,7 +115,7 @@ final class ExpensiveLane extends Lane<WriteOperation> {
       checkEvaluation(currentRun, requireNonNull(currentRun.finishedEvaluation));
     }
     if (currentRun == null && findDelayNanos() == 0) {
-      currentRun = new Run(requireNonNull(queue.selectFlow()), environment.nanoTime());
+      currentRun = selectNextRun(environment.nanoTime());
       startEvaluation(currentRun);
     }
   }
@@ -122,7 +126,17 @@ final class ExpensiveLane extends Lane<WriteOperation> {
     if (currentRun != null) {
       currentRun.operation.refuse(refusal);
     }
+    retries.forEach(operation -> operation.refuse(refusal));
     blockedOperations.forEach(operation -> operation.refuse(refusal));
+  }
+
+  private Run selectNextRun(long nowNanos) {
+    WriteOperation retry = retries.poll();
+    if (retry != null) {
+      return new Run(queue.getFlow(retry.getClientId(), nowNanos), retry, true, nowNanos);
+    }
+    Flow<WriteOperation> flow = requireNonNull(queue.selectFlow());
+    return new Run(flow, flow.removeFirst(), false, nowNanos);
   }
 
   private void startEvaluation(Run run) {
@@ -159,43 +173,34 @@ final class ExpensiveLane extends Lane<WriteOperation> {
     }
     currentRun = null;
     pending.endEvaluation();
-    long decisionStartNanos = environment.nanoTime();
-    if (isCurrent && !run.operation.isExpired(decisionStartNanos)) {
+    if (isCurrent && !run.operation.isExpired(environment.nanoTime())) {
       pending.getMeter().restart(Long.MAX_VALUE);
       run.operation.decide(evaluation::getChanges);
     } else {
       run.operation.refuse(OVERLOADED);
     }
-    long applyNanos = pending.getRevision() > baseRevision ? evaluation.getApplyNanos() : 0;
-    long decisionNanos = environment.nanoTime() - decisionStartNanos;
-    // The time covers what the cost model misses. One long sample may be a pause of the process.
-    chargeRun(
-        run,
-        Math.max(
-            applyNanos,
-            CORE_LOOP_PASS_COUNT * Math.min(decisionNanos, run.flow.lastDecisionNanos)));
-    run.flow.lastDecisionNanos = decisionNanos;
+    chargeRun(run, computeCostNanos(run, evaluation, pending.getRevision() > baseRevision));
     blockedOperations.forEach(scheduler::enqueueWithPriority);
     blockedOperations.clear();
   }
 
-  /** Charges a run that delays the commits after it by {@code stallNanos}. */
-  private void chargeRun(Run run, long stallNanos) {
+  /** A retry that fails again is free, or a chain of them would keep all others waiting. */
+  private static long computeCostNanos(Run run, Evaluation evaluation, boolean hasCommitted) {
+    long evaluationNanos = evaluation.getCostNanos() / EVALUATION_DIVISOR;
+    if (hasCommitted) {
+      return Math.max(evaluation.getApplyNanos(), evaluationNanos);
+    }
+    return run.isRetry ? 0 : evaluationNanos;
+  }
+
+  private void chargeRun(Run run, long costNanos) {
     // A build weighs as much as all clients together, so that it outpaces their inserts.
     boolean isBackfill = run.operation.getClientId() == OperationScheduler.BACKFILL_CLIENT_ID;
     int weight = isBackfill ? Math.max(1, queue.getFlows().size() - 1) : 1;
     run.flow.deficitNanos -=
-        (CostMeter.OPERATION_NANOS + Math.max(stallNanos, run.workerNanos)) / weight;
+        (CostMeter.OPERATION_NANOS + Math.max(costNanos, run.workerNanos)) / weight;
     run.flow.markUsed(environment.nanoTime());
-    pacer.chargeExpensiveOperation(pending.getRevision(), stallNanos, run.startNanos);
+    pacer.chargeExpensiveOperation(pending.getRevision(), costNanos, run.startNanos);
     queue.resumeFlow(run.flow);
-    if (isBackfill) {
-      // A step has a bounded size, so a long one has only waited for a processor.
-      return;
-    }
-    long workerStallNanos =
-        Math.min(run.workerNanos, run.flow.lastWorkerNanos) / WORKER_TO_STALL_RATIO;
-    run.flow.lastWorkerNanos = run.workerNanos;
-    pauseFlow(run.flow, pacer.computePauseNanos(Math.max(stallNanos, workerStallNanos)));
   }
 }

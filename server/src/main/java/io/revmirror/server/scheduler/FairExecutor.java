@@ -29,7 +29,7 @@ public final class FairExecutor {
   }
 
   private synchronized void addTask(long clientId, Runnable task) {
-    queue.addItem(clientId, task, false, nanoClock.getAsLong());
+    queue.addItem(clientId, task, nanoClock.getAsLong());
     startNextTask();
   }
 

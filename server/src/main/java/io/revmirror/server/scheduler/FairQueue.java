@@ -35,10 +35,9 @@ final class FairQueue<T> {
     return flowsByClientId.values();
   }
 
-  /** With {@code isFirst}, {@code item} overtakes the other items of its client. */
-  void addItem(long clientId, T item, boolean isFirst, long nowNanos) {
+  void addItem(long clientId, T item, long nowNanos) {
     Flow<T> flow = getFlow(clientId, nowNanos);
-    flow.addItem(item, isFirst, nowNanos);
+    flow.addItem(item, nowNanos);
     addToRotation(flow);
   }
 

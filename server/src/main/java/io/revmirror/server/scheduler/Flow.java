@@ -9,21 +9,15 @@ final class Flow<T> {
   /** The cost that the flow may still use in this round. It is negative after a costly item. */
   long deficitNanos;
 
-  /** The time that the core loop spent on the flow's last expensive operation. */
-  long lastDecisionNanos;
-
-  /** The time that the worker spent on it. */
-  long lastWorkerNanos;
-
+  long previousRoundCostNanos;
   boolean isInRotation;
   boolean isSuspended;
 
   private final ArrayDeque<Waiter<T>> waiters = new ArrayDeque<>();
-  private boolean hasBacklog;
-  private long backlogStartNanos;
+
   private long lastUseNanos;
-  private long debtNanos;
-  private long lastChargeNanos;
+  private long roundStartNanos;
+  private long roundCostNanos;
 
   boolean isEmpty() {
     return waiters.isEmpty();
@@ -34,11 +28,6 @@ final class Flow<T> {
     return nowNanos - waiters.getFirst().arrivalNanos();
   }
 
-  /** Returns the time since this flow was last served until it was empty. */
-  long getBacklogNanos(long nowNanos) {
-    return nowNanos - backlogStartNanos;
-  }
-
   long getIdleNanos(long nowNanos) {
     return isEmpty() && !isSuspended ? nowNanos - lastUseNanos : 0;
   }
@@ -47,35 +36,26 @@ final class Flow<T> {
     lastUseNanos = nowNanos;
   }
 
-  /**
-   * Adds {@code costNanos} to a leaky bucket that drains at {@code rate}, and returns its level.
-   */
-  long addDebt(long costNanos, double rate, long nowNanos) {
-    long drainedNanos = (long) (rate * Math.max(0, nowNanos - lastChargeNanos));
-    debtNanos = Math.max(0, debtNanos - drainedNanos) + costNanos;
-    lastChargeNanos = nowNanos;
-    return debtNanos;
+  /** Adds {@code costNanos}, and returns the flow's cost in its current round of the pacer. */
+  long addRoundCost(long costNanos, long nowNanos) {
+    if (roundCostNanos == 0 || getRemainingRoundNanos(nowNanos) <= 0) {
+      roundStartNanos = nowNanos;
+      previousRoundCostNanos = roundCostNanos;
+      roundCostNanos = 0;
+    }
+    roundCostNanos += costNanos;
+    return roundCostNanos;
   }
 
-  void addItem(T item, boolean isFirst, long nowNanos) {
-    if (!hasBacklog) {
-      hasBacklog = true;
-      backlogStartNanos = nowNanos;
-    }
-    if (isFirst) {
-      waiters.addFirst(new Waiter<>(item, nowNanos));
-    } else {
-      waiters.addLast(new Waiter<>(item, nowNanos));
-    }
+  long getRemainingRoundNanos(long nowNanos) {
+    return roundStartNanos + Pacer.ROUND_NANOS - nowNanos;
+  }
+
+  void addItem(T item, long nowNanos) {
+    waiters.add(new Waiter<>(item, nowNanos));
   }
 
   T removeFirst() {
-    hasBacklog = waiters.size() > 1;
-    return dropFirst();
-  }
-
-  /** Removes an item that is refused, which does not end the backlog. */
-  T dropFirst() {
     return waiters.removeFirst().item();
   }
 }

@@ -1,8 +1,9 @@
 package io.revmirror.server.scheduler;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
-import io.revmirror.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,46 +14,29 @@ abstract class Lane<T extends Operation> {
           ErrorCode.OVERLOADED,
           "the request waited too long behind this client's others at the leader");
 
+  /** Below the client's reply timeout, after which it would have to resolve the outcome. */
+  private static final long MAX_WAIT_NANOS = SECONDS.toNanos(3);
+
   private static final int MAX_REFUSALS_PER_TICK = 4096;
 
   final FairQueue<T> queue;
-  private final EventLoop coreLoop;
-  private final Runnable onReady;
 
-  /** Creates a lane that runs {@code onReady} when an operation may have become runnable. */
-  Lane(long quantumNanos, EventLoop coreLoop, Runnable onReady) {
+  Lane(long quantumNanos) {
     this.queue = new FairQueue<>(quantumNanos);
-    this.coreLoop = coreLoop;
-    this.onReady = onReady;
   }
-
-  /** Returns whether the first operation of the non-empty {@code flow} must be refused. */
-  abstract boolean isOverdue(Flow<T> flow, long nowNanos);
 
   final void refuseOverdueOperations(long nowNanos) {
     List<Operation> overdue = new ArrayList<>();
     for (Flow<T> flow : queue.getFlows()) {
       while (overdue.size() < MAX_REFUSALS_PER_TICK
           && !flow.isEmpty()
-          && isOverdue(flow, nowNanos)) {
-        overdue.add(flow.dropFirst());
+          && flow.getWaitNanos(nowNanos) > MAX_WAIT_NANOS) {
+        overdue.add(flow.removeFirst());
         flow.markUsed(nowNanos);
       }
     }
     queue.removeIdleFlows(nowNanos);
     overdue.forEach(operation -> operation.refuse(OVERLOADED));
-  }
-
-  final void pauseFlow(Flow<T> flow, long pauseNanos) {
-    if (pauseNanos > 0) {
-      flow.isSuspended = true;
-      coreLoop.schedule(
-          pauseNanos,
-          () -> {
-            queue.resumeFlow(flow);
-            onReady.run();
-          });
-    }
   }
 
   void close(Failure refusal) {

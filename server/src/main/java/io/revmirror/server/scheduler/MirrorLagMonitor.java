@@ -10,15 +10,19 @@ import java.util.concurrent.TimeUnit;
 /**
  * Detects from the mirrors' progress reports that large batches are queueing on the way to them.
  *
- * <p>A mirror lags if it is saturated, or if the oldest large batch that it lacks is older than the
- * shortest delay that it has recently shown, plus a target. Distance alone is therefore not lag.
- * All times are the leader's, and count from a batch's commit, which leaves out the jitter of
- * replication. A mirror that is ahead of the leader lacks no batch.
+ * <p>A mirror lags if the oldest large batch that it lacks is older than the shortest delay that it
+ * has recently shown, plus a target. Distance alone is therefore not lag. All times are the
+ * leader's, and count from a batch's commit, which leaves out the jitter of replication. A mirror
+ * that is ahead of the leader lacks no batch.
  */
 public final class MirrorLagMonitor {
   private static final long TARGET_QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
+
+  /** The queue ahead of a mirror is several times its lag, if it takes a fraction of the rate. */
+  private static final long NEARLY_STALE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** The staleness bound. A mirror beyond it has not kept up even with the lowest rate. */
   private static final long MIRROR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final int MAX_BATCH_COUNT = 1024;
 
   /** Added to the shortest delay in each round, or a lasting rise in latency would count as lag. */
   private static final long BASE_DELAY_DRIFT_NANOS = TimeUnit.MICROSECONDS.toNanos(20);
@@ -26,19 +30,24 @@ public final class MirrorLagMonitor {
   /** Congestion needs one in this many mirrors to lag, which is less than one follower's share. */
   private static final int CONGESTED_FRACTION = 6;
 
+  private static final long NO_REPORT = Long.MAX_VALUE;
+
   /** What the reports of one round show. */
   enum Signal {
     /** No mirror has reported for a while. */
     NO_REPORTS,
     CLEAR,
-    CONGESTED
+    CONGESTED,
+    /** Some mirror still serves reads, but soon would not. */
+    NEARLY_STALE
   }
 
   private static final class MirrorState {
     long baseDelayNanos = MIRROR_TIMEOUT_NANOS;
     long lastReportNanos;
-    boolean hasLaggingReport;
-    boolean hasTimelyReport;
+
+    /** The least of this round. Jitter delays single reports, but a standing queue all of them. */
+    long lagNanos = NO_REPORT;
   }
 
   private final TreeMap<Long, Long> commitNanosByRevision = new TreeMap<>();
@@ -47,7 +56,7 @@ public final class MirrorLagMonitor {
   public void recordBatch(ChangeBatch batch, long nowNanos) {
     if (batch.getBytes().length >= MirrorProgress.MIN_BATCH_BYTES) {
       commitNanosByRevision.putIfAbsent(batch.getRevision(), nowNanos);
-      if (commitNanosByRevision.size() > MAX_BATCH_COUNT) {
+      while (nowNanos - commitNanosByRevision.firstEntry().getValue() > 2 * MIRROR_TIMEOUT_NANOS) {
         commitNanosByRevision.pollFirstEntry();
       }
     }
@@ -61,15 +70,11 @@ public final class MirrorLagMonitor {
       mirror.baseDelayNanos = Math.min(mirror.baseDelayNanos, nowNanos - commitNanos);
     }
     Map.Entry<Long, Long> missing = commitNanosByRevision.higherEntry(progress.revision());
-    boolean isQueueing =
-        missing != null
-            && nowNanos - missing.getValue() > mirror.baseDelayNanos + TARGET_QUEUEING_NANOS;
-    boolean isLagging = isQueueing || progress.isSaturated();
-    mirror.hasLaggingReport |= isLagging;
-    mirror.hasTimelyReport |= !isLagging;
+    mirror.lagNanos =
+        Math.min(mirror.lagNanos, missing == null ? 0 : nowNanos - missing.getValue());
   }
 
-  /** Evaluates the reports since the previous call. One mirror of several is never enough. */
+  /** Evaluates the reports since the previous call. */
   Signal endRound(long nowNanos) {
     mirrorsByClientId
         .values()
@@ -79,12 +84,17 @@ public final class MirrorLagMonitor {
       return Signal.NO_REPORTS;
     }
     int laggingCount = 0;
+    boolean isNearlyStale = false;
     for (MirrorState mirror : mirrorsByClientId.values()) {
-      // Jitter delays single reports, whereas a standing queue delays all of them.
-      laggingCount += mirror.hasLaggingReport && !mirror.hasTimelyReport ? 1 : 0;
+      long queueingNanos =
+          mirror.lagNanos == NO_REPORT ? 0 : mirror.lagNanos - mirror.baseDelayNanos;
+      laggingCount += queueingNanos > TARGET_QUEUEING_NANOS ? 1 : 0;
+      isNearlyStale |= queueingNanos > NEARLY_STALE_NANOS && mirror.lagNanos < MIRROR_TIMEOUT_NANOS;
       mirror.baseDelayNanos += BASE_DELAY_DRIFT_NANOS;
-      mirror.hasLaggingReport = false;
-      mirror.hasTimelyReport = false;
+      mirror.lagNanos = NO_REPORT;
+    }
+    if (isNearlyStale) {
+      return Signal.NEARLY_STALE;
     }
     return laggingCount >= Math.min(2, mirrorCount)
             && laggingCount * CONGESTED_FRACTION >= mirrorCount

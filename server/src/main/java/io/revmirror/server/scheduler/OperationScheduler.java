@@ -66,7 +66,7 @@ public final class OperationScheduler {
     } else if (operation instanceof WriteOperation write && write.isExpensive()) {
       expensiveLane.addOperation(write, /* hasPriority= */ false, environment.nanoTime());
     } else {
-      cheapLane.queue.addItem(clientId, operation, /* isFirst= */ false, environment.nanoTime());
+      cheapLane.queue.addItem(clientId, operation, environment.nanoTime());
     }
     scheduleTask();
   }
@@ -140,7 +140,7 @@ public final class OperationScheduler {
       expensiveLane.runStep();
     }
     runOperations(/* priorityOnly= */ false);
-    cheapLane.recordTask(isActive() && canRunCheapOperation(), environment.nanoTime());
+
     if (isActive() && batcher.findProposalDelayNanos() == 0) {
       batcher.proposeOpenBatch(clockMillis);
     }

@@ -18,6 +18,11 @@ public interface WriteOperation extends Operation {
   /** Returns the {@linkplain CostMeter cost} that is known in advance. */
   long getEstimatedNanos();
 
+  /** Returns the recent median latency of its client's commits, or 0 if that is unknown. */
+  default long getClientLatencyNanos() {
+    return 0;
+  }
+
   default boolean isExpensive() {
     return getEstimatedNanos() > CostMeter.MAX_INLINE_NANOS;
   }

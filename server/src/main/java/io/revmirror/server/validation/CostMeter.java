@@ -76,6 +76,10 @@ public final class CostMeter {
     charge(MAX_INLINE_NANOS + 1);
   }
 
+  void chargeValidation(CommitRequest request) {
+    charge(estimateValidationNanos(request));
+  }
+
   void chargeRowRead(@Nullable StoredRow row) {
     long byteCount = row == null ? 0 : row.key().length + row.value().length;
     charge(ROW_READ_NANOS + BYTE_READ_NANOS * byteCount);

@@ -41,6 +41,7 @@ public final class ReadScan {
 
   /** Runs on a worker. No commit may lie between this scan's creation and {@code snapshot}. */
   public void searchInitialChanges(PendingState snapshot) {
+    snapshot.getMeter().chargeValidation(request);
     reads = SortedReads.of(request.readRanges(), request.readKeys());
     MemberScan memberScan = MemberScan.scanIfNeeded(snapshot, request);
     if (memberScan != null) {

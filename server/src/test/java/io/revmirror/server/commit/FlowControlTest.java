@@ -9,7 +9,7 @@ import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.Committed;
-import io.revmirror.protocol.commit.MirrorProgress;
+import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.Write;
 import io.revmirror.server.validation.CommitException;
 import java.time.Duration;
@@ -114,24 +114,32 @@ class FlowControlTest {
   }
 
   @Test
-  void longEvaluationsPauseWhileOtherClientsCommit() {
-    leader.setEvaluationTime(EVALUATION_TIME);
-    for (int index = 0; index < 10; index++) {
-      var _ = heavy.beginTransaction().putRow("heavy", "").makeExpensive().submit();
-    }
-    for (int millis = 0; millis < 500; millis++) {
-      var _ = light.beginTransaction().putRow("light", "").submit();
-      runFor(1);
-    }
+  void retryOfALargeTransactionDoesNotWaitForThePacer() {
+    TestTransaction stale =
+        heavy.beginTransaction().readKey("hot").putRow("large", "v".repeat(1 << 20));
+    light.beginTransaction().putRow("hot", "").expectCommit();
+    Conflict conflict = (Conflict) stale.submit().resultNow();
 
-    assertThat(leader.getEvaluationCount()).isEqualTo(2);
+    var paced = light.beginTransaction().putRow("paced", "").makeExpensive().submit();
+    var retry =
+        heavy
+            .beginTransaction()
+            .readKey("hot")
+            .putRow("large", "")
+            .makeExpensive()
+            .useGrant(conflict)
+            .submit();
+    runFor(5);
+
+    assertThat(retry.resultNow()).isInstanceOf(Committed.class);
+    assertThat(paced).isNotDone();
   }
 
   @Test
   void floodOfCheapCommitsIsPacedWhileMirrorsLag() {
     String value = "v".repeat(10_000);
     for (int millis = 0; millis < 1000; millis++) {
-      var _ = leader.submit(1, new MirrorProgress(1, /* isSaturated= */ true));
+      leader.reportStalledMirror();
       for (int count = 0; count < 10; count++) {
         var _ = heavy.beginTransaction().putRow("flood", value).submit();
       }

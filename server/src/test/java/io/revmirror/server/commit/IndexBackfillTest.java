@@ -12,7 +12,6 @@ import io.revmirror.engine.model.IndexState;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.commit.Guard;
-import io.revmirror.protocol.commit.MirrorProgress;
 import io.revmirror.protocol.commit.Write;
 import io.revmirror.server.index.IndexVerifier;
 import io.revmirror.server.validation.BackfillStep;
@@ -51,7 +50,7 @@ class IndexBackfillTest {
   }
 
   @Test
-  void backfillOutpacesBulkInsertsAheadOfItsCursorWhileMirrorsAreSaturated() {
+  void backfillOutpacesBulkInsertsAheadOfItsCursorWhileMirrorsLag() {
     try (TestLeader leader = new TestLeader(TestLeader.CONFIG)) {
       TestSession session = loadRows(leader);
       List<TestSession> writers = Stream.generate(() -> new TestSession(leader)).limit(6).toList();
@@ -60,7 +59,7 @@ class IndexBackfillTest {
       for (int millis = 0; millis < 3000 && !findIndex(leader).isReady(); millis++) {
         if (millis % 20 == 0) {
           writers.forEach(IndexBackfillTest::submitInsertsAtEnd);
-          var _ = leader.submit(1, new MirrorProgress(1, /* isSaturated= */ true));
+          leader.reportStalledMirror();
         }
         leader.advanceTime(Duration.ofMillis(1));
         leader.commitNext();

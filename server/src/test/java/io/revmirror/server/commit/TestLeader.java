@@ -12,6 +12,7 @@ import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.commit.MirrorProgress;
 import io.revmirror.protocol.commit.ResolveRequest;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.server.state.BatchMark;
@@ -40,6 +41,7 @@ final class TestLeader implements History, AutoCloseable {
   private CommitPipeline pipeline;
   private Duration evaluationTime = Duration.ZERO;
   private int evaluationCount;
+  private long mirrorRevision;
 
   TestLeader(CommitConfig config) {
     this.config = config;
@@ -102,6 +104,19 @@ final class TestLeader implements History, AutoCloseable {
       advanceTime(Duration.ofSeconds(1));
     } while (!proposed.isEmpty());
     return reply.resultNow();
+  }
+
+  /** Reports that the only mirror has applied nothing since its previous report. */
+  void reportStalledMirror() {
+    if (mirrorRevision == 0) {
+      mirrorRevision =
+          history.reversed().stream()
+              .filter(batch -> batch.getBytes().length >= MirrorProgress.MIN_BATCH_BYTES)
+              .mapToLong(ChangeBatch::getRevision)
+              .findFirst()
+              .orElse(0);
+    }
+    var _ = submit(1, new MirrorProgress(mirrorRevision));
   }
 
   Message resolveOutcome(TransactionId id) {

@@ -6,9 +6,12 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.commit.MirrorProgress;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs an unpaced job against mirrors that are modelled as queues with a byte rate and a delay. */
 class PacerTest {
@@ -20,7 +23,8 @@ class PacerTest {
 
   private record Report(long arrivalNanos, int mirrorIndex, long revision) {}
 
-  private record JobResult(double megabytesPerSecond, double maxQueueingMillis) {}
+  private record JobResult(
+      double megabytesPerSecond, double maxQueueingMillis, double peakQueueingMillis) {}
 
   @Test
   void rateSettlesJustBelowWhatTheMirrorsApplyWhateverTheirDistance() {
@@ -42,20 +46,47 @@ class PacerTest {
   void lateReportAloneInItsRoundIsNotCongestion() {
     MirrorLagMonitor monitor = new MirrorLagMonitor();
     monitor.recordBatch(createLargeBatch(1), 0);
-    monitor.recordProgress(0, new MirrorProgress(2, false), 1_000_000);
-    monitor.recordProgress(1, new MirrorProgress(2, false), 1_000_000);
+    monitor.recordProgress(0, new MirrorProgress(2), 1_000_000);
+    monitor.recordProgress(1, new MirrorProgress(2), 1_000_000);
     monitor.recordBatch(createLargeBatch(2), 2_000_000);
     assertThat(monitor.endRound(40_000_000)).isEqualTo(MirrorLagMonitor.Signal.CLEAR);
-    monitor.recordProgress(1, new MirrorProgress(2, false), 70_000_000);
+    monitor.recordProgress(1, new MirrorProgress(2), 70_000_000);
     assertThat(monitor.endRound(80_000_000)).isEqualTo(MirrorLagMonitor.Signal.CLEAR);
   }
 
   @Test
-  void saturatedMirrorIsCongestedBeforeItFallsBehind() {
-    MirrorLagMonitor monitor = new MirrorLagMonitor();
-    monitor.recordBatch(createLargeBatch(1), 0);
-    monitor.recordProgress(0, new MirrorProgress(2, true), 1_000_000);
-    assertThat(monitor.endRound(40_000_000)).isEqualTo(MirrorLagMonitor.Signal.CONGESTED);
+  void mirrorOnANarrowLinkSlowsTheJobBeforeItBecomesStale() {
+    for (int capacity : new int[] {3, 6}) {
+      JobResult result = runJob(1, capacity, 80, 80);
+
+      assertThat(result.peakQueueingMillis()).isLessThan(1500);
+      assertThat(result.megabytesPerSecond()).isGreaterThan(0.7 * capacity);
+    }
+  }
+
+  /** Ordinary commits are delayed by 1 ms for each 10 MB/s, and the network worsens after 5 s. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void rateSettlesWhereOrdinaryCommitsAreDelayedByASixth(int laterNetworkDelayMillis) {
+    Pacer pacer = new Pacer(new MirrorLagMonitor(), -WARM_UP_NANOS);
+    ArrayDeque<Long> recentCommitsNanos = new ArrayDeque<>();
+    long measuredBytes = 0;
+    for (long now = -WARM_UP_NANOS; now < 3 * WARM_UP_NANOS; now += STEP_NANOS) {
+      while (!recentCommitsNanos.isEmpty() && recentCommitsNanos.peek() < now - 100_000_000) {
+        recentCommitsNanos.remove();
+      }
+      long networkNanos = 1_000_000L * (12 + (now > WARM_UP_NANOS ? laterNetworkDelayMillis : 0));
+      pacer.recordOrdinaryCommit(1, networkNanos + (long) COMMIT_BYTES * recentCommitsNanos.size());
+      pacer.adjustRate(now);
+      if (now >= 0 && pacer.requestDelayNanos(now) == 0) {
+        pacer.chargeCost(COMMIT_COST_NANOS, now);
+        recentCommitsNanos.add(now);
+        measuredBytes += now >= 2 * WARM_UP_NANOS ? COMMIT_BYTES : 0;
+      }
+    }
+
+    double addedMillis = 100.0 * measuredBytes / WARM_UP_NANOS;
+    assertThat(addedMillis / (12 + laterNetworkDelayMillis)).isBetween(0.12, 0.22);
   }
 
   @Test
@@ -63,7 +94,7 @@ class PacerTest {
     assertThat(runJob(1).megabytesPerSecond()).isGreaterThan(250);
   }
 
-  /** The queueing delay in the result is that of the first mirror. */
+  /** The queueing delays are those of the first mirror. Only the peak includes the warm-up. */
   private static JobResult runJob(int delayMillis, int... megabytesPerSecondByMirror) {
     MirrorLagMonitor monitor = new MirrorLagMonitor();
     Pacer pacer = new Pacer(monitor, 0);
@@ -73,11 +104,11 @@ class PacerTest {
     long revision = 1;
     long measuredBytes = 0;
     long maxQueueingNanos = 0;
+    long peakQueueingNanos = 0;
     for (long now = 0; now < DURATION_NANOS; now += STEP_NANOS) {
       while (!reports.isEmpty() && reports.peek().arrivalNanos() <= now) {
         Report report = reports.remove();
-        monitor.recordProgress(
-            report.mirrorIndex(), new MirrorProgress(report.revision(), false), now);
+        monitor.recordProgress(report.mirrorIndex(), new MirrorProgress(report.revision()), now);
       }
       pacer.adjustRate(now);
       if (pacer.requestDelayNanos(revision, now) > 0) {
@@ -87,6 +118,7 @@ class PacerTest {
         measuredBytes += COMMIT_BYTES;
         maxQueueingNanos = Math.max(maxQueueingNanos, idleAtNanos[0] - now);
       }
+      peakQueueingNanos = Math.max(peakQueueingNanos, idleAtNanos[0] - now);
       pacer.chargeExpensiveOperation(revision, COMMIT_COST_NANOS, now);
       monitor.recordBatch(createLargeBatch(revision++), now);
       for (int index = 0; index < megabytesPerSecondByMirror.length; index++) {
@@ -97,7 +129,9 @@ class PacerTest {
       }
     }
     return new JobResult(
-        1000.0 * measuredBytes / (DURATION_NANOS - WARM_UP_NANOS), maxQueueingNanos / 1e6);
+        1000.0 * measuredBytes / (DURATION_NANOS - WARM_UP_NANOS),
+        maxQueueingNanos / 1e6,
+        peakQueueingNanos / 1e6);
   }
 
   private static ChangeBatch createLargeBatch(long baseRevision) {

@@ -54,6 +54,10 @@ public final class TransactionSlots {
     return true;
   }
 
+  public boolean isLarge() {
+    return byteSlot != null;
+  }
+
   /** Called when an attempt has ended. Any thread may repeat the call. */
   public void releaseSlots() {
     slot.release();

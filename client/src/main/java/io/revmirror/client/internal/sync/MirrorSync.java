@@ -164,14 +164,13 @@ public final class MirrorSync
       return;
     }
     try {
-      long startNanos = context.getNanoTime();
-      tracer.beginApply(startNanos);
+      tracer.beginApply(context.getNanoTime());
       state.intactEngine = null;
       replica.applyBatches(batches);
       state.intactEngine = replica.getEngine();
       loader.cacheBatches(batches);
       batches.forEach(streamedOutcomes::onBatchApplied);
-      progressReporter.onBatchesApplied(batches, startNanos);
+      progressReporter.onBatchesApplied(batches);
     } catch (RuntimeException | Error e) {
       RuntimeThreadGroup.recordFailure(e);
       if (state.intactEngine == null) {

@@ -13,14 +13,10 @@ final class ProgressReporter {
   private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long REPLY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** Latency rises abruptly as the loop nears full use, before any lag would show. */
-  private static final int SATURATED_PERCENT = 50;
-
   private final ClientContext context;
   private final ClusterConnections cluster;
   private long lastReportNanos;
   private long largeBatchRevision;
-  private long busyNanos;
 
   ProgressReporter(ClientContext context, ClusterConnections cluster) {
     this.context = context;
@@ -28,9 +24,9 @@ final class ProgressReporter {
     this.lastReportNanos = context.getNanoTime();
   }
 
-  void onBatchesApplied(List<ChangeBatch> batches, long startNanos) {
+  void onBatchesApplied(List<ChangeBatch> batches) {
     long nowNanos = context.getNanoTime();
-    busyNanos += nowNanos - startNanos;
+
     for (ChangeBatch batch : batches) {
       if (batch.getBytes().length >= MirrorProgress.MIN_BATCH_BYTES) {
         largeBatchRevision = batch.getRevision();
@@ -40,20 +36,18 @@ final class ProgressReporter {
   }
 
   private void scheduleReportIfDue(long nowNanos) {
-    long intervalNanos = nowNanos - lastReportNanos;
-    if (intervalNanos >= MIN_INTERVAL_NANOS) {
-      boolean isSaturated = busyNanos > intervalNanos / 100 * SATURATED_PERCENT;
+    if (nowNanos - lastReportNanos >= MIN_INTERVAL_NANOS) {
       lastReportNanos = nowNanos;
-      busyNanos = 0;
+
       // Batches arrive in bursts, and the first of a burst would look like lag.
-      context.getLoop().execute(() -> sendReport(isSaturated));
+      context.getLoop().execute(this::sendReport);
     }
   }
 
-  private void sendReport(boolean isSaturated) {
+  private void sendReport() {
     RpcConnection leader = cluster.getLeader();
     if (leader != null) {
-      var _ = leader.call(new MirrorProgress(largeBatchRevision, isSaturated), REPLY_TIMEOUT_NANOS);
+      var _ = leader.call(new MirrorProgress(largeBatchRevision), REPLY_TIMEOUT_NANOS);
     }
   }
 }

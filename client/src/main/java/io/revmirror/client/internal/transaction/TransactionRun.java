@@ -331,7 +331,9 @@ final class TransactionRun<T extends @Nullable Object> {
       runner.commitCount.increment();
       long nowNanos = runner.context.getNanoTime();
       runner.totalCommitNanos.add(nowNanos - startNanos);
-      runner.recordLatency(nowNanos - submissionNanos);
+      if (!slots.isLarge()) {
+        runner.recordLatency(nowNanos - submissionNanos);
+      }
     }
     result.complete(
         new CommitResult<>(

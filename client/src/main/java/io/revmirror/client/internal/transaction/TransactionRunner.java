@@ -31,7 +31,7 @@ public final class TransactionRunner {
   final LongAdder conflictCount = new LongAdder();
   final LongAdder failureCount = new LongAdder();
 
-  /** The times of saved attempts from submission to visibility. */
+  /** The times of saved small attempts from submission to visibility. */
   private final RecentLatencies latencies = new RecentLatencies(LATENCY_WINDOW_SIZE);
 
   public TransactionRunner(ClientContext context, ReadBackend backend, CommitSender sender) {
