@@ -153,7 +153,7 @@ public final class LeaseManager {
         waiter != null;
         waiter = queue.pollPromotableWaiter()) {
       LockQueue cooling = policy.isSlow(waiter.estimate) ? locks.findCoolingQueue(waiter) : null;
-      if (!policy.tryAdmitWaiter(waiter, pending.getRevision(), getElapsedNanos())) {
+      if (!policy.tryAdmitWaiter(waiter, getElapsedNanos())) {
         denyLease(waiter, /* isOverloaded= */ false);
       } else if (cooling == null) {
         requestLocks(waiter, revision);
@@ -237,10 +237,7 @@ public final class LeaseManager {
     long endNanos = Math.min(getElapsedNanos(), token + estimate.getLeaseNanos());
     for (LockQueue queue : holder.queues()) {
       if (endNanos - token > RetryEstimate.MIN_LEASE_NANOS) {
-        startCooldown(
-            queue,
-            policy.chargeLease(
-                estimate, token, endNanos, queue.listContenders(), pending.getRevision()));
+        startCooldown(queue, policy.chargeLease(estimate, token, endNanos, queue.listContenders()));
       }
       queue.drainDeferredWrites().forEach(priorityQueue);
     }

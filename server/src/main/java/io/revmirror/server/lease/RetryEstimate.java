@@ -12,13 +12,15 @@ import io.revmirror.protocol.commit.RetryTiming;
  * How long the retry of a request would take. Times are relative to the start of the term.
  *
  * @param arrivalNanos when the request began to wait
- * @param delayNanos the time outside the body: network, stream and pauses of the client
+ * @param latencyNanos its client's recent median commit latency
+ * @param lastRetryNanos the time from its previous lease until this request, or 0
  * @param deadlineNanos after this time the client would not retry
  */
 record RetryEstimate(
     long arrivalNanos,
     long bodyNanos,
-    long delayNanos,
+    long latencyNanos,
+    long lastRetryNanos,
     long deadlineNanos,
     boolean acceptsPendingRevision) {
   /** Covers the scheduling jitter of a healthy client. */
@@ -35,13 +37,14 @@ record RetryEstimate(
     return new RetryEstimate(
         nowNanos,
         bodyNanos,
-        Math.max(MICROSECONDS.toNanos(timing.latencyMicros()), lastRetryNanos - bodyNanos),
+        MICROSECONDS.toNanos(timing.latencyMicros()),
+        lastRetryNanos,
         nowNanos + MILLISECONDS.toNanos(timing.retryWindowMillis()),
         timing.acceptsPendingRevision());
   }
 
   long getRetryNanos() {
-    return bodyNanos + delayNanos;
+    return Math.max(bodyNanos + latencyNanos, lastRetryNanos);
   }
 
   long getLeaseNanos() {

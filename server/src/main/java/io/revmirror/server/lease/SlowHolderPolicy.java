@@ -11,23 +11,20 @@ import java.util.Set;
 /**
  * Bounds what slow lease holders cost the others (journal/slow-lease-holders.md).
  *
- * <p>A retry is <em>slow</em> if it would outlast the lease of the median commit. A request is
- * <em>delayed</em> if it waits for one holder longer than its own lease would last. Both are
- * relative, so neither a slow network nor a key whose writers are all slow is limited.
+ * <p>A retry is <em>slow</em> if its body and its client's median latency outlast the lease of the
+ * median commit. One late retry does not count, or a stall would deny the leases that end its
+ * backlog. A request is <em>delayed</em> if it waits for one holder longer than its own lease would
+ * last. Both are relative, so neither a slow network nor a key whose writers are all slow is
+ * limited.
  */
 final class SlowHolderPolicy {
   /** Slow holders delay the requests of one range for at most a quarter of the time. */
   private static final int COOLDOWN_FACTOR = 3;
 
   /**
-   * Slow clients may delay one commit in this many, which keeps them out of the 99th percentile.
+   * Slow clients get one lease at a time, and none for this long after one has delayed a request.
    */
-  private static final long COMMITS_PER_DELAYED_REQUEST = 256;
-
-  private static final long MAX_DEBT_COMMITS = 512 * COMMITS_PER_DELAYED_REQUEST;
-
-  /** Slow clients get one lease in this interval, however few commits there are. */
-  private static final long GUARANTEED_LEASE_INTERVAL_NANOS = SECONDS.toNanos(1);
+  private static final long SLOW_CLIENT_PAUSE_NANOS = SECONDS.toNanos(1);
 
   /** Applies for a while after a slow body has delayed a request. */
   private static final int MAX_SLOW_HOLDERS_PER_SESSION = 2;
@@ -41,13 +38,7 @@ final class SlowHolderPolicy {
   private long holderLimitEndNanos;
   private long medianLeaseNanos = RetryEstimate.MIN_LEASE_NANOS;
 
-  /** The revision at which the commits have made up for all requests that slow clients delayed. */
-  private long nextLeaseRevision;
-
-  /** Leases are charged at their end, so concurrent ones would overdraw the budget. */
-  private long nextLeaseNanos;
-
-  private long guaranteedLeaseNanos;
+  private long nextSlowClientNanos;
 
   /** Moves the estimate of the median one step toward a valid request. */
   void recordCommit(RetryEstimate estimate) {
@@ -57,7 +48,7 @@ final class SlowHolderPolicy {
   }
 
   boolean isSlow(RetryEstimate estimate) {
-    return estimate.getRetryNanos() > medianLeaseNanos;
+    return estimate.bodyNanos() + estimate.latencyNanos() > medianLeaseNanos;
   }
 
   /**
@@ -65,7 +56,7 @@ final class SlowHolderPolicy {
    * not for a slow body, which therefore waits for its lease. A waiter in a standing queue adds
    * little to the wait of those behind it.
    */
-  boolean tryAdmitWaiter(LockWaiter waiter, long revision, long nowNanos) {
+  boolean tryAdmitWaiter(LockWaiter waiter, long nowNanos) {
     RetryEstimate estimate = waiter.estimate;
     if (estimate.getRetryNanos() > RetryEstimate.MAX_LEASE_NANOS) {
       return false;
@@ -76,11 +67,10 @@ final class SlowHolderPolicy {
     if (!hasSlowClient(estimate) || isInStandingQueue) {
       return true;
     }
-    if (nowNanos < (revision < nextLeaseRevision ? guaranteedLeaseNanos : nextLeaseNanos)) {
+    if (nowNanos < nextSlowClientNanos) {
       return false;
     }
-    nextLeaseNanos = nowNanos + estimate.getRetryNanos();
-    guaranteedLeaseNanos = nowNanos + GUARANTEED_LEASE_INTERVAL_NANOS;
+    nextSlowClientNanos = nowNanos + estimate.getRetryNanos();
     return true;
   }
 
@@ -107,29 +97,23 @@ final class SlowHolderPolicy {
 
   /** Charges a lease for the {@code contenders} of one range, and returns the range's cooldown. */
   long chargeLease(
-      RetryEstimate holder,
-      long startNanos,
-      long endNanos,
-      List<RetryEstimate> contenders,
-      long revision) {
-    long delayedCount = 0;
+      RetryEstimate holder, long startNanos, long endNanos, List<RetryEstimate> contenders) {
+
     long maxExcessNanos = 0;
     for (RetryEstimate contender : contenders) {
       if (endNanos - Math.max(startNanos, contender.arrivalNanos()) > contender.getLeaseNanos()) {
-        delayedCount++;
+
         maxExcessNanos =
             Math.max(maxExcessNanos, endNanos - startNanos - contender.getLeaseNanos());
       }
     }
-    if (hasSlowBody(holder) && delayedCount > 0) {
+    if (hasSlowBody(holder) && maxExcessNanos > 0) {
       holderLimitEndNanos = endNanos + HOLDER_LIMIT_DURATION_NANOS;
     }
-    if (hasSlowClient(holder)) {
-      long debtCommits =
-          Math.max(0, nextLeaseRevision - revision) + COMMITS_PER_DELAYED_REQUEST * delayedCount;
-      nextLeaseRevision = revision + Math.min(debtCommits, MAX_DEBT_COMMITS);
-    }
-    return COOLDOWN_FACTOR * maxExcessNanos;
+    if (hasSlowClient(holder) && maxExcessNanos > 0) {
+nextSlowClientNanos = endNanos + SLOW_CLIENT_PAUSE_NANOS;
+}
+return COOLDOWN_FACTOR * maxExcessNanos;
   }
 
   private boolean hasSlowBody(RetryEstimate estimate) {
@@ -137,6 +121,6 @@ final class SlowHolderPolicy {
   }
 
   private boolean hasSlowClient(RetryEstimate estimate) {
-    return estimate.delayNanos() > Math.max(medianLeaseNanos, estimate.bodyNanos());
+    return estimate.latencyNanos() > Math.max(medianLeaseNanos, estimate.bodyNanos());
   }
 }

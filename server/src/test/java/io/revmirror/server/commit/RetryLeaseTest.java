@@ -71,6 +71,16 @@ class RetryLeaseTest {
   }
 
   @Test
+  void retriesThatWereLateOnceAllGetAnotherLease() {
+    for (int stallIndex = 0; stallIndex < 3; stallIndex++) {
+      var lateRetry = submitSlowRetry(submitConflicts(1).getFirst());
+
+      assertThat(((Conflict) lateRetry.resultNow()).grantToken()).isNotEqualTo(Conflict.NO_GRANT);
+      assertThat(submitSlowRetry(lateRetry).resultNow()).isInstanceOf(Committed.class);
+    }
+  }
+
+  @Test
   void grantedRetryOvertakesQueuedRequestsAndOutlastsItsExpiry() {
     var conflict = submitConflicts(1).getFirst();
     leader.getPipeline().setPaused(true);

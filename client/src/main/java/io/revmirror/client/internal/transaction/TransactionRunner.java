@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts the transactions and resolutions of one client, and counts them. Thread-safe. */
 public final class TransactionRunner {
-  private static final int LATENCY_WINDOW_SIZE = 8;
+  private static final int LATENCY_WINDOW_SIZE = 16;
 
   final ClientContext context;
   final ReadBackend backend;
