@@ -111,9 +111,9 @@ final class SlowHolderPolicy {
       holderLimitEndNanos = endNanos + HOLDER_LIMIT_DURATION_NANOS;
     }
     if (hasSlowClient(holder) && maxExcessNanos > 0) {
-nextSlowClientNanos = endNanos + SLOW_CLIENT_PAUSE_NANOS;
-}
-return COOLDOWN_FACTOR * maxExcessNanos;
+      nextSlowClientNanos = endNanos + SLOW_CLIENT_PAUSE_NANOS;
+    }
+    return COOLDOWN_FACTOR * maxExcessNanos;
   }
 
   private boolean hasSlowBody(RetryEstimate estimate) {

@@ -89,7 +89,8 @@ class CommitModelTest {
           request.makeExpensive();
         }
         attempts.add(new Attempt(request.getId(), transaction.applyToModel(), request.submit()));
-        leader.advanceTime(Duration.ofNanos(hasExpensiveRequests ? 500_000 : 0)); // For the pacer.
+        leader.advanceTime(
+            Duration.ofNanos(hasExpensiveRequests ? 2_000_000 : 0)); // For the pacer.
         submitScan(leader, model, random);
         expireGrant(leader, attempts.getLast());
         while (random.nextInt(3) == 0) {
