@@ -15,6 +15,7 @@ import io.revmirror.client.internal.history.ArchiveWriter;
 import io.revmirror.client.internal.history.BackupClock;
 import io.revmirror.client.internal.history.BatchStream;
 import io.revmirror.client.internal.history.SnapshotEntry;
+import io.revmirror.client.internal.history.TimeBounds;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
@@ -245,6 +246,17 @@ class ArchiveFilesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-2, 2})
+  void timeRangeSelectsExactlyTheCommitsWithSuchTimes(long leaderSkewDays) throws IOException {
+    long skewMillis = Duration.ofDays(leaderSkewDays).toMillis();
+    leaderSkewMillisByRevision = revision -> revision == 3 || revision == 9 ? skewMillis : 0;
+    SimulatedDisk disk = createBackup();
+    assertThat(readValuesInTimeRange(disk, 5000, 11_000)).containsExactly(4L, 5L, 6L, 7L, 10L, 11L);
+    assertThat(readValuesInTimeRange(disk, skewMillis + 3000, skewMillis + 9000))
+        .containsExactly(2L, 3L, 8L, 9L);
+  }
+
   @Test
   void timeBetweenCommitsThatAreOutOfOrderIsRefused() throws IOException {
     leaderSkewMillisByRevision = revision -> revision == 7 ? 1500 : revision == 9 ? -1500 : 0;
@@ -401,6 +413,16 @@ class ArchiveFilesTest {
         .stream()
         .flatMap(List::stream)
         .toList();
+  }
+
+  private static List<Long> readValuesInTimeRange(
+      Disk disk, long minElapsedMillis, long maxElapsedMillis) throws IOException {
+    ChangeSelection selection =
+        ChangeSelection.ALL.withTimeRange(
+            Instant.ofEpochMilli(START_MILLIS + minElapsedMillis),
+            Instant.ofEpochMilli(START_MILLIS + maxElapsedMillis));
+    return readValues(
+        disk, TimeBounds.addRevisions(ArchiveReader.open(disk, DIRECTORY), selection));
   }
 
   private static int loadValue(Disk disk, long revision) throws IOException {
