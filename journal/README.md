@@ -22,6 +22,7 @@ the [performance targets](../docs/performance.md).
 - [snapshot-format](snapshot-format.md): Use independent zstd chunks that load in parallel, and store each index member as its row's rank.
 - [background-priority](background-priority.md): Threads that write or load chunks yield often, instead of running at a lower priority.
 - [quotas](quotas.md): Each node reports its memory and disk limits, and the leader refuses growing writes before they are exhausted.
+- [revert-review](revert-review.md): A delete that finds no row is a write; a revert lists its rows and applies a reviewed plan.
 - [history](history.md): Batches carry each commit's origin; history and revert work from a continuous backup.
 - [backup-faults](backup-faults.md): A backup trusts no single wall clock, outlasts lost files and a full disk, and records the revoked identities.
 

@@ -70,7 +70,7 @@ every intermediate wrong value again.
 | Guards only, no read revision | `rowRevokedBeforeThePlanSeesItIsNotRestored` |
 | No dependency order | `restoresCyclesAndChainsOfAUniqueIndexAndSkipsEntriesTakenSince` |
 
-**What remains.** Deleting an absent key is no commit, so a "revocation" of a row that the job had already deleted leaves no trace. The plan is on the
+**What remains.** A "revocation" of a row that the job had already deleted left no trace [until 0.4.0](revert-review.md). The plan is on the
 heap: a million rows with 32-byte values ran with `-Xmx768m`.
 
 ## On real processes

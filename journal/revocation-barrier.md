@@ -3,7 +3,7 @@
 ## Problem
 
 After revoking a permission, an operator could only sleep for 2 s. The barrier should take round trips when all is well, and never
-return early. [docs/revocation.md](../docs/revocation.md) has the safety argument. The hard part is to know who may have
+return early. [docs/architecture.md](../docs/architecture.md#why-the-revocation-barrier-is-safe) has the safety argument. The hard part is to know who may have
 answered a probe.
 
 ## Options

@@ -2,8 +2,13 @@ package io.revmirror.examples;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.platform.engine.discovery.DiscoverySelectors.selectClass;
 
+import io.revmirror.client.Client;
 import io.revmirror.client.Mirror;
+import io.revmirror.client.RejectedException;
+import io.revmirror.client.RevisionFloor;
 import io.revmirror.client.Row;
 import io.revmirror.client.Table;
 import io.revmirror.engine.model.IndexField;
@@ -11,22 +16,34 @@ import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.platform.launcher.core.LauncherDiscoveryRequestBuilder;
+import org.junit.platform.launcher.core.LauncherFactory;
+import org.junit.platform.launcher.listeners.SummaryGeneratingListener;
+import org.junit.platform.launcher.listeners.TestExecutionSummary.Failure;
 
 /** Compiles the Java blocks of the documentation, and runs them in order on an embedded store. */
 class DocumentationSnippetsTest {
   private static final Pattern JAVA_BLOCK = Pattern.compile("```java\n(.*?)```", Pattern.DOTALL);
+  private static final Pattern SOURCE_FILE =
+      Pattern.compile(
+          "\\A(?:package (?<package>[\\w.]+);\\s+)?import .*?\\n(?:public )?(?:class|record) (?<class>\\w+)",
+          Pattern.DOTALL);
   private static final Pattern ENDPOINTS_CALL = Pattern.compile("endpoints\\(\\s*\"[^\"]*\"");
   private static final Table<String> DEVICES = Table.ofStrings("devices/");
 
@@ -88,31 +105,92 @@ class DocumentationSnippetsTest {
         .containsExactly("van-1", "truck-17", "truck-18");
   }
 
-  private void runSnippets(Path document) throws Exception {
-    String blocks =
-        JAVA_BLOCK
-            .matcher(Files.readString(document))
-            .results()
-            .map(block -> "{\n" + block.group(1) + "}\n")
-            .collect(Collectors.joining());
-    Path source = directory.resolve("Snippets.java");
-    Files.writeString(
-        source,
-        CLASS_TEMPLATE.replace(
-            "BLOCKS", ENDPOINTS_CALL.matcher(blocks).replaceAll("endpoints(endpoints")));
-    ByteArrayOutputStream errors = new ByteArrayOutputStream();
-    int exitCode = ToolProvider.getSystemJavaCompiler().run(null, null, errors, source.toString());
-    assertThat(exitCode).as(errors.toString(UTF_8)).isZero();
+  @Test
+  void revocationPageRevokesOnAnotherMirror() throws Exception {
+    try (URLClassLoader loader = compileBlocks(Path.of("../docs/revocation.md"));
+        Mirror other =
+            Mirror.builder()
+                .endpoints(store.getEndpoints())
+                .revisionFloor(new RevisionFloor())
+                .connect()) {
+      Class<?> accessControl = loader.loadClass("AccessControl");
+      Method grantAccess =
+          accessControl.getMethod("grantAccess", Client.class, String.class, String.class);
+      Method hasAccess =
+          accessControl.getMethod("hasAccess", Client.class, String.class, String.class);
+      Method revokeUser =
+          accessControl.getMethod("revokeUser", Client.class, String.class, String.class);
+      grantAccess.invoke(null, other, "ann", "billing");
+      grantAccess.invoke(null, other, "anna", "billing");
 
-    try (URLClassLoader loader = new URLClassLoader(new URL[] {directory.toUri().toURL()})) {
-      loader
-          .loadClass("Snippets")
-          .getMethod("runBlocks", Mirror.class, String.class, Path.class)
-          .invoke(
-              null,
-              mirror,
-              store.getEndpoints().getFirst().toString(),
-              directory.resolve("snippet"));
+      assertThat(revokeUser.invoke(null, mirror, "ann", "OPS-7")).isEqualTo(1L);
+      assertThat(hasAccess.invoke(null, other, "ann", "billing")).isEqualTo(false);
+      assertThat(hasAccess.invoke(null, other, "anna", "billing")).isEqualTo(true);
+      assertThatThrownBy(() -> grantAccess.invoke(null, other, "ann", "billing"))
+          .hasCauseInstanceOf(RejectedException.class);
+      other.put(Table.ofStrings("grants/"), "ann/billing", "{}");
+      assertThat(hasAccess.invoke(null, other, "ann", "billing")).isEqualTo(false);
     }
+  }
+
+  @Test
+  void tutorialPassesItsOwnTests() throws Exception {
+    try (URLClassLoader loader = compileBlocks(Path.of("../docs/tutorial.md"))) {
+      SummaryGeneratingListener listener = new SummaryGeneratingListener();
+      LauncherFactory.create()
+          .execute(
+              LauncherDiscoveryRequestBuilder.request()
+                  .selectors(selectClass(loader.loadClass("com.example.PermissionServiceTest")))
+                  .build(),
+              listener);
+      assertThat(listener.getSummary().getFailures()).map(Failure::getException).isEmpty();
+      assertThat(listener.getSummary().getTestsSucceededCount()).isEqualTo(3);
+      runStatements(loader);
+    }
+  }
+
+  private void runSnippets(Path document) throws Exception {
+    try (URLClassLoader loader = compileBlocks(document)) {
+      runStatements(loader);
+    }
+  }
+
+  /** A block with imports is a source file. The others are statements in its package. */
+  private URLClassLoader compileBlocks(Path document) throws IOException {
+    List<String> arguments = new ArrayList<>(List.of("-d", directory.toString()));
+    StringBuilder imports = new StringBuilder();
+    StringBuilder statements = new StringBuilder();
+    for (MatchResult match : JAVA_BLOCK.matcher(Files.readString(document)).results().toList()) {
+      String block = match.group(1);
+      Matcher sourceFile = SOURCE_FILE.matcher(block);
+      if (sourceFile.find()) {
+        arguments.add(writeSource(sourceFile.group("class"), block));
+        if (sourceFile.group("package") != null) {
+          imports.append("import " + sourceFile.group("package") + ".*;\n");
+        }
+      } else {
+        statements.append(
+            "{\n" + ENDPOINTS_CALL.matcher(block).replaceAll("endpoints(endpoints") + "}\n");
+      }
+    }
+    arguments.add(writeSource("Snippets", imports + CLASS_TEMPLATE.replace("BLOCKS", statements)));
+    ByteArrayOutputStream errors = new ByteArrayOutputStream();
+    int exitCode =
+        ToolProvider.getSystemJavaCompiler()
+            .run(null, null, errors, arguments.toArray(String[]::new));
+    assertThat(exitCode).as(errors.toString(UTF_8)).isZero();
+    return new URLClassLoader(new URL[] {directory.toUri().toURL()});
+  }
+
+  private String writeSource(String className, String source) throws IOException {
+    return Files.writeString(directory.resolve(className + ".java"), source).toString();
+  }
+
+  private void runStatements(ClassLoader loader) throws ReflectiveOperationException {
+    loader
+        .loadClass("Snippets")
+        .getMethod("runBlocks", Mirror.class, String.class, Path.class)
+        .invoke(
+            null, mirror, store.getEndpoints().getFirst().toString(), directory.resolve("snippet"));
   }
 }

@@ -1,2 +1,2 @@
-/** The messages of the revocation barrier; docs/revocation.md has its safety argument. */
+/** The messages of the revocation barrier; docs/architecture.md has its safety argument. */
 package io.revmirror.protocol.propagation;

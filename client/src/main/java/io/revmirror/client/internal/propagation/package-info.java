@@ -1,2 +1,2 @@
-/** The caller's side of the revocation barrier; docs/revocation.md has its safety argument. */
+/** The caller's side of the revocation barrier; docs/architecture.md has its safety argument. */
 package io.revmirror.client.internal.propagation;
