@@ -157,3 +157,5 @@ the second leader before the fix.
 
 The offset is one of 5,000,000, and terms within 100 of each other count as one vouch. So two vouches whose clocks show the same second
 are confused with a probability of 4 in 100,000. The simulation steps the clock by 0, 1 s, a minute and two days between the vouches.
+Its seeds 0 to 9,999 pass. Without the rule on absent nodes, seed 42 elects no leader. If the election above a returned node's term just
+adds one, seed 83 reuses a term of another returned node.

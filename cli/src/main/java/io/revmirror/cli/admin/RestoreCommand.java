@@ -1,8 +1,12 @@
 package io.revmirror.cli.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import io.revmirror.cli.history.StateOptions;
 import io.revmirror.cli.server.NodeCommand;
 import io.revmirror.client.history.ArchivedState;
+import io.revmirror.client.history.BackupArchive;
+import io.revmirror.client.internal.history.CatalogFile;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.engine.disk.SnapshotFile;
@@ -17,6 +21,8 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,6 +37,8 @@ import picocli.CommandLine.Parameters;
       "Run it on each founding node with the same file and revision: on the first without --cluster-id, on the others with the id that it printed."
     })
 public final class RestoreCommand extends NodeCommand {
+  private static final Pattern ARCHIVED_SNAPSHOT_NAME = Pattern.compile("([0-9]{19})\\.snapshot");
+
   record Result(
       UUID clusterId,
       long backupRevision,
@@ -54,14 +62,30 @@ public final class RestoreCommand extends NodeCommand {
   @Override
   protected void run() throws IOException {
     NodeConfig config = createNodeConfig();
-    if (!Files.isDirectory(backupPath)) {
-      stateOptions.requireUnset();
-      restoreFile(config, backupPath);
+    if (Files.isDirectory(backupPath)) {
+      try (ArchivedState state = stateOptions.loadState(backupPath)) {
+        restoreState(config, state);
+      }
       return;
     }
+    stateOptions.requireUnset();
+    Path directory = requireNonNull(backupPath.toAbsolutePath().getParent());
+    Matcher name = ARCHIVED_SNAPSHOT_NAME.matcher(String.valueOf(backupPath.getFileName()));
+    if (name.matches() && CatalogFile.exists(new LocalDisk(), directory)) {
+      // The catalog has the revocations that followed the snapshot.
+      try (ArchivedState state =
+          BackupArchive.open(directory).loadState(Long.parseLong(name.group(1)))) {
+        restoreState(config, state);
+      }
+    } else {
+      restoreFile(config, backupPath);
+    }
+  }
+
+  private void restoreState(NodeConfig config, ArchivedState state) throws IOException {
     Path temporaryDirectory = Files.createTempDirectory("revmirror-restore-");
     Path snapshotFile = temporaryDirectory.resolve("snapshot");
-    try (ArchivedState state = stateOptions.loadState(backupPath)) {
+    try {
       state.saveSnapshot(snapshotFile);
       restoreFile(config, snapshotFile);
     } finally {

@@ -96,7 +96,7 @@ class ContinuousBackupTest extends BackupFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"file", "backup --revision=2"})
+  @ValueSource(strings = {"file", "backup --revision=2", "backup/0000000000000000001.snapshot"})
   void restoreKeepsTheRevokedIdentities(String source) throws IOException {
     commitWrites("", "a=1");
     runCommand("identity revoke reinstated-job").waitForJson(0);
