@@ -19,10 +19,7 @@ import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.runtime.HostAddresses;
-import io.revmirror.protocol.runtime.PeriodicThread;
-import io.revmirror.protocol.runtime.SystemEnvironment;
 import io.revmirror.protocol.runtime.WorkerPool;
-import io.revmirror.protocol.security.TlsConfig;
 import io.revmirror.protocol.security.TlsReloader;
 import io.revmirror.server.service.StoreService;
 import java.io.IOException;
@@ -44,7 +41,7 @@ public final class EtcdServer implements AutoCloseable {
   private static final long MAX_TOTAL_REQUEST_BYTES = 128 << 20;
 
   private final Http2Transport transport;
-  private final @Nullable PeriodicThread tlsPoller;
+
   private final WorkerPool readers;
   private final List<EventLoop> watchLoops;
   private final Server server;
@@ -56,7 +53,6 @@ public final class EtcdServer implements AutoCloseable {
       @Nullable TlsReloader tls) {
     String urlScheme = tls == null ? "http" : "https";
     transport = new Http2Transport(tls == null ? _ -> {} : tls::registerChannel);
-    tlsPoller = tls == null ? null : SystemEnvironment.startPolling("etcd-tls", tls);
     readers = environment.createWorkerPool("etcd-reader", READER_THREAD_COUNT);
     watchLoops =
         IntStream.range(0, WATCH_LOOP_COUNT)
@@ -88,18 +84,14 @@ public final class EtcdServer implements AutoCloseable {
   /**
    * Binds {@code listenEndpoint}.
    *
-   * @param environment supplies the threads of reads and watches
+   * @param environment supplies the TLS credentials, and the threads of reads and watches
    */
   public static EtcdServer start(
-      Endpoint listenEndpoint,
-      StoreService store,
-      Environment environment,
-      @Nullable TlsConfig tlsConfig)
-      throws IOException {
+      Endpoint listenEndpoint, StoreService store, Environment environment) throws IOException {
+    TlsReloader tls = environment.getTlsReloader().orElse(null);
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(
-            HostAddresses.resolveListenAddress(listenEndpoint, tlsConfig != null));
-    TlsReloader tls = tlsConfig == null ? null : new TlsReloader(tlsConfig);
+            HostAddresses.resolveListenAddress(listenEndpoint, tls != null));
     if (tls != null) {
       builder.sslContext(
           tls.createServerContext(context -> GrpcSslContexts.configure(context, SslProvider.JDK)));
@@ -130,8 +122,5 @@ public final class EtcdServer implements AutoCloseable {
     readers.close();
     watchLoops.forEach(EventLoop::close);
     transport.close();
-    if (tlsPoller != null) {
-      tlsPoller.close();
-    }
   }
 }

@@ -54,6 +54,6 @@ final class EtcdCluster implements AutoCloseable {
 
   private EtcdServer startServer(int nodeId) throws IOException {
     return EtcdServer.start(
-        new Endpoint("127.0.0.1", 0), store.getNode(nodeId).getService().join(), environment, null);
+        new Endpoint("127.0.0.1", 0), store.getNode(nodeId).getService().join(), environment);
   }
 }

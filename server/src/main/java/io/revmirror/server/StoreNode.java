@@ -135,6 +135,10 @@ public final class StoreNode implements AutoCloseable {
    */
   public static StoreNode start(NodeConfig config, Environment environment) throws IOException {
     ZstdLibrary.requireLoaded();
+    environment
+        .getTlsReloader()
+        .ifPresent(
+            tls -> tls.setNodeHost(requireNonNull(config.members().get(config.nodeId())).host()));
     StoreNode node = new StoreNode(config, environment);
     try {
       node.beginStart();

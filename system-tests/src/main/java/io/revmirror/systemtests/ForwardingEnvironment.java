@@ -9,7 +9,7 @@ import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.runtime.Listener;
 import io.revmirror.protocol.runtime.Network;
 import io.revmirror.protocol.runtime.WorkerPool;
-import io.revmirror.protocol.security.CertificateStatus;
+import io.revmirror.protocol.security.TlsReloader;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -52,8 +52,8 @@ public abstract class ForwardingEnvironment implements Environment, Network {
   }
 
   @Override
-  public Optional<CertificateStatus> getCertificateStatus() {
-    return delegate.getCertificateStatus();
+  public Optional<TlsReloader> getTlsReloader() {
+    return delegate.getTlsReloader();
   }
 
   @Override

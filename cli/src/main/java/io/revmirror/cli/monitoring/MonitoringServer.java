@@ -19,9 +19,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.runtime.HostAddresses;
-import io.revmirror.protocol.runtime.PeriodicThread;
-import io.revmirror.protocol.runtime.SystemEnvironment;
-import io.revmirror.protocol.security.TlsConfig;
 import io.revmirror.protocol.security.TlsReloader;
 import io.revmirror.server.StoreNode;
 import java.io.IOException;
@@ -43,20 +40,19 @@ public final class MonitoringServer implements AutoCloseable {
           1, new DefaultThreadFactory("monitoring", true), NioIoHandler.newFactory());
   private final ChannelGroup connections = new DefaultChannelGroup(loopGroup.next());
   private final @Nullable SslContext sslContext;
-  private final @Nullable PeriodicThread tlsPoller;
+
   private final AdminClient admin;
   private final NodeMetrics metrics;
   private final MonitoringRoutes routes;
   private int port;
 
-  private MonitoringServer(StoreNode node, List<Endpoint> members, @Nullable TlsConfig tlsConfig) {
-    TlsReloader tls = tlsConfig == null ? null : new TlsReloader(tlsConfig);
+  private MonitoringServer(StoreNode node, List<Endpoint> members, @Nullable TlsReloader tls) {
+
     sslContext =
         tls == null
             ? null
             : tls.createServerContext(context -> context.clientAuth(ClientAuth.OPTIONAL));
-    tlsPoller = tls == null ? null : SystemEnvironment.startPolling("monitoring-tls", tls);
-    admin = AdminClient.create(members, tlsConfig);
+    admin = AdminClient.create(members, tls == null ? null : tls.getFiles());
     metrics = new NodeMetrics(node);
     routes = new MonitoringRoutes(node, metrics, admin);
   }
@@ -67,14 +63,10 @@ public final class MonitoringServer implements AutoCloseable {
    * @param members the nodes that the status page asks first
    */
   public static MonitoringServer start(
-      Endpoint listenEndpoint,
-      StoreNode node,
-      List<Endpoint> members,
-      @Nullable TlsConfig tlsConfig)
+      Endpoint listenEndpoint, StoreNode node, List<Endpoint> members, @Nullable TlsReloader tls)
       throws IOException {
-    InetSocketAddress address =
-        HostAddresses.resolveListenAddress(listenEndpoint, tlsConfig != null);
-    MonitoringServer server = new MonitoringServer(node, members, tlsConfig);
+    InetSocketAddress address = HostAddresses.resolveListenAddress(listenEndpoint, tls != null);
+    MonitoringServer server = new MonitoringServer(node, members, tls);
     ChannelFuture binding = server.createBootstrap().bind(address).awaitUninterruptibly();
     if (!binding.isSuccess()) {
       server.close();
@@ -94,9 +86,6 @@ public final class MonitoringServer implements AutoCloseable {
     var _ = loopGroup.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
     metrics.close();
     admin.close();
-    if (tlsPoller != null) {
-      tlsPoller.close();
-    }
   }
 
   private ServerBootstrap createBootstrap() {

@@ -6,7 +6,6 @@ import io.revmirror.etcd.EtcdServer;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.SystemEnvironment;
-import io.revmirror.protocol.security.TlsConfig;
 import io.revmirror.server.NodeConfig;
 import io.revmirror.server.StoreNode;
 import io.revmirror.server.warmup.WritePathWarmUp;
@@ -43,8 +42,7 @@ public final class ServerCommand extends NodeCommand {
         HostQuotas.configureNode(
             createNodeConfig().withClusterId(clusterId), memoryQuotaBytes, diskQuotaBytes);
     requireMemoryBacked(config.storage().markerDirectory());
-    TlsConfig tlsConfig = getTlsConfig();
-    try (Environment environment = SystemEnvironment.create(tlsConfig);
+    try (Environment environment = SystemEnvironment.create(getTlsConfig());
         StoreNode node = StoreNode.start(config, environment)) {
       Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
       try (MonitoringServer _ =
@@ -52,13 +50,12 @@ public final class ServerCommand extends NodeCommand {
                   selectEndpoint(httpEndpoint, config, ClusterLayout.HTTP_PORT_OFFSET),
                   node,
                   List.copyOf(config.members().values()),
-                  tlsConfig);
+                  environment.getTlsReloader().orElse(null));
           EtcdServer _ =
               EtcdServer.start(
                   selectEndpoint(etcdEndpoint, config, ClusterLayout.ETCD_PORT_OFFSET),
                   node.getService().join(),
-                  environment,
-                  tlsConfig)) {
+                  environment)) {
         startWarmUp(environment);
         node.getTermination().join();
       }

@@ -36,12 +36,19 @@ import java.security.PrivateKey;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.sec.ECPrivateKey;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -107,6 +114,69 @@ class CertificateRotationTest {
     }
     swapLink("new");
     assertThat(pollTwice(reloader).identityName()).isEqualTo("new");
+  }
+
+  @Test
+  void nodeKeepsItsCertificateUnlessOtherNodesWouldAcceptTheNewOne() throws Exception {
+    TlsConfig original = issueCertificate("node", Role.NODE);
+    Files.move(original.keyFile().getParent(), directory.resolve("original"));
+    Identity node = new Identity("node", Role.NODE, List.of());
+    issueRenamed("host", node, "127.0.0.2");
+    issueRenamed("role", new Identity("node", Role.ADMIN, List.of()), "127.0.0.1");
+    issueCertificate("name", Role.NODE);
+    restrictPurpose(issueRenamed("server", node, "127.0.0.1"), KeyPurposeId.id_kp_serverAuth);
+    restrictPurpose(issueRenamed("client", node, "127.0.0.1"), KeyPurposeId.id_kp_clientAuth);
+    CertificateAuthority.create(directory.resolve("foreign"))
+        .issueCertificate(node, List.of("127.0.0.1"), VALIDITY);
+    TlsReloader reloader = new TlsReloader(TlsConfig.ofDirectory(swapLink("original")));
+    reloader.setNodeHost("127.0.0.1");
+    CertificateStatus initial = reloader.getStatus();
+
+    for (var expected :
+        Map.of(
+                "host",
+                "No subject alternative names matching IP address 127.0.0.1",
+                "role",
+                "role ADMIN",
+                "name",
+                "identity 'name'",
+                "server",
+                "lacks clientAuth",
+                "client",
+                "TLS server authentication",
+                "foreign/node",
+                "no loaded authority")
+            .entrySet()) {
+      swapLink(expected.getKey());
+      reloader.pollFiles();
+      assertThat(pollTwice(reloader).warning()).contains(expected.getValue());
+      assertThat(reloader.getStatus().withoutWarning()).isEqualTo(initial);
+    }
+    authority.issueCertificate(node, List.of("localhost", "127.0.0.1"), VALIDITY.multipliedBy(3));
+    swapLink("node");
+    assertThat(pollTwice(reloader).expiry()).isAfter(initial.expiry());
+    assertThat(reloader.getStatus().warning()).isEmpty();
+  }
+
+  @Test
+  void runningNodeReportsACertificateForAnotherHost() throws Exception {
+    Identity node = new Identity("node", Role.NODE, List.of());
+    issueRenamed("original", node, "127.0.0.1");
+    issueRenamed("host", node, "127.0.0.2");
+    try (EmbeddedCluster cluster = startCluster(TlsConfig.ofDirectory(swapLink("original")));
+        AdminClient admin =
+            AdminClient.create(cluster.getEndpoints(), issueCertificate("admin", Role.ADMIN))) {
+      swapLink("host");
+      waitUntil(
+          () ->
+              admin
+                  .getStatus()
+                  .join()
+                  .nodes()
+                  .getFirst()
+                  .detail()
+                  .contains("a node at 127.0.0.1 cannot use"));
+    }
   }
 
   @ParameterizedTest
@@ -252,6 +322,25 @@ class CertificateRotationTest {
         Files.createSymbolicLink(directory.resolve("..data_tmp"), Path.of(target)),
         directory.resolve("..data"),
         ATOMIC_MOVE);
+  }
+
+  private TlsConfig issueRenamed(String directoryName, Identity identity, String host)
+      throws Exception {
+    TlsConfig files = authority.issueCertificate(identity, List.of(host), VALIDITY.multipliedBy(2));
+    return TlsConfig.ofDirectory(
+        Files.move(files.keyFile().getParent(), directory.resolve(directoryName)));
+  }
+
+  private void restrictPurpose(TlsConfig files, KeyPurposeId purpose) throws Exception {
+    X509CertificateHolder template =
+        new X509CertificateHolder(
+            PemDecoder.readCertificates(files.certificateFile()).getFirst().getEncoded());
+    PrivateKey issuerKey = PemDecoder.readPrivateKey(directory.resolve("authority/key.pem"));
+    X509CertificateHolder restricted =
+        new X509v3CertificateBuilder(template)
+            .replaceExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purpose))
+            .build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKey));
+    Files.writeString(files.certificateFile(), PemFiles.encodeObject(restricted));
   }
 
   private TlsConfig issueCertificate(String name, Role role) throws Exception {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import io.grpc.ConnectivityState;
 import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -125,10 +126,13 @@ class AccessControlTest {
     environment = SystemEnvironment.create(nodeTls);
     etcdServer =
         EtcdServer.start(
-            new Endpoint(HOST, 0), cluster.getNode(1).getService().join(), environment, nodeTls);
+            new Endpoint(HOST, 0), cluster.getNode(1).getService().join(), environment);
     monitoringServer =
         MonitoringServer.start(
-            new Endpoint(HOST, 0), cluster.getNode(1), cluster.getEndpoints(), nodeTls);
+            new Endpoint(HOST, 0),
+            cluster.getNode(1),
+            cluster.getEndpoints(),
+            environment.getTlsReloader().orElseThrow());
     try (StoreClient admin = connectClient(adminTls)) {
       for (String name : List.of("secrets", "invoices")) {
         admin.createIndex(
@@ -439,7 +443,7 @@ class AccessControlTest {
   }
 
   @Test
-  void streamsEndWhenTheCertificateExpires() throws Exception {
+  void connectionsEndWhenTheCertificateExpires() throws Exception {
     TlsConfig tls =
         authority.issueCertificate(
             new Identity("temporary", Role.READER, List.of()), List.of(), Duration.ofSeconds(12));
@@ -447,9 +451,24 @@ class AccessControlTest {
     try (Mirror mirror = Mirror.builder().endpoints(cluster.getEndpoints()).tls(tls).connect()) {
       BlockingClientCall<WatchRequest, WatchResponse> watch =
           WatchGrpc.newBlockingV2Stub(channel).watch();
-      assertThatThrownBy(() -> watch.read(1, MINUTES))
-          .hasMessage("UNAUTHENTICATED: the client certificate has expired");
+      assertThatThrownBy(() -> watch.read(1, MINUTES)).hasMessageStartingWith("UNAVAILABLE");
+      await().atMost(TIMEOUT).until(() -> channel.getState(false) != ConnectivityState.READY);
       await().atMost(TIMEOUT).until(() -> mirror.getStatistics().state() == MirrorState.STALE);
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
+  @Test
+  void etcdConnectionOfARevokedIdentityEndsAfterTheRefusal() throws Exception {
+    ManagedChannel channel = openChannel(issueCertificate("revoked", Role.READER));
+    RangeRequest range = RangeRequest.newBuilder().setKey(ByteString.copyFromUtf8("a")).build();
+    try (AdminClient admin = AdminClient.create(cluster.getEndpoints(), adminTls)) {
+      assertThat(KVGrpc.newBlockingStub(channel).range(range).hasHeader()).isTrue();
+      admin.revokeIdentity("revoked", TIMEOUT).join();
+      assertThatThrownBy(() -> KVGrpc.newBlockingStub(channel).range(range))
+          .hasMessageStartingWith("UNAUTHENTICATED");
+      await().atMost(TIMEOUT).until(() -> channel.getState(false) != ConnectivityState.READY);
     } finally {
       channel.shutdownNow();
     }

@@ -115,8 +115,7 @@ class QuotaTest {
   private static void assertEtcdPutIsRefused(StoreNode node) throws IOException {
     try (Environment environment = SystemEnvironment.create(null);
         EtcdServer server =
-            EtcdServer.start(
-                new Endpoint("127.0.0.1", 0), node.getService().join(), environment, null)) {
+            EtcdServer.start(new Endpoint("127.0.0.1", 0), node.getService().join(), environment)) {
       ManagedChannel channel =
           Grpc.newChannelBuilderForAddress(
                   "127.0.0.1", server.getPort(), InsecureChannelCredentials.create())

@@ -6,19 +6,14 @@ import io.revmirror.protocol.security.Identity;
 /**
  * The sender of a call.
  *
- * @param expiryMillis the wall-clock time at which the certificate of {@code identity} expires
  * @param clientId identifies the connection for fair admission on the leader
  * @param requiresLeader whether the caller asked to be refused while this node knows no leader
  * @param reason the actor or reason to record with a write
  * @param onDenied logs that this call was denied
  */
 public record Caller(
-    Identity identity,
-    long expiryMillis,
-    long clientId,
-    boolean requiresLeader,
-    String reason,
-    Runnable onDenied) {
+    Identity identity, long clientId, boolean requiresLeader, String reason, Runnable onDenied) {
+
   static final Context.Key<Caller> CONTEXT_KEY = Context.key("caller");
 
   /** Returns the caller of the service method that is running on this thread. */

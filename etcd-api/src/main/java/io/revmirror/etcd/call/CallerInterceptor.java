@@ -41,17 +41,17 @@ public final class CallerInterceptor implements ServerInterceptor {
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> handler) {
     SSLSession session = call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION);
     Identity identity;
-    long expiryMillis;
     try {
       identity = session == null ? Identity.LOOPBACK : CertificateIdentity.fromSession(session);
-      expiryMillis =
-          session == null ? Long.MAX_VALUE : CertificateIdentity.getExpiryMillis(session);
+      if (session != null) {
+        Http2Call.getCurrent().abortConnectionAt(CertificateIdentity.getExpiryMillis(session));
+      }
     } catch (SSLPeerUnverifiedException e) {
-      return refuseCall(call, Status.UNAUTHENTICATED.withDescription(e.getMessage()));
+      return refuseConnection(call, String.valueOf(e.getMessage()));
     }
     Failure revocation = store.checkRevocation(identity);
     if (revocation != null) {
-      return refuseCall(call, Status.UNAUTHENTICATED.withDescription(revocation.message()));
+      return refuseConnection(call, revocation.message());
     }
     boolean requiresLeader = "true".equals(headers.get(REQUIRE_LEADER_HEADER));
     if (requiresLeader && store.getTopology().leaderId() == 0) {
@@ -73,7 +73,6 @@ public final class CallerInterceptor implements ServerInterceptor {
     Caller caller =
         new Caller(
             identity,
-            expiryMillis,
             -1 - Integer.toUnsignedLong(connectionHash),
             requiresLeader,
             reason,
@@ -87,6 +86,14 @@ public final class CallerInterceptor implements ServerInterceptor {
     return bytes != null
         ? new String(bytes, UTF_8)
         : Objects.requireNonNullElse(headers.get(REASON_HEADER), "");
+  }
+
+  /** The client presents its current certificate only on a new connection. */
+  private static <Q> ServerCall.Listener<Q> refuseConnection(ServerCall<Q, ?> call, String cause) {
+    ServerCall.Listener<Q> listener =
+        refuseCall(call, Status.UNAUTHENTICATED.withDescription(cause));
+    Http2Call.getCurrent().closeConnection();
+    return listener;
   }
 
   static <Q> ServerCall.Listener<Q> refuseCall(ServerCall<Q, ?> call, Status status) {

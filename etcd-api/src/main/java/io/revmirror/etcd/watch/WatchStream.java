@@ -143,8 +143,7 @@ final class WatchStream implements StreamObserver<WatchRequest> {
     Failure revocation = store.checkRevocation(caller.identity());
     if (revocation != null) {
       closeWithError(Status.UNAUTHENTICATED.withDescription(revocation.message()));
-    } else if (System.currentTimeMillis() > caller.expiryMillis()) {
-      closeWithError(Status.UNAUTHENTICATED.withDescription("the client certificate has expired"));
+
     } else if (caller.requiresLeader() && leaderlessTicks >= MAX_LEADERLESS_TICKS) {
       closeWithError(EtcdErrors.NO_LEADER);
     } else if (++tickCount % PROGRESS_INTERVAL_TICKS == 0) {

@@ -2,6 +2,7 @@ package io.revmirror.protocol.runtime;
 
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.protocol.security.CertificateStatus;
+import io.revmirror.protocol.security.TlsReloader;
 import io.revmirror.protocol.trace.ProcessActivity;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
@@ -22,9 +23,14 @@ public interface Environment extends AutoCloseable {
     return ProcessActivity.NONE;
   }
 
+  /** Returns the credentials that all ports of this process share, or empty without TLS. */
+  default Optional<TlsReloader> getTlsReloader() {
+    return Optional.empty();
+  }
+
   /** Returns the certificate that the network presents, or empty without TLS. */
   default Optional<CertificateStatus> getCertificateStatus() {
-    return Optional.empty();
+    return getTlsReloader().map(TlsReloader::getStatus);
   }
 
   /** Returns whether a thread has run out of memory, so that tasks and timers may be lost. */

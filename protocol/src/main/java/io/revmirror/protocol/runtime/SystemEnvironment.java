@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.LocalDisk;
-import io.revmirror.protocol.security.CertificateStatus;
 import io.revmirror.protocol.security.TlsConfig;
 import io.revmirror.protocol.security.TlsReloader;
 import io.revmirror.protocol.trace.ProcessActivity;
@@ -55,13 +54,10 @@ public final class SystemEnvironment implements Environment {
       network =
           new NettyNetwork(
               new TlsContexts(tlsReloader, createWorkerPool("tls-handshake", 4)), resolver);
-      tlsPoller = startPolling("revmirror-tls", tlsReloader);
+      tlsPoller =
+          new PeriodicThread(
+              "revmirror-tls", TlsReloader.POLL_INTERVAL_NANOS, tlsReloader::pollFiles);
     }
-  }
-
-  /** Starts a thread that keeps {@code reloader} current. */
-  public static PeriodicThread startPolling(String threadName, TlsReloader reloader) {
-    return new PeriodicThread(threadName, TlsReloader.POLL_INTERVAL_NANOS, reloader::pollFiles);
   }
 
   /**
@@ -90,8 +86,8 @@ public final class SystemEnvironment implements Environment {
   }
 
   @Override
-  public Optional<CertificateStatus> getCertificateStatus() {
-    return Optional.ofNullable(tlsReloader).map(TlsReloader::getStatus);
+  public Optional<TlsReloader> getTlsReloader() {
+    return Optional.ofNullable(tlsReloader);
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.netty.handler.ssl.SslProvider;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.Signature;
+import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.RSAKey;
 import java.time.Duration;
@@ -22,6 +23,9 @@ record TlsCredentials(
   private static final String TLS_VERSION = "TLSv1.3";
   private static final Duration MAX_WARNING_PERIOD = Duration.ofDays(14);
   private static final int LIFETIME_PER_WARNING_PERIOD = 10;
+  private static final String CLIENT_AUTH_OID = "1.3.6.1.5.5.7.3.2";
+  private static final String ANY_USAGE_OID = "2.5.29.37.0";
+  private static final int DIGITAL_SIGNATURE_BIT = 0;
 
   /** Throws {@link IllegalArgumentException} if a file is missing or invalid. */
   static TlsCredentials readFiles(TlsConfig files) {
@@ -54,6 +58,19 @@ record TlsCredentials(
       algorithm.initVerify(chain.getFirst().getPublicKey());
       return algorithm.verify(signature);
     } catch (GeneralSecurityException e) {
+      return false;
+    }
+  }
+
+  boolean allowsClientAuthentication() {
+    boolean[] usages = chain.getFirst().getKeyUsage();
+    try {
+      List<String> purposes = chain.getFirst().getExtendedKeyUsage();
+      return (usages == null || usages[DIGITAL_SIGNATURE_BIT])
+          && (purposes == null
+              || purposes.contains(CLIENT_AUTH_OID)
+              || purposes.contains(ANY_USAGE_OID));
+    } catch (CertificateParsingException e) {
       return false;
     }
   }

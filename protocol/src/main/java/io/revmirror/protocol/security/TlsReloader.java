@@ -3,6 +3,7 @@ package io.revmirror.protocol.security;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -46,6 +47,7 @@ public final class TlsReloader {
   private volatile CertificateStatus status;
   private @Nullable TlsCredentials lastRead;
   private String lastWarning = "";
+  private @Nullable String nodeHost;
 
   /** Throws {@link IllegalArgumentException} if a file is missing or invalid. */
   public TlsReloader(TlsConfig files) {
@@ -54,6 +56,23 @@ public final class TlsReloader {
     requireMatchingKey(installed);
     status = createStatus(describeProblems(""));
     logWarning(status.warning());
+  }
+
+  public TlsConfig getFiles() {
+    return files;
+  }
+
+  /**
+   * Installs only certificates with which other nodes can connect to and from {@code host}. If the
+   * current one fails that check, no replacement can be worse.
+   */
+  public synchronized void setNodeHost(String host) {
+    String failure = TrialHandshake.findFailure(installed, host);
+    if (failure == null) {
+      nodeHost = host;
+    } else {
+      logWarning(describeHostFailure(host, failure));
+    }
   }
 
   public CertificateStatus getStatus() {
@@ -76,6 +95,12 @@ public final class TlsReloader {
   public void registerChannel(Channel channel) {
     authoritiesByChannel.put(channel, installed.authorities());
     var _ = channel.closeFuture().addListener(_ -> authoritiesByChannel.remove(channel));
+  }
+
+  /** Closes the socket without the handlers of {@code channel}, which may wait for open calls. */
+  public static void abortChannel(Channel channel) {
+    ChannelHandlerContext first = channel.pipeline().firstContext();
+    var _ = first == null ? channel.close() : first.close();
   }
 
   /** Reads the files, and so may block. */
@@ -113,9 +138,18 @@ public final class TlsReloader {
       throw new IllegalArgumentException(
           "no authority in " + files.caFile() + " has signed " + files.certificateFile());
     }
+    if (!candidate.allowsClientAuthentication()) {
+      throw new IllegalArgumentException(
+          "the key usage of the new "
+              + files.certificateFile()
+              + " lacks clientAuth or digitalSignature");
+    }
     Identity identity;
     try {
       identity = CertificateIdentity.fromCertificate(candidate.chain().getFirst());
+      if (nodeHost != null) {
+        requireSameNode(candidate, identity, nodeHost);
+      }
     } catch (CertificateException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
@@ -127,6 +161,36 @@ public final class TlsReloader {
         identity.name(),
         candidate.getExpiry(),
         candidate.authorities().size());
+  }
+
+  private void requireSameNode(TlsCredentials candidate, Identity identity, String host)
+      throws CertificateException {
+    Identity expected = CertificateIdentity.fromCertificate(installed.chain().getFirst());
+    if (!identity.equals(expected)) {
+      throw new IllegalArgumentException(
+          "the new %s has identity '%s' and role %s, expected '%s' and %s"
+              .formatted(
+                  files.certificateFile(),
+                  identity.name(),
+                  identity.role(),
+                  expected.name(),
+                  expected.role()));
+    }
+    if (!installed.trustsChain(candidate.chain())) {
+      throw new IllegalArgumentException(
+          "no loaded authority has signed the new %s; first add its authority to %s on every node"
+              .formatted(files.certificateFile(), files.caFile()));
+    }
+    // An expired certificate fails any handshake, and must not block a change of the authorities.
+    String failure =
+        candidate.isValidAt(Instant.now()) ? TrialHandshake.findFailure(candidate, host) : null;
+    if (failure != null) {
+      throw new IllegalArgumentException(describeHostFailure(host, failure));
+    }
+  }
+
+  private String describeHostFailure(String host, String failure) {
+    return "a node at " + host + " cannot use " + files.certificateFile() + ": " + failure;
   }
 
   private void requireMatchingKey(TlsCredentials credentials) {
@@ -184,7 +248,7 @@ public final class TlsReloader {
           "Closing the connection with {}: its authority is no longer in {}",
           channel.remoteAddress(),
           files.caFile());
-      var _ = channel.close();
+      abortChannel(channel);
     }
   }
 
