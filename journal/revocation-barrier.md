@@ -30,7 +30,7 @@ same time as the acknowledgement. Less would need mirrors to acknowledge batches
 
 - The first draft sent floor requests to 0.2.0 mirrors, which cannot decode them. With that fixed, a barrier beside a 0.2.0
   `shell --mirror` took 2.14 s.
-- The fault test's scenario first blocked only the mirror's input. Its probes then renewed the lease, and the planted short lease passed.
+- The fault test's scenario first blocked only the mirror's input. Its probes then renewed the permit, and the planted short permit passed.
 - The scenario for closed connections first left some open, and its planted fault passed too.
 
 ## Planted faults
@@ -42,8 +42,8 @@ The counts are from the first version; later changes alter what each seed does.
 |---|---|---|---|
 | `previous-term` | Issuers of earlier leaders are ignored | 5 | not run |
 | `majority-only` | A majority of the issuers suffices | 7 | not run |
-| `short-lease` | Nodes expire leases after 0.55 s | 6 | `PromiseTest`: 548 violations in 12,980 checks |
-| `disconnected` | A lease ends with the mirror's last connection | 0 | `RevocationBarrierTest` |
+| `short-permit` | Nodes expire permits after 0.55 s | 6 | `PromiseTest`: 548 violations in 12,980 checks |
+| `disconnected` | A permit ends with the mirror's last connection | 0 | `RevocationBarrierTest` |
 
 Without them, 150 seeds with 2,661 barriers passed. So did `bin/fault-test --faults 30 --rate 400 --seed 3 --mirrors 3 --operations`,
 with 290 barriers and 98,464 checks of P10.

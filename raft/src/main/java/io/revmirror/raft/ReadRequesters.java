@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 public final class ReadRequesters {
   public static final long UNKNOWN_NONCE = 0;
 
-  /** Above the duration of a probe's lease. */
+  /** Above the duration of a probe's permit. */
   private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final long ownNonce;

@@ -336,7 +336,7 @@ class AccessControlTest {
             sendRequest(
                 adminTls,
                 hello,
-                new ForwardedPayload(new byte[0], new ForwardedPayload.Lease(0, 0), false)));
+                new ForwardedPayload(new byte[0], new ForwardedPayload.Token(0, 0), false)));
     assertDenied(
         () ->
             sendRequest(

@@ -7,24 +7,24 @@ import io.revmirror.protocol.Message;
 /**
  * The request of a protocol adapter that one node forwards to the leader, or its reply.
  *
- * @param lease in a request, the latest that the sender received; in a reply, a new one
- * @param isLeaseExpired in a reply, that the request was not executed and needs the new lease
+ * @param token in a request, the latest that the sender received; in a reply, a new one
+ * @param isTokenExpired in a reply, that the request was not executed and needs the new token
  */
-public record ForwardedPayload(byte[] bytes, Lease lease, boolean isLeaseExpired)
+public record ForwardedPayload(byte[] bytes, Token token, boolean isTokenExpired)
     implements Message {
   /** A reading of the monotonic clock of the leader of {@code term}. */
-  public record Lease(long term, long issueNanos) {}
+  public record Token(long term, long issueNanos) {}
 
   public static ForwardedPayload readFrom(ByteReader reader) {
     return new ForwardedPayload(
         reader.readBytes(),
-        new Lease(reader.readVarLong(), reader.readLong()),
+        new Token(reader.readVarLong(), reader.readLong()),
         reader.readBoolean());
   }
 
   @Override
   public void writeTo(ByteWriter writer) {
     writer.writeBytes(bytes);
-    writer.writeVarLong(lease.term()).writeLong(lease.issueNanos()).writeBoolean(isLeaseExpired);
+    writer.writeVarLong(token.term()).writeLong(token.issueNanos()).writeBoolean(isTokenExpired);
   }
 }

@@ -6,7 +6,7 @@ import io.revmirror.protocol.Message;
 
 /**
  * Pushed by a mirror that will never begin a read below {@code revision}. The first one on a
- * connection precedes its probes, and assigns their leases to the random {@code holderId}.
+ * connection precedes its probes, and assigns their permits to the random {@code holderId}.
  */
 public record FloorReport(long holderId, long revision) implements Message {
 

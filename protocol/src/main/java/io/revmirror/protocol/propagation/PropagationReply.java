@@ -5,7 +5,7 @@ import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Message;
 
 /**
- * No past or future lease of the node process with {@code nonce} permits a read below the requested
+ * No past or future permit of the node process with {@code nonce} allows a read below the requested
  * revision.
  */
 public record PropagationReply(long nonce) implements Message {

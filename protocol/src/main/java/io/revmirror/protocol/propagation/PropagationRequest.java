@@ -4,7 +4,7 @@ import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Message;
 
-/** Asks a node to reply once none of its leases permits a read below {@code revision}. */
+/** Asks a node to reply once none of its permits allows a read below {@code revision}. */
 public record PropagationRequest(long revision) implements Message {
 
   public static PropagationRequest readFrom(ByteReader reader) {

@@ -4,7 +4,7 @@ import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 
 /**
- * Asks for the newest snapshot, and takes a lease on it. The reply is {@link ManifestReply}.
+ * Asks for the newest snapshot, and takes a hold on it. The reply is {@link ManifestReply}.
  *
  * @param minRevision the lowest acceptable revision
  * @param minLogIndex the lowest acceptable log index. Only store nodes pass a positive value, and

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 
 /**
- * The store nodes as sources of one snapshot. It renews a lease on every node, whether or not that
+ * The store nodes as sources of one snapshot. It renews a hold on every node, whether or not that
  * node has the snapshot, so that any of them can serve the stream afterward. The replies say which
  * nodes can serve chunks. Confined to the download's loop.
  */
@@ -23,7 +23,7 @@ final class NodeSources {
 
   private static final class Source {
     private final Endpoint endpoint;
-    private boolean hasPendingLease;
+    private boolean hasPendingHold;
     private boolean isAvailable = true;
     private boolean isLeader;
     private int pendingChunkCount;
@@ -47,19 +47,19 @@ final class NodeSources {
     this.sources = nodes.stream().map(Source::new).toList();
   }
 
-  void renewLeases(LeaseRequest request) {
+  void renewHolds(HoldRequest request) {
     for (Source source : sources) {
-      if (!source.hasPendingLease) {
-        source.hasPendingLease = true;
+      if (!source.hasPendingHold) {
+        source.hasPendingHold = true;
         connections.sendRequest(
             source.endpoint,
             request,
             chunkTimeoutNanos,
             reply -> {
               boolean wasAvailable = source.isAvailable;
-              source.hasPendingLease = false;
-              source.isAvailable = reply instanceof LeaseReply lease && lease.hasSnapshot();
-              source.isLeader = reply instanceof LeaseReply lease && lease.isLeader();
+              source.hasPendingHold = false;
+              source.isAvailable = reply instanceof HoldReply hold && hold.hasSnapshot();
+              source.isLeader = reply instanceof HoldReply hold && hold.isLeader();
               if (source.isLeader) {
                 requiredLeaderReplyCount = Math.max(0, requiredLeaderReplyCount - 1);
               } else if (reply instanceof Failure failure

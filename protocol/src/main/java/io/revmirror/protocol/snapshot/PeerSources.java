@@ -110,7 +110,7 @@ final class PeerSources {
   /** Returns the peers that have failed since the last call, for a report to the store. */
   List<Endpoint> takeFailedPeers() {
     List<Endpoint> peers =
-        unreportedFailures.stream().limit(LeaseRequest.MAX_FAILED_PEER_COUNT).toList();
+        unreportedFailures.stream().limit(HoldRequest.MAX_FAILED_PEER_COUNT).toList();
     unreportedFailures.clear();
     return peers;
   }

@@ -31,7 +31,7 @@ public final class SnapshotDownload<T> {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotDownload.class);
   private static final int WINDOW_CHUNK_COUNT = 24;
   private static final int MAX_QUEUED_REQUEST_COUNT = 4;
-  private static final long LEASE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+  private static final long HOLD_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
   private static final long NO_SOURCE_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
   private final Environment environment;
@@ -162,7 +162,7 @@ public final class SnapshotDownload<T> {
     }
 
     void start() {
-      renewLeases();
+      renewHolds();
       continueTransfer();
     }
 
@@ -248,13 +248,13 @@ public final class SnapshotDownload<T> {
       }
     }
 
-    private void renewLeases() {
+    private void renewHolds() {
       if (result.isDone()) {
         return;
       }
       boolean needsSource = loadedCount < manifest.getChunkCount() && !nodes.hasSource();
       intervalsWithoutSource = needsSource ? intervalsWithoutSource + 1 : 0;
-      if (intervalsWithoutSource * LEASE_INTERVAL_NANOS >= NO_SOURCE_TIMEOUT_NANOS) {
+      if (intervalsWithoutSource * HOLD_INTERVAL_NANOS >= NO_SOURCE_TIMEOUT_NANOS) {
         result.completeExceptionally(
             new RpcException(
                 ErrorCode.SNAPSHOT_UNAVAILABLE,
@@ -262,9 +262,9 @@ public final class SnapshotDownload<T> {
                 "no node serves the " + manifest + " any more"));
         return;
       }
-      nodes.renewLeases(new LeaseRequest(manifest.revision(), peers.takeFailedPeers()));
+      nodes.renewHolds(new HoldRequest(manifest.revision(), peers.takeFailedPeers()));
       fetcher.retryDeferredChunks();
-      loop.schedule(LEASE_INTERVAL_NANOS, this::renewLeases);
+      loop.schedule(HOLD_INTERVAL_NANOS, this::renewHolds);
     }
   }
 }

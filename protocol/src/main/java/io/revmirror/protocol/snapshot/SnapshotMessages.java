@@ -12,8 +12,8 @@ public final class SnapshotMessages {
           new MessageType<>(102, ChunkRequest.class, ChunkRequest::readFrom),
           new MessageType<>(103, ChunkReply.class, ChunkReply::readFrom),
           new MessageType<>(104, ChunkRedirect.class, ChunkRedirect::readFrom),
-          new MessageType<>(105, LeaseRequest.class, LeaseRequest::readFrom),
-          new MessageType<>(106, LeaseReply.class, LeaseReply::readFrom),
+          new MessageType<>(105, HoldRequest.class, HoldRequest::readFrom),
+          new MessageType<>(106, HoldReply.class, HoldReply::readFrom),
           new MessageType<>(107, ClientPing.class, _ -> new ClientPing()));
 
   private SnapshotMessages() {}

@@ -13,8 +13,8 @@ import java.util.Queue;
 
 /**
  * The budgets with which a machine requests the chunks of one snapshot and passes them on. It feeds
- * them the round trips to the nodes in turn, so one slow node is no congestion. The probes are
- * lease requests, with connections and a loop of their own, which no chunk delays. Thread-safe.
+ * them the round trips to the nodes in turn, so one slow node is no congestion. The probes are hold
+ * requests, with connections and a loop of their own, which no chunk delays. Thread-safe.
  */
 final class TransferPacer {
   private static final int INITIAL_CHUNKS_PER_SECOND = 200;
@@ -25,7 +25,7 @@ final class TransferPacer {
   private final Environment environment;
   private final EventLoop loop;
   private final SourceConnections connections;
-  private final LeaseRequest probe;
+  private final HoldRequest probe;
   private final BandwidthBudget downloadBudget;
   private final BandwidthBudget uploadBudget;
   private final Queue<Endpoint> nodesWithoutProbe = new ArrayDeque<>();
@@ -43,7 +43,7 @@ final class TransferPacer {
     this.environment = environment;
     loop = environment.createEventLoop("revmirror-transfer-pacer");
     connections = new SourceConnections(environment.getNetwork(), loop, options.hello());
-    probe = new LeaseRequest(manifest.revision(), List.of());
+    probe = new HoldRequest(manifest.revision(), List.of());
 
     meanChunkBytes = 1 + manifest.getCompressedBytes() / Math.max(1, manifest.getChunkCount());
     long bytesPerSecond = INITIAL_CHUNKS_PER_SECOND * meanChunkBytes;
@@ -103,7 +103,7 @@ final class TransferPacer {
         probe,
         NodeSources.INITIAL_TIMEOUT_NANOS,
         reply -> {
-          if (!(reply instanceof LeaseReply)) {
+          if (!(reply instanceof HoldReply)) {
             loop.schedule(RETRY_DELAY_NANOS, () -> nodesWithoutProbe.add(node));
             return;
           }

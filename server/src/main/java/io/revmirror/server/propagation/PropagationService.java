@@ -14,15 +14,15 @@ import java.util.function.Consumer;
  */
 public final class PropagationService {
   private final RaftHandle raft;
-  private final ProbeLeases leases;
+  private final ReadPermits permits;
 
   public PropagationService(RaftHandle raft) {
     this.raft = raft;
-    leases = new ProbeLeases(raft.getContext().coreLoop(), raft.getContext()::getNanoTime);
+    permits = new ReadPermits(raft.getContext().coreLoop(), raft.getContext()::getNanoTime);
   }
 
-  public ProbeLeases getLeases() {
-    return leases;
+  public ReadPermits getPermits() {
+    return permits;
   }
 
   /** Answers an {@code IssuersRequest}, which needs a majority. */
@@ -54,7 +54,8 @@ public final class PropagationService {
         driver.getRaft().getReadRequesters().getAgeNanosByNonce().entrySet().stream()
             .map(
                 age ->
-                    new IssuersReply.Issuer(age.getKey(), ProbeLeases.LEASE_NANOS - age.getValue()))
+                    new IssuersReply.Issuer(
+                        age.getKey(), ReadPermits.PERMIT_NANOS - age.getValue()))
             .filter(issuer -> issuer.remainingNanos() > 0)
             .toList());
   }
@@ -68,7 +69,7 @@ public final class PropagationService {
               "node " + raft.getContext().getNodeId() + " has not reached revision " + revision));
     } else {
       long nonce = driver.getRaft().getReadRequesters().getOwnNonce();
-      leases.waitForHolders(revision, () -> receiver.accept(new PropagationReply(nonce)));
+      permits.waitForHolders(revision, () -> receiver.accept(new PropagationReply(nonce)));
     }
   }
 }

@@ -8,7 +8,7 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.ForwardedPayload;
-import io.revmirror.protocol.cluster.ForwardedPayload.Lease;
+import io.revmirror.protocol.cluster.ForwardedPayload.Token;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.Topology;
@@ -29,10 +29,10 @@ import java.util.function.Function;
  * Delivers the opaque requests of a protocol adapter to the adapter on the leader. Thread-safe.
  *
  * <p>A request is sent again only if it certainly had no effect: it never left this process, or the
- * recipient answered {@code NOT_LEADER} or that its lease had expired.
+ * recipient answered {@code NOT_LEADER} or that its token had expired.
  *
  * <p>Safety: a request has no id that a retry could fence. So the leader accepts it only with a
- * recent lease, and the sender reports an unknown outcome only once that lease and then the
+ * recent token, and the sender reports an unknown outcome only once that token and then the
  * procedure's timeout have expired, or a later term has a leader. A request that the network or the
  * leader's queue still holds at that point never executes.
  */
@@ -40,8 +40,8 @@ final class LeaderForwarder {
   private static final long FAILOVER_TIMEOUT_NANOS = SECONDS.toNanos(2);
   private static final long CONNECT_TIMEOUT_NANOS = SECONDS.toNanos(1);
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(7);
-  private static final long LEASE_NANOS = SECONDS.toNanos(2);
-  private static final long CLOCK_DRIFT_NANOS = (LEASE_NANOS + Procedure.TIMEOUT_NANOS) / 10;
+  private static final long TOKEN_NANOS = SECONDS.toNanos(2);
+  private static final long CLOCK_DRIFT_NANOS = (TOKEN_NANOS + Procedure.TIMEOUT_NANOS) / 10;
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
   private static final long CALL_OVERHEAD_BYTES = 1 << 10;
 
@@ -54,7 +54,7 @@ final class LeaderForwarder {
   private final NodeContext context;
   private final EventLoop loop;
   private final RpcConnectionCache connections;
-  private volatile Lease latestLease = new Lease(0, 0);
+  private volatile Token latestToken = new Token(0, 0);
   private final MemoryBudget budget = new MemoryBudget(MAX_IN_FLIGHT_BYTES);
   private volatile Function<byte[], CompletableFuture<byte[]>> handler =
       _ ->
@@ -95,19 +95,19 @@ final class LeaderForwarder {
 
   void handleForwarded(ForwardedPayload request, Consumer<Message> receiver) {
     Topology topology = raft.getTopology();
-    Lease lease = request.lease();
-    Lease newLease = new Lease(topology.term(), context.getNanoTime());
+    Token token = request.token();
+    Token newToken = new Token(topology.term(), context.getNanoTime());
     if (topology.leaderId() != context.getNodeId()) {
       receiver.accept(
           new Failure(ErrorCode.NOT_LEADER, "node " + context.getNodeId() + " is not the leader"));
-    } else if (lease.term() != newLease.term()
-        || newLease.issueNanos() - lease.issueNanos() > LEASE_NANOS) {
-      receiver.accept(new ForwardedPayload(new byte[0], newLease, true));
+    } else if (token.term() != newToken.term()
+        || newToken.issueNanos() - token.issueNanos() > TOKEN_NANOS) {
+      receiver.accept(new ForwardedPayload(new byte[0], newToken, true));
     } else {
       FailureReplies.sendWhenDone(
           CompletableFuture.completedFuture(request.bytes())
               .thenCompose(handler)
-              .thenApply(reply -> new ForwardedPayload(reply, newLease, false)),
+              .thenApply(reply -> new ForwardedPayload(reply, newToken, false)),
           receiver);
     }
   }
@@ -127,18 +127,18 @@ final class LeaderForwarder {
       if (leader == null) {
         scheduleRetry("no leader is known");
       } else if (leader.id() == context.getNodeId()) {
-        Lease lease = new Lease(topology.term(), context.getNanoTime());
-        handleForwarded(new ForwardedPayload(request, lease, false), this::onReply);
+        Token token = new Token(topology.term(), context.getNanoTime());
+        handleForwarded(new ForwardedPayload(request, token, false), this::onReply);
       } else {
-        Lease lease = latestLease;
+        Token token = latestToken;
         long expiryNanos =
-            context.getNanoTime() + LEASE_NANOS + Procedure.TIMEOUT_NANOS + CLOCK_DRIFT_NANOS;
+            context.getNanoTime() + TOKEN_NANOS + Procedure.TIMEOUT_NANOS + CLOCK_DRIFT_NANOS;
         DiskTasks.handleResult(
             connections.call(
-                leader.endpoint(), new ForwardedPayload(request, lease, false), CALL_TIMEOUT_NANOS),
+                leader.endpoint(), new ForwardedPayload(request, token, false), CALL_TIMEOUT_NANOS),
             loop,
             this::onReply,
-            exception -> onNoReply(RpcException.from(exception), lease.term(), expiryNanos));
+            exception -> onNoReply(RpcException.from(exception), token.term(), expiryNanos));
       }
     }
 
@@ -154,25 +154,25 @@ final class LeaderForwarder {
     }
 
     void onPayload(ForwardedPayload reply) {
-      latestLease = reply.lease();
-      if (!reply.isLeaseExpired()) {
+      latestToken = reply.token();
+      if (!reply.isTokenExpired()) {
         result.complete(reply.bytes());
       } else if (context.getNanoTime() - startNanos < CALL_TIMEOUT_NANOS) {
         sendRequest();
       } else {
-        failCall(ErrorCode.OVERLOADED, "the request kept reaching the leader after its lease");
+        failCall(ErrorCode.OVERLOADED, "the request kept reaching the leader after its token");
       }
     }
 
-    void onNoReply(RpcException failure, long leaseTerm, long expiryNanos) {
+    void onNoReply(RpcException failure, long tokenTerm, long expiryNanos) {
       Topology topology = raft.getTopology();
       if (!failure.isPossiblySent()) {
         scheduleRetry(String.valueOf(failure.getMessage()));
       } else if (context.getNanoTime() - expiryNanos >= 0
-          || (topology.term() > leaseTerm && topology.leaderId() != 0)) {
+          || (topology.term() > tokenTerm && topology.leaderId() != 0)) {
         failCall(ErrorCode.OUTCOME_UNKNOWN, "the leader did not reply: " + failure.getMessage());
       } else {
-        loop.schedule(RETRY_DELAY_NANOS, () -> onNoReply(failure, leaseTerm, expiryNanos));
+        loop.schedule(RETRY_DELAY_NANOS, () -> onNoReply(failure, tokenTerm, expiryNanos));
       }
     }
 

@@ -11,12 +11,12 @@ import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.stream.StreamDemand;
 import io.revmirror.server.consensus.RaftHandle;
 import io.revmirror.server.propagation.FloorChannel;
-import io.revmirror.server.propagation.ProbeLeases;
+import io.revmirror.server.propagation.ReadPermits;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records the leases of one connection's probes, and describes the client to operators.
+ * Records the permits of one connection's probes, and describes the client to operators.
  * Thread-safe.
  */
 final class ProbeTracker implements FloorChannel {
@@ -25,7 +25,7 @@ final class ProbeTracker implements FloorChannel {
   private record ReceivedProbe(Probe probe, long nodeRevision, long timeNanos) {}
 
   private final RaftHandle raft;
-  private final ProbeLeases leases;
+  private final ReadPermits permits;
   private final Connection connection;
   private final Consumer<StreamDemand> demandHandler;
   private final String clientName;
@@ -39,7 +39,7 @@ final class ProbeTracker implements FloorChannel {
       String clientName,
       Consumer<StreamDemand> demandHandler) {
     this.raft = store.getRaft();
-    this.leases = store.getPropagation().getLeases();
+    this.permits = store.getPropagation().getPermits();
     this.connection = connection;
     this.demandHandler = demandHandler;
     this.clientName = truncateLabel(clientName);
@@ -58,16 +58,16 @@ final class ProbeTracker implements FloorChannel {
   }
 
   void recordReport(FloorReport report) {
-    leases.recordReport(this, connection.getIdentity().name(), report);
+    permits.recordReport(this, connection.getIdentity().name(), report);
   }
 
   void recordDisconnection() {
-    leases.removeChannel(this);
+    permits.removeChannel(this);
   }
 
   void recordProbe(Probe probe) {
     if (!probe.state().equals(Probe.WATCHING)) {
-      leases.recordProbe(this);
+      permits.recordProbe(this);
     }
     Probe boundedProbe =
         new Probe(

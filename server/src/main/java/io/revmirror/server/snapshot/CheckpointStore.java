@@ -9,7 +9,7 @@ import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.raft.model.SnapshotMetadata;
 import io.revmirror.server.disk.BackgroundIo;
 import io.revmirror.server.disk.DataDirectory;
-import io.revmirror.server.stream.Leases;
+import io.revmirror.server.stream.RetentionHolds;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -77,16 +77,16 @@ public final class CheckpointStore implements Closeable {
   }
 
   /**
-   * Deletes superseded checkpoints, except leased ones of at most {@code maxHeldBytes} in total.
+   * Deletes superseded checkpoints, except held ones of at most {@code maxHeldBytes} in total.
    * Returns the size of those.
    */
   public synchronized long deleteSupersededCheckpoints(
-      Leases leases, long maxHeldBytes, BackgroundIo background) {
+      RetentionHolds holds, long maxHeldBytes, BackgroundIo background) {
     List<Checkpoint> obsolete = new ArrayList<>();
     long heldBytes = 0;
     for (int position = checkpoints.size() - 2; position >= 0; position--) {
       SnapshotManifest manifest = checkpoints.get(position).getManifest();
-      if (leases.isLeased(manifest.revision())
+      if (holds.isHeld(manifest.revision())
           && heldBytes + manifest.getCompressedBytes() <= maxHeldBytes) {
         heldBytes += manifest.getCompressedBytes();
       } else {

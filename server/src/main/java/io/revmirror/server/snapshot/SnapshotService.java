@@ -19,12 +19,12 @@ import io.revmirror.protocol.snapshot.BandwidthBudget;
 import io.revmirror.protocol.snapshot.ChunkRedirect;
 import io.revmirror.protocol.snapshot.ChunkReply;
 import io.revmirror.protocol.snapshot.ChunkRequest;
-import io.revmirror.protocol.snapshot.LeaseReply;
-import io.revmirror.protocol.snapshot.LeaseRequest;
+import io.revmirror.protocol.snapshot.HoldReply;
+import io.revmirror.protocol.snapshot.HoldRequest;
 import io.revmirror.protocol.snapshot.ManifestReply;
 import io.revmirror.protocol.snapshot.ManifestRequest;
 import io.revmirror.protocol.snapshot.SnapshotRequest;
-import io.revmirror.server.stream.Leases;
+import io.revmirror.server.stream.RetentionHolds;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -45,7 +45,7 @@ public final class SnapshotService {
 
   private final Environment environment;
   private final CheckpointStore store;
-  private final Leases leases;
+  private final RetentionHolds holds;
   private final EventLoop loop;
   private final Executor readers;
   private final Runnable onDamage;
@@ -60,14 +60,14 @@ public final class SnapshotService {
   public SnapshotService(
       Environment environment,
       CheckpointStore store,
-      Leases leases,
+      RetentionHolds holds,
       EventLoop loop,
       Executor readers,
       BandwidthBudget budget,
       Runnable onDamage) {
     this.environment = environment;
     this.store = store;
-    this.leases = leases;
+    this.holds = holds;
     this.loop = loop;
     this.readers = readers;
     this.budget = budget;
@@ -83,12 +83,11 @@ public final class SnapshotService {
     switch (request) {
       case ManifestRequest manifestRequest ->
           connection.send(requestId, findManifest(connection.getIdentity(), manifestRequest));
-      case LeaseRequest(long revision, List<Endpoint> failedPeers) -> {
+      case HoldRequest(long revision, List<Endpoint> failedPeers) -> {
         Endpoint reporter = connection.getRemoteEndpoint();
         failedPeers.forEach(peer -> loop.execute(() -> peerFailures.addReport(peer, reporter)));
-        leases.renewLease(revision);
-        connection.send(
-            requestId, new LeaseReply(store.findByRevision(revision) != null, isLeader));
+        holds.renewHold(revision);
+        connection.send(requestId, new HoldReply(store.findByRevision(revision) != null, isLeader));
       }
       case ChunkRequest chunkRequest ->
           loop.execute(
@@ -137,7 +136,7 @@ public final class SnapshotService {
               + " and log index "
               + logIndex);
     }
-    leases.renewLease(manifest.revision());
+    holds.renewHold(manifest.revision());
     return new ManifestReply(
         (isForNode ? manifest : manifest.withAttachment(new byte[0])).encode(), isLeader);
   }

@@ -29,7 +29,7 @@ import io.revmirror.server.snapshot.InstallSink;
 import io.revmirror.server.snapshot.LoadedCheckpoint;
 import io.revmirror.server.snapshot.SnapshotService;
 import io.revmirror.server.stream.ChangeFeed;
-import io.revmirror.server.stream.Leases;
+import io.revmirror.server.stream.RetentionHolds;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -101,13 +101,13 @@ public final class NodeStorage {
             config.segmentBytes(),
             sequence -> runOnCoreLoop(() -> listener.onPersisted(sequence)),
             error -> runOnCoreLoop(() -> listener.onFailure(error)));
-    Leases leases = new Leases(environment::nanoTime);
+    RetentionHolds holds = new RetentionHolds(environment::nanoTime);
     BandwidthBudget budget = config.createSnapshotBudget(environment::nanoTime);
     feed =
         new ChangeFeed(
             environment::nanoTime,
             log,
-            leases,
+            holds,
             budget,
             threads.readers(),
             threads.loop(),
@@ -126,12 +126,12 @@ public final class NodeStorage {
         new SnapshotService(
             environment,
             checkpoints,
-            leases,
+            holds,
             threads.loop(),
             threads.readers(),
             budget,
             requestCheckpoint);
-    retention = new Retention(config, files, log, feed, leases, background);
+    retention = new Retention(config, files, log, feed, holds, background);
   }
 
   /** Makes an unused directory a founding member of a new cluster. Blocks. */

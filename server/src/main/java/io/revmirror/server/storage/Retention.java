@@ -7,7 +7,7 @@ import io.revmirror.server.log.DurableLog;
 import io.revmirror.server.log.LogIndex;
 import io.revmirror.server.snapshot.CheckpointStore;
 import io.revmirror.server.stream.ChangeFeed;
-import io.revmirror.server.stream.Leases;
+import io.revmirror.server.stream.RetentionHolds;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -21,7 +21,7 @@ import java.util.function.LongConsumer;
  * <ol>
  *   <li>Entries after the newest intact checkpoint are never deleted.
  *   <li>The log and superseded checkpoints stay within {@link #getMaxHeldBytes}.
- *   <li>Leased checkpoints, and the history after a leased revision, are kept.
+ *   <li>Held checkpoints, and the history after a held revision, are kept.
  *   <li>History beyond {@link #getMaxHistoryBytes}, or before the compaction point, is deleted.
  * </ol>
  *
@@ -33,7 +33,7 @@ final class Retention {
   private final CheckpointStore checkpoints;
   private final DurableLog log;
   private final ChangeFeed feed;
-  private final Leases leases;
+  private final RetentionHolds holds;
   private final BackgroundIo background;
   private final NavigableMap<Long, CompactionPoint> requestedPoints = new TreeMap<>();
   private CompactionPoint compactionPoint;
@@ -49,14 +49,14 @@ final class Retention {
       RecoveredFiles files,
       DurableLog log,
       ChangeFeed feed,
-      Leases leases,
+      RetentionHolds holds,
       BackgroundIo background) {
     this.config = config;
     this.directory = files.directory();
     this.checkpoints = files.checkpoints();
     this.log = log;
     this.feed = feed;
-    this.leases = leases;
+    this.holds = holds;
     this.background = background;
     this.compactionPoint = files.compactionPoint();
     this.appliedIndex = checkpoints.getNewestLogIndex();
@@ -124,17 +124,17 @@ final class Retention {
 
   /** Deletes what the rules allow. {@code onCompactLog} first receives the log's new base index. */
   void deleteObsoleteFiles(LongConsumer onCompactLog) {
-    leases.expireLeases();
+    holds.expireHolds();
     LogIndex index = log.getIndex();
     long maxHistoryBytes = getMaxHistoryBytes();
     long maxHeldBytes = getMaxHeldBytes(maxHistoryBytes);
     long heldBytes =
-        checkpoints.deleteSupersededCheckpoints(leases, maxHeldBytes - maxHistoryBytes, background);
+        checkpoints.deleteSupersededCheckpoints(holds, maxHeldBytes - maxHistoryBytes, background);
     long throughIndex =
         Math.max(index.findIndexForSize(maxHistoryBytes), compactionPoint.logIndex());
-    Long leasedRevision = leases.findOldestLease(feed.getStoredRevision());
-    if (leasedRevision != null) {
-      throughIndex = Math.min(throughIndex, index.findIndexBeforeRevision(leasedRevision));
+    Long heldRevision = holds.findOldestHold(feed.getStoredRevision());
+    if (heldRevision != null) {
+      throughIndex = Math.min(throughIndex, index.findIndexBeforeRevision(heldRevision));
     }
     throughIndex = Math.max(throughIndex, index.findIndexForSize(maxHeldBytes - heldBytes));
     throughIndex = Math.min(throughIndex, Math.min(appliedIndex, checkpoints.getNewestLogIndex()));

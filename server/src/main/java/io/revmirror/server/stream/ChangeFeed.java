@@ -35,7 +35,7 @@ public final class ChangeFeed implements History {
 
   private final LongSupplier nanoClock;
   private final DurableLog log;
-  private final Leases leases;
+  private final RetentionHolds holds;
   private final BandwidthBudget budget;
   private final Executor readers;
   private final EventLoop timerLoop;
@@ -50,14 +50,14 @@ public final class ChangeFeed implements History {
   public ChangeFeed(
       LongSupplier nanoClock,
       DurableLog log,
-      Leases leases,
+      RetentionHolds holds,
       BandwidthBudget budget,
       Executor readers,
       EventLoop timerLoop,
       long bufferBytes) {
     this.nanoClock = nanoClock;
     this.log = log;
-    this.leases = leases;
+    this.holds = holds;
     this.budget = budget;
     this.readers = readers;
     this.timerLoop = timerLoop;
@@ -189,8 +189,8 @@ public final class ChangeFeed implements History {
     subscriptionsBySession.remove(sessionId, subscription);
   }
 
-  void renewLease(long revision) {
-    leases.renewLease(revision);
+  void renewHold(long revision) {
+    holds.renewHold(revision);
   }
 
   @Nullable ChangeBatch findRecentBatch(long afterRevision) {
@@ -246,7 +246,7 @@ public final class ChangeFeed implements History {
           ErrorCode.COMPACTED,
           "the snapshot of revision " + checkpointRevision + " loads faster than the history");
     }
-    if (revision < storedRevision || (revision < compactedRevision && !leases.isLeased(revision))) {
+    if (revision < storedRevision || (revision < compactedRevision && !holds.isHeld(revision))) {
       return createCompactedFailure(revision);
     }
     Head current = head;

@@ -21,8 +21,8 @@ import java.util.function.LongConsumer;
 public final class Subscription {
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
 
-  /** Log reads between lease renewals, which bounds the leases of one subscriber. */
-  private static final int READS_PER_LEASE = 32;
+  /** Log reads between hold renewals, which bounds the holds of one subscriber. */
+  private static final int READS_PER_HOLD = 32;
 
   /** A subscriber that is catching up yields the loop to the others after this much. */
   private static final int MAX_BYTES_PER_TASK = 256 << 10;
@@ -161,8 +161,8 @@ public final class Subscription {
       endWithFailure(feed.createCompactedFailure(revision));
       return;
     }
-    if (logReadCount++ % READS_PER_LEASE == 0) {
-      feed.renewLease(revision);
+    if (logReadCount++ % READS_PER_HOLD == 0) {
+      feed.renewHold(revision);
     }
     isSuspended = true;
     DiskTasks.handleResult(

@@ -10,7 +10,7 @@ import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.cluster.ForwardedPayload;
-import io.revmirror.protocol.cluster.ForwardedPayload.Lease;
+import io.revmirror.protocol.cluster.ForwardedPayload.Token;
 import io.revmirror.server.commit.ProcedureResult;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import io.revmirror.server.validation.CommitException;
@@ -86,17 +86,17 @@ class StoreServiceTest {
 
   @Test
   void delayedRequestIsNotExecuted() {
-    Lease lease = deliverToLeader(new Lease(0, 0)).lease();
+    Token token = deliverToLeader(new Token(0, 0)).token();
     assertThat(
-            deliverToLeader(new Lease(lease.term(), lease.issueNanos() - 2_000_000_001L))
-                .isLeaseExpired())
+            deliverToLeader(new Token(token.term(), token.issueNanos() - 2_000_000_001L))
+                .isTokenExpired())
         .isTrue();
-    assertThat(deliverToLeader(new Lease(lease.term() - 1, lease.issueNanos())).isLeaseExpired())
+    assertThat(deliverToLeader(new Token(token.term() - 1, token.issueNanos())).isTokenExpired())
         .isTrue();
     try (EngineView view = follower.openLinearizableView().join()) {
       assertThat(view.getRow(KEY)).isNull();
     }
-    assertThat(deliverToLeader(deliverToLeader(new Lease(0, 0)).lease()).bytes())
+    assertThat(deliverToLeader(deliverToLeader(new Token(0, 0)).token()).bytes())
         .containsExactly(7);
   }
 
@@ -149,14 +149,14 @@ class StoreServiceTest {
             CommitException.class, e -> assertThat(e.getCode()).isEqualTo(expectedCode));
   }
 
-  private ForwardedPayload deliverToLeader(Lease lease) {
+  private ForwardedPayload deliverToLeader(Token token) {
     CompletableFuture<Object> reply = new CompletableFuture<>();
     cluster
         .getNode(leaderId)
         .getService()
         .join()
         .getForwarder()
-        .handleForwarded(new ForwardedPayload(new byte[] {7}, lease, false), reply::complete);
+        .handleForwarded(new ForwardedPayload(new byte[] {7}, token, false), reply::complete);
     return (ForwardedPayload) reply.join();
   }
 }

@@ -63,7 +63,7 @@ class ChangeFeedTest extends StorageTestBase {
     connection.setMaxSentCount(3);
     Subscription subscription = node.subscribe(connection, 2);
     for (int revision = 3; revision <= 4; revision++) {
-      // Each batch must come from memory, because a log read would lease the history.
+      // Each batch must come from memory, because a log read would hold the history.
       node.commitThrough(revision);
       scheduler.runForMillis(MIN_DELIVERY_BOUND_MILLIS);
     }

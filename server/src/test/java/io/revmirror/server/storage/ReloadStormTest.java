@@ -20,7 +20,7 @@ import io.revmirror.server.disk.NodeIdentity;
 import io.revmirror.server.snapshot.CheckpointStore;
 import io.revmirror.server.snapshot.SnapshotService;
 import io.revmirror.server.snapshot.SyntheticCheckpoint;
-import io.revmirror.server.stream.Leases;
+import io.revmirror.server.stream.RetentionHolds;
 import io.revmirror.testkit.Machine;
 import io.revmirror.testkit.Scheduler;
 import io.revmirror.testkit.Scheduler.TaskDelays;
@@ -178,7 +178,7 @@ class ReloadStormTest {
         new SnapshotService(
             process,
             store,
-            new Leases(process::nanoTime),
+            new RetentionHolds(process::nanoTime),
             loop,
             process.createWorkerPool("worker", 1),
             new BandwidthBudget(

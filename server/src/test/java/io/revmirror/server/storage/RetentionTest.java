@@ -3,7 +3,7 @@ package io.revmirror.server.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.protocol.ErrorCode;
-import io.revmirror.protocol.snapshot.LeaseRequest;
+import io.revmirror.protocol.snapshot.HoldRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -47,10 +47,10 @@ class RetentionTest extends StorageTestBase {
   }
 
   @Test
-  void leaseHoldsCheckpointAndHistoryAgainstCompactionUntilItExpires() throws IOException {
+  void holdKeepsCheckpointAndHistoryAgainstCompactionUntilItExpires() throws IOException {
     TestNode node = startNode(10);
     node.writeCheckpoint(false);
-    renewLease(node, 10);
+    renewHold(node, 10);
     node.commitThrough(50);
     node.writeCheckpoint(true);
     TestConnection connection = node.createConnection();
@@ -65,15 +65,15 @@ class RetentionTest extends StorageTestBase {
   }
 
   @Test
-  void leaseCannotHoldMoreThanTheDiskBound() throws IOException {
+  void holdCannotKeepMoreThanTheDiskBound() throws IOException {
     TestNode node = startNode(10);
     node.writeCheckpoint(false);
-    renewLease(node, 10);
+    renewHold(node, 10);
     node.commitThrough(300);
 
     node.writeCheckpoint(false);
 
-    assertThat(node.listFiles("log-")).as("a lease with a gap after it holds nothing").hasSize(5);
+    assertThat(node.listFiles("log-")).as("a hold with a gap after it keeps nothing").hasSize(5);
     TestConnection connection = node.createConnection();
     node.subscribe(connection, 10);
     assertLastFailure(connection, ErrorCode.COMPACTED);
@@ -97,9 +97,9 @@ class RetentionTest extends StorageTestBase {
     assertThat(node.getRevision()).isEqualTo(9);
   }
 
-  private static void renewLease(TestNode node, long revision) {
+  private static void renewHold(TestNode node, long revision) {
     node.storage
         .getSnapshotService()
-        .handleRequest(node.createConnection(), 1, new LeaseRequest(revision, List.of()));
+        .handleRequest(node.createConnection(), 1, new HoldRequest(revision, List.of()));
   }
 }

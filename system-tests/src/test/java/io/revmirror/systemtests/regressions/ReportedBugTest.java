@@ -197,7 +197,7 @@ final class ReportedBugTest {
     try (StalledSubscriber subscriber = new StalledSubscriber(getLeaderEndpoint())) {
       long revision = writeLargeValues();
       cluster.compactHistory();
-      // Leases keep compacted history on disk for a while. The current and next segment remain.
+      // Holds keep compacted history on disk for a while. The current and next segment remain.
       Progress.waitUntil("the deletion of the history", () -> leader.countLogSegments() <= 2);
       subscriber.readUntil(revision);
       assertThat(subscriber.getByteCount())

@@ -81,7 +81,7 @@ class RevocationBarrierTest {
   }
 
   @Test
-  void closedMirrorReleasesItsLeases() {
+  void closedMirrorReleasesItsPermits() {
     ApplicationThread.start(mirrorMachine.getProcess(), mirror::close);
     assertThat(measureBarrierMillis(commitRow())).isLessThan(MAX_HEALTHY_MILLIS);
   }
@@ -93,14 +93,14 @@ class RevocationBarrierTest {
   }
 
   @Test
-  void isolatedMirrorKeepsItsLeaseAfterItsConnectionsClose() {
+  void isolatedMirrorKeepsItsPermitAfterItsConnectionsClose() {
     fleet.network.blockLinks(fleet.network.getMachines(), List.of(mirrorMachine), FAULT_NANOS);
     resetAllConnectionsOfMirror();
     assertWaitsOnceForExpiry();
   }
 
   @Test
-  void leasesOfKilledNodeExpire() {
+  void permitsOfKilledNodeExpire() {
     isolateMirror();
     fleet.getNodeMachine(sourceId).killProcess();
     assertWaitsOnceForExpiry();

@@ -22,10 +22,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * One wait until no mirror can begin a read below a revision (P10). Loop-confined.
  *
- * <p>A mirror reads only under a lease, the answer to a probe. A leader lists the node processes
- * that may have issued one below the revision. Each of them either confirms that its holders have
- * raised their floors, or is waited for until its leases have expired. Both statements stay true
- * once made, so the requests are concurrent, and no later change of leader or membership matters.
+ * <p>A mirror reads only under a read permit, the answer to a probe. A leader lists the node
+ * processes that may have issued one below the revision. Each of them either confirms that its
+ * holders have raised their floors, or is waited for until its permits have expired. Both
+ * statements stay true once made, so the requests are concurrent, and no later change of leader or
+ * membership matters.
  */
 final class PropagationBarrier {
   /** A node waits up to 2 s for the revision, and then about as long for its holders. */

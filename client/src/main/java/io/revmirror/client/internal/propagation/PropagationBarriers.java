@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The running barriers of one client. */
 public final class PropagationBarriers {
-  /** Covers the expiry of a lease, which a barrier may wait for after the leader's answer. */
+  /** Covers the expiry of a permit, which a barrier may wait for after the leader's answer. */
   private static final long MAX_EXPIRY_WAIT_NANOS = SECONDS.toNanos(3);
 
   private final ClientContext context;

@@ -7,16 +7,16 @@ import java.util.List;
 
 /**
  * Asks a node to keep the snapshot of {@code snapshotRevision}, and the history after it, for a few
- * more seconds. The reply is {@link LeaseReply}.
+ * more seconds. The reply is {@link HoldReply}.
  *
  * @param failedPeers the mirrors that failed to deliver a chunk since the sender's last request
  */
-public record LeaseRequest(long snapshotRevision, List<Endpoint> failedPeers)
+public record HoldRequest(long snapshotRevision, List<Endpoint> failedPeers)
     implements SnapshotRequest {
   static final int MAX_FAILED_PEER_COUNT = 8;
 
-  public static LeaseRequest readFrom(ByteReader reader) {
-    return new LeaseRequest(
+  public static HoldRequest readFrom(ByteReader reader) {
+    return new HoldRequest(
         reader.readVarLong(), reader.readList(MAX_FAILED_PEER_COUNT, Endpoint::readFrom));
   }
 

@@ -12,15 +12,16 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 
 /**
- * The leases that this process has issued: the answer to a probe lets a mirror read until 2 s after
- * it sent the probe. A lease outlives its connection, because the mirror may still be running.
+ * The permits that this process has issued: the answer to a probe lets a mirror read until 2 s
+ * after it sent the probe. A permit outlives its connection, because the mirror may still be
+ * running.
  *
  * <p>The state belongs to the core loop. The public methods are thread-safe and take effect in the
  * order of each thread's calls.
  */
-public final class ProbeLeases {
+public final class ReadPermits {
   /** The staleness bound, plus 2.5% for clocks that run at different rates. */
-  static final long LEASE_NANOS = MILLISECONDS.toNanos(2050);
+  static final long PERMIT_NANOS = MILLISECONDS.toNanos(2050);
 
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
 
@@ -32,24 +33,24 @@ public final class ProbeLeases {
   private final LongSupplier nanoClock;
 
   /** The key is a {@link HolderKey}, or the channel of a mirror that sends no reports. */
-  private final Map<Object, LeaseHolder> holdersByKey = new LinkedHashMap<>();
+  private final Map<Object, PermitHolder> holdersByKey = new LinkedHashMap<>();
 
-  private final Map<FloorChannel, LeaseHolder> holdersByChannel = new HashMap<>();
+  private final Map<FloorChannel, PermitHolder> holdersByChannel = new HashMap<>();
   private final List<Waiter> waiters = new ArrayList<>();
   private boolean isUpdateQueued;
   private boolean isPollScheduled;
 
-  ProbeLeases(EventLoop loop, LongSupplier nanoClock) {
+  ReadPermits(EventLoop loop, LongSupplier nanoClock) {
     this.loop = loop;
     this.nanoClock = nanoClock;
   }
 
-  /** Records a lease. Call it before starting the read that answers the probe. */
+  /** Records a permit. Call it before starting the read that answers the probe. */
   public void recordProbe(FloorChannel channel) {
     loop.execute(
         () ->
             bindChannel(channel, channel)
-                .extendLease(channel, nanoClock.getAsLong() + LEASE_NANOS));
+                .extendPermit(channel, nanoClock.getAsLong() + PERMIT_NANOS));
   }
 
   public void recordReport(FloorChannel channel, String identityName, FloorReport report) {
@@ -64,30 +65,30 @@ public final class ProbeLeases {
   public void removeChannel(FloorChannel channel) {
     loop.execute(
         () -> {
-          LeaseHolder holder = holdersByChannel.remove(channel);
+          PermitHolder holder = holdersByChannel.remove(channel);
           if (holder != null) {
             holder.removeChannel(channel);
-            loop.schedule(LEASE_NANOS + POLL_INTERVAL_NANOS, this::removeUnusedHolders);
+            loop.schedule(PERMIT_NANOS + POLL_INTERVAL_NANOS, this::removeUnusedHolders);
             queueUpdate();
           }
         });
   }
 
   /**
-   * Runs {@code callback} once each current lease has expired or its holder has a floor of at least
-   * {@code revision}, which this node must have published.
+   * Runs {@code callback} once each current permit has expired or its holder has a floor of at
+   * least {@code revision}, which this node must have published.
    */
   void waitForHolders(long revision, Runnable callback) {
     loop.checkThread();
-    waiters.add(new Waiter(revision, nanoClock.getAsLong() + LEASE_NANOS, callback));
+    waiters.add(new Waiter(revision, nanoClock.getAsLong() + PERMIT_NANOS, callback));
     queueUpdate();
   }
 
   /** Only the first call for {@code channel} uses {@code key}. */
-  private LeaseHolder bindChannel(FloorChannel channel, Object key) {
-    LeaseHolder holder = holdersByChannel.get(channel);
+  private PermitHolder bindChannel(FloorChannel channel, Object key) {
+    PermitHolder holder = holdersByChannel.get(channel);
     if (holder == null) {
-      holder = holdersByKey.computeIfAbsent(key, _ -> new LeaseHolder(nanoClock.getAsLong()));
+      holder = holdersByKey.computeIfAbsent(key, _ -> new PermitHolder(nanoClock.getAsLong()));
       holder.addChannel(channel);
       holdersByChannel.put(channel, holder);
     }
@@ -111,7 +112,7 @@ public final class ProbeLeases {
     long nowNanos = nanoClock.getAsLong();
     long maxAwaitedRevision = waiters.stream().mapToLong(Waiter::revision).max().orElse(0);
     long minReadableRevision = Long.MAX_VALUE;
-    for (LeaseHolder holder : holdersByKey.values()) {
+    for (PermitHolder holder : holdersByKey.values()) {
       holder.requestFloor(maxAwaitedRevision, nowNanos);
       minReadableRevision = Math.min(minReadableRevision, holder.getMinReadableRevision(nowNanos));
     }

@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** One mirror, as the holder of this node's leases. Confined to the core loop. */
-final class LeaseHolder {
+/** One mirror, as the holder of this node's permits. Confined to the core loop. */
+final class PermitHolder {
   private static final long RESEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** The last one is preferred: it carried the latest probe, and usually the stream. */
@@ -16,7 +16,7 @@ final class LeaseHolder {
   private long floor;
   private long requestedFloor;
 
-  LeaseHolder(long nowNanos) {
+  PermitHolder(long nowNanos) {
     expiryNanos = nowNanos;
   }
 
@@ -29,7 +29,7 @@ final class LeaseHolder {
     requestedFloor = floor;
   }
 
-  void extendLease(FloorChannel channel, long newExpiryNanos) {
+  void extendPermit(FloorChannel channel, long newExpiryNanos) {
     channels.remove(channel);
     channels.addLast(channel);
     expiryNanos = newExpiryNanos;
@@ -39,13 +39,13 @@ final class LeaseHolder {
     floor = Math.max(floor, revision);
   }
 
-  /** Returns the lowest revision at which a lease of this node may let the mirror begin a read. */
+  /** Returns the lowest revision at which a permit of this node may let the mirror begin a read. */
   long getMinReadableRevision(long nowNanos) {
-    return hasLease(nowNanos) ? floor : Long.MAX_VALUE;
+    return hasPermit(nowNanos) ? floor : Long.MAX_VALUE;
   }
 
   boolean isUnused(long nowNanos) {
-    return channels.isEmpty() && !hasLease(nowNanos);
+    return channels.isEmpty() && !hasPermit(nowNanos);
   }
 
   /** Keeps at most one request outstanding. An overdue one is repeated on another channel. */
@@ -64,7 +64,7 @@ final class LeaseHolder {
     channels.getLast().requestFloor(revision);
   }
 
-  private boolean hasLease(long nowNanos) {
+  private boolean hasPermit(long nowNanos) {
     return nowNanos - expiryNanos < 0;
   }
 }

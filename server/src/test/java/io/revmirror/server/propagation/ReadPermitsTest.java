@@ -9,11 +9,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class ProbeLeasesTest {
+class ReadPermitsTest {
   private static final long HOLDER_ID = 7;
 
   private final ManualRuntime runtime = new ManualRuntime();
-  private final ProbeLeases leases = new ProbeLeases(runtime, runtime::nanoTime);
+  private final ReadPermits permits = new ReadPermits(runtime, runtime::nanoTime);
   private final List<String> requests = new ArrayList<>();
   private final List<Long> confirmedRevisions = new ArrayList<>();
   private final FloorChannel stream = revision -> requests.add("stream " + revision);
@@ -21,10 +21,10 @@ class ProbeLeasesTest {
 
   @Test
   void mirrorWithoutReportsIsWaitedForDespiteLaterProbes() {
-    leases.recordProbe(stream);
+    permits.recordProbe(stream);
     startWaiter(5);
     for (int count = 0; count < 20; count++) {
-      leases.recordProbe(stream);
+      permits.recordProbe(stream);
       runtime.advanceTime(Duration.ofMillis(100));
     }
     assertThat(confirmedRevisions).isEmpty();
@@ -49,7 +49,7 @@ class ProbeLeasesTest {
     connectMirror();
     startWaiter(5);
     runtime.advanceTime(Duration.ofMillis(300));
-    leases.removeChannel(control);
+    permits.removeChannel(control);
     runtime.advanceTime(Duration.ZERO);
     assertThat(requests).containsExactly("stream 5", "control 5", "stream 5");
   }
@@ -65,16 +65,16 @@ class ProbeLeasesTest {
   private void connectMirror() {
     reportFloor(control, "mirror", 0);
     reportFloor(stream, "mirror", 0);
-    leases.recordProbe(stream);
+    permits.recordProbe(stream);
   }
 
   private void reportFloor(FloorChannel channel, String identityName, long revision) {
-    leases.recordReport(channel, identityName, new FloorReport(HOLDER_ID, revision));
+    permits.recordReport(channel, identityName, new FloorReport(HOLDER_ID, revision));
     runtime.advanceTime(Duration.ZERO);
   }
 
   private void startWaiter(long revision) {
-    runtime.execute(() -> leases.waitForHolders(revision, () -> confirmedRevisions.add(revision)));
+    runtime.execute(() -> permits.waitForHolders(revision, () -> confirmedRevisions.add(revision)));
     runtime.advanceTime(Duration.ZERO);
   }
 }

@@ -8,36 +8,36 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The revisions that downloads and lagging subscribers still need. While a lease lasts, the node
+ * The revisions that downloads and lagging subscribers still need. While a hold lasts, the node
  * keeps that revision's checkpoint and the history after it, within its disk bound. Thread-safe.
  */
-public final class Leases {
+public final class RetentionHolds {
   private static final long DURATION_NANOS = SECONDS.toNanos(10);
-  private static final int MAX_LEASE_COUNT = 16_384;
+  private static final int MAX_HOLD_COUNT = 16_384;
 
   private final LongSupplier clockNanos;
   private final NavigableMap<Long, Long> renewalNanosByRevision = new TreeMap<>();
 
-  public Leases(LongSupplier clockNanos) {
+  public RetentionHolds(LongSupplier clockNanos) {
     this.clockNanos = clockNanos;
   }
 
-  public synchronized void renewLease(long revision) {
-    if (renewalNanosByRevision.size() < MAX_LEASE_COUNT || isLeased(revision)) {
+  public synchronized void renewHold(long revision) {
+    if (renewalNanosByRevision.size() < MAX_HOLD_COUNT || isHeld(revision)) {
       renewalNanosByRevision.put(revision, clockNanos.getAsLong());
     }
   }
 
-  public synchronized boolean isLeased(long revision) {
+  public synchronized boolean isHeld(long revision) {
     return renewalNanosByRevision.containsKey(revision);
   }
 
-  /** Returns the lowest leased revision from {@code minRevision} on, or null if there is none. */
-  public synchronized @Nullable Long findOldestLease(long minRevision) {
+  /** Returns the lowest held revision from {@code minRevision} on, or null if there is none. */
+  public synchronized @Nullable Long findOldestHold(long minRevision) {
     return renewalNanosByRevision.ceilingKey(minRevision);
   }
 
-  public synchronized void expireLeases() {
+  public synchronized void expireHolds() {
     long nowNanos = clockNanos.getAsLong();
     renewalNanosByRevision
         .values()
