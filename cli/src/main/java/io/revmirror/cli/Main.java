@@ -3,7 +3,6 @@ package io.revmirror.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.revmirror.cli.admin.RestoreCommand;
 import io.revmirror.cli.certs.CertsCommand;
 import io.revmirror.cli.cluster.ClusterCommand;
 import io.revmirror.cli.command.CommandRunner;
@@ -13,6 +12,7 @@ import io.revmirror.cli.demo.DemoCommand;
 import io.revmirror.cli.history.HistoryCommand;
 import io.revmirror.cli.history.RevertCommand;
 import io.revmirror.cli.server.FormatCommand;
+import io.revmirror.cli.server.RestoreCommand;
 import io.revmirror.cli.server.ServerCommand;
 import io.revmirror.cli.shell.ShellCommand;
 import io.revmirror.cli.transfer.TransferCommands;

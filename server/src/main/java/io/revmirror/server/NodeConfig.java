@@ -3,6 +3,7 @@ package io.revmirror.server;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.raft.RaftConfig;
 import io.revmirror.server.commit.CommitConfig;
+import io.revmirror.server.consensus.NodeSettings;
 import io.revmirror.server.quota.QuotaSource;
 import io.revmirror.server.storage.StorageConfig;
 import java.nio.file.Path;
@@ -34,7 +35,8 @@ public record NodeConfig(
     RaftConfig raft,
     int clientLoopCount,
     @Nullable UUID clusterId,
-    QuotaSource quotaSource) {
+    QuotaSource quotaSource)
+    implements NodeSettings {
   private static final int MAX_DEFAULT_CLIENT_LOOP_COUNT = 4;
 
   public NodeConfig {

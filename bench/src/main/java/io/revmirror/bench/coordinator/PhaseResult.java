@@ -2,7 +2,6 @@ package io.revmirror.bench.coordinator;
 
 import io.revmirror.bench.check.HistoryChecker;
 import io.revmirror.bench.echo.CommitFloor;
-import io.revmirror.bench.report.CommitSummary;
 import io.revmirror.bench.report.Report;
 import io.revmirror.bench.system.Timing;
 import io.revmirror.bench.worker.CommitSamples;

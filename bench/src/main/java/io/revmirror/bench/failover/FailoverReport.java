@@ -2,11 +2,11 @@ package io.revmirror.bench.failover;
 
 import static java.util.Objects.requireNonNull;
 
+import io.revmirror.bench.coordinator.CommitSummary;
 import io.revmirror.bench.coordinator.PhaseResult;
 import io.revmirror.bench.fleet.Burst;
 import io.revmirror.bench.fleet.FleetTimeline;
 import io.revmirror.bench.fleet.FleetWorkload;
-import io.revmirror.bench.report.CommitSummary;
 import io.revmirror.bench.report.Report;
 import io.revmirror.bench.system.Timing;
 import io.revmirror.bench.worker.CommitSamples;

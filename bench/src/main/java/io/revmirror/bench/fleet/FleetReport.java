@@ -1,7 +1,7 @@
 package io.revmirror.bench.fleet;
 
+import io.revmirror.bench.coordinator.CommitSummary;
 import io.revmirror.bench.coordinator.PhaseResult;
-import io.revmirror.bench.report.CommitSummary;
 import io.revmirror.bench.report.Latencies;
 import io.revmirror.bench.report.Report;
 import io.revmirror.bench.worker.CommitSeries;

@@ -2,8 +2,8 @@ package io.revmirror.bench.fleet;
 
 import static java.util.Objects.requireNonNull;
 
+import io.revmirror.bench.coordinator.CommitSummary;
 import io.revmirror.bench.coordinator.PhaseResult;
-import io.revmirror.bench.report.CommitSummary;
 import io.revmirror.bench.report.Latencies;
 import io.revmirror.bench.report.Report;
 import io.revmirror.bench.worker.WorkerRole;

@@ -1,5 +1,6 @@
 package io.revmirror.bench.hot;
 
+import io.revmirror.bench.coordinator.CommitSummary;
 import io.revmirror.bench.coordinator.Coordinator;
 import io.revmirror.bench.coordinator.PhaseResult;
 import io.revmirror.bench.coordinator.ScenarioOptions;
@@ -7,7 +8,6 @@ import io.revmirror.bench.fleet.ControlPhase;
 import io.revmirror.bench.fleet.FixedRateScenario;
 import io.revmirror.bench.fleet.FleetReport;
 import io.revmirror.bench.fleet.FleetWorkload;
-import io.revmirror.bench.report.CommitSummary;
 import io.revmirror.bench.report.Latencies;
 import io.revmirror.bench.report.Progress;
 import io.revmirror.bench.report.Report;

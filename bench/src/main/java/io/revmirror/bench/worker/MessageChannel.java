@@ -2,6 +2,7 @@ package io.revmirror.bench.worker;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.jsontype.BasicPolymorphicTypeValidator;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -17,6 +18,8 @@ public final class MessageChannel implements Closeable {
   private static final ObjectMapper MAPPER =
       CBORMapper.builder()
           .registerSubtypes(WorkerMessage.class.getPermittedSubclasses())
+          .polymorphicTypeValidator(
+              BasicPolymorphicTypeValidator.builder().allowIfSubType(Workload.class).build())
           // Jackson also writes the derived getters of a record.
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .build();

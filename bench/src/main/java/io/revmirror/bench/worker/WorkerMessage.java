@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * The messages between the coordinator and a worker. The worker sends {@link Hello}, then answers
  * each request with one reply or with {@link Failed}. Messages hold parameters and results only: no
- * command, path or class name.
+ * command or path, and no class name but that of a {@link Workload}.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface WorkerMessage

@@ -1,9 +1,8 @@
-package io.revmirror.cli.admin;
+package io.revmirror.cli.server;
 
 import static java.util.Objects.requireNonNull;
 
 import io.revmirror.cli.history.StateOptions;
-import io.revmirror.cli.server.NodeCommand;
 import io.revmirror.client.history.ArchivedState;
 import io.revmirror.client.history.BackupArchive;
 import io.revmirror.client.internal.history.CatalogFile;

@@ -1,5 +1,7 @@
-package io.revmirror.bench.report;
+package io.revmirror.bench.coordinator;
 
+import io.revmirror.bench.report.Latencies;
+import io.revmirror.bench.report.Report;
 import io.revmirror.bench.worker.CommitSamples;
 import io.revmirror.bench.worker.Phase;
 import java.util.List;

@@ -1,10 +1,11 @@
-package io.revmirror.bench.report;
+package io.revmirror.bench.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.revmirror.bench.report.Report;
 import io.revmirror.bench.system.Timing;
 import io.revmirror.bench.worker.CommitSamples;
 import io.revmirror.bench.worker.Phase;
