@@ -6,7 +6,7 @@ A faulty job deleted a grant, an operator revoked the same grant, and the revert
 It also printed "saved", as a mistyped key did. A revocation through an index that found nothing was equally invisible, and the preview
 only counted rows. Given the times that `history` printed, `revert` missed the job's first commit.
 
-All options below were decided by argument. None was timed.
+All options below were decided by argument. The effect on commit latency was not measured.
 
 ## Recording a delete of an absent key
 
@@ -47,7 +47,21 @@ An empty index query cannot be recorded without making reads write. So the previ
 store's own extractor. A plan names each row by key, revision and restored value, so a plan of another selection or an edited value is
 refused and not half applied.
 
+The first version sorted inside the stream of rows, whose iterator then buffered all of them: the preview of a million rows exhausted a
+heap of 768 MB. It now fits, and applying that plan fits 1 GB.
+
 ## Times
 
 A time range selects each commit by its own recorded time. The alternative, all revisions between the first and the last match, would turn one
 commit from a leader whose clock was two days ahead into a revert of two days.
+
+## Trials
+
+Each ran once, on a shared machine.
+
+- A mirror, a watch and a backup of 0.3.0 followed a new node through both kinds of record. The mirror's rows were right, the watch printed no
+  extra event, and 0.3.0 exported that backup. The new `revert` found the records in it.
+- A revert restored a million deleted rows on three nodes, while another prefix of a million rows and 5,800 empty prefixes were deleted. No
+  commit ran out of retries.
+- The tutorial's first `pom.xml` failed on Maven 3.8, whose default compiler plugin ignores `maven.compiler.release`. The test compiles only
+  the page's Java, so the file was built separately.

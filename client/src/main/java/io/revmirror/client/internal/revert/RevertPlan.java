@@ -171,11 +171,12 @@ public final class RevertPlan {
   }
 
   /** Returns the rows that need a write now, in key order. */
-  public Stream<PendingRow> streamPendingRows(List<IndexDefinition> indexes) {
+  public synchronized Stream<PendingRow> streamPendingRows(List<IndexDefinition> indexes) {
     List<EntryFinder> finders = indexes.stream().map(EntryFinder::new).toList();
-    return listRestores().stream()
-        .sorted(Comparator.comparing(restore -> restore.row.key, Keys.ORDER))
-        .map(restore -> restore.describeRow(finders));
+    // An iterator over a stream that sorts would buffer the descriptions of all rows.
+    List<RowRestore> restores =
+        sortedRows.values().stream().filter(RevertedRow::needsWrite).map(RowRestore::new).toList();
+    return restores.stream().map(restore -> restore.describeRow(finders));
   }
 
   /** Skips all other rows, or throws without a change if a row is not one of this plan. */
