@@ -27,6 +27,7 @@ import io.revmirror.server.validation.PendingState;
 import io.revmirror.server.validation.PreparedWrites;
 import io.revmirror.server.validation.ReadScan;
 import io.revmirror.server.validation.ReadValidator;
+import io.revmirror.server.validation.SortedReads;
 import io.revmirror.server.validation.WriteValidator;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -90,6 +91,7 @@ final class CommitHandler {
       Supplier<ChangeSet> expectedChanges,
       RecentChange change,
       boolean heldLease,
+      @Nullable ReadScan scan,
       ReplyReceiver receiver) {
     ReadRange read = findChangedRead(request, change);
     if (read != null) {
@@ -97,11 +99,19 @@ final class CommitHandler {
       leases.scheduleRetry(
           request,
           LockRanges.selectRanges(request, read, expectedChanges, readValidator, heldLease),
+          LockRanges.needsAllReads(request) ? getSortedReads(request, scan) : null,
           change,
           receiver);
     } else {
       leases.replyWithoutLease(change, receiver);
     }
+  }
+
+  /** Without a scan there are few enough reads to sort them on the core loop. */
+  private static SortedReads getSortedReads(CommitRequest request, @Nullable ReadScan scan) {
+    return scan != null
+        ? scan.getReads()
+        : SortedReads.of(request.readRanges(), request.readKeys());
   }
 
   /** Returns the range or key that {@code change} falls in, or null if an index was dropped. */
@@ -236,6 +246,7 @@ final class CommitHandler {
               prepared != null ? prepared::changes : evaluated,
               conflict,
               heldLease,
+              readScan,
               receiver);
           estimatedNanos = CostMeter.estimateValidationNanos(request);
           return;

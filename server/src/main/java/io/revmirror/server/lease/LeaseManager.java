@@ -16,6 +16,7 @@ import io.revmirror.server.scheduler.Operation;
 import io.revmirror.server.state.RecentChange;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.PendingState;
+import io.revmirror.server.validation.SortedReads;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets transactions that conflict on the same key or range retry one at a time, in FIFO order.
@@ -78,6 +80,7 @@ public final class LeaseManager {
   public void scheduleRetry(
       CommitRequest request,
       NavigableSet<ReadRange> ranges,
+      @Nullable SortedReads allReads,
       RecentChange change,
       ReplyReceiver receiver) {
     LockQueue queue = locks.openLongestQueue(ranges);
@@ -91,7 +94,13 @@ public final class LeaseManager {
     RetryEstimate estimate = RetryEstimate.fromRequest(request, getElapsedNanos());
     LockWaiter waiter =
         new LockWaiter(
-            request.transactionId().sessionId(), estimate, ranges, change, receiver, queue);
+            request.transactionId().sessionId(),
+            estimate,
+            ranges,
+            allReads,
+            change,
+            receiver,
+            queue);
     waiters.add(waiter);
     queue.addWaiter(waiter);
     // Only this waiter can begin a turn now, and nothing it read changed after that revision.

@@ -2,6 +2,7 @@ package io.revmirror.server.lease;
 
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.server.scheduler.Operation;
+import io.revmirror.server.validation.SortedReads;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -151,6 +152,11 @@ final class LockQueue {
   /** Returns whether a change at {@code position} would make the holder conflict again. */
   boolean isLocked(byte[] position) {
     return lockedRange != null && lockedRange.contains(position);
+  }
+
+  /** Returns the reads of the holder of {@link LockRanges#ALL_READS}, or null if it has none. */
+  @Nullable SortedReads findLockedReads() {
+    return lockedRange == null ? null : lockRequests.element().waiter().allReads;
   }
 
   /** Returns false if the holder's lease could outlast the timeout of {@code write}. */

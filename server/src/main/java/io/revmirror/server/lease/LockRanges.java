@@ -1,6 +1,8 @@
 package io.revmirror.server.lease;
 
+import io.revmirror.engine.model.KeyRange;
 import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.CommitException;
@@ -19,6 +21,9 @@ import java.util.function.Supplier;
  * transactions read would serialize all retries.
  */
 public final class LockRanges {
+  /** Stands for all reads of one large transaction. No index has this space. */
+  static final ReadRange ALL_READS = new ReadRange(Integer.MAX_VALUE, KeyRange.ofKey(new byte[0]));
+
   /** Limited scans of one entry differ only in their ends, so they are one range. */
   static final Comparator<ReadRange> BY_START =
       (first, second) ->
@@ -32,6 +37,12 @@ public final class LockRanges {
 
   private LockRanges() {}
 
+  /** Returns whether {@code request} has conflicted again, and has too many reads to lock each. */
+  public static boolean needsAllReads(CommitRequest request) {
+    return request.grantToken() != Conflict.NO_GRANT
+        && request.readKeys().size() + request.readRanges().size() > MAX_OPERATION_COUNT;
+  }
+
   /** With {@code heldLease}, {@code request} has conflicted although its lease was current. */
   public static NavigableSet<ReadRange> selectRanges(
       CommitRequest request,
@@ -40,6 +51,9 @@ public final class LockRanges {
       ReadValidator validator,
       boolean heldLease) {
     NavigableSet<ReadRange> ranges = new TreeSet<>(BY_START);
+    if (needsAllReads(request)) {
+      ranges.add(ALL_READS);
+    }
     ranges.add(changedRead);
     addRanges(request, changedRead, heldLease, ranges);
     addKeys(request, validator, heldLease, ranges);

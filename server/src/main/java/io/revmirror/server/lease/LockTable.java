@@ -5,6 +5,7 @@ import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.server.scheduler.Operation;
 import io.revmirror.server.validation.ChangeSet;
+import io.revmirror.server.validation.SortedReads;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link LockQueue} of every key or range that has waiters, a holder or a cooldown. */
 final class LockTable {
+  private static final SpaceKey ALL_READS_START = getStart(LockRanges.ALL_READS);
+
   private final Map<SpaceKey, LockQueue> queues = new LinkedHashMap<>();
 
   /** The queues whose locks extend beyond their start, which a hash lookup would miss. */
@@ -59,6 +62,11 @@ final class LockTable {
 
   /** Queues {@code write} behind a holder that would conflict with {@code changes}, if any. */
   boolean tryDeferWrite(Operation write, RetryEstimate estimate, ChangeSet changes) {
+    LockQueue largeHolder = queues.get(ALL_READS_START);
+    SortedReads reads = largeHolder == null ? null : largeHolder.findLockedReads();
+    if (largeHolder != null && reads != null && changes.changesPosition(reads::containsPosition)) {
+      return largeHolder.tryDeferWrite(write, estimate);
+    }
     return !queues.isEmpty()
         && changes.changesPosition(
             (space, position) -> {

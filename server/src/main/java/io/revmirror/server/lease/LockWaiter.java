@@ -3,6 +3,7 @@ package io.revmirror.server.lease;
 import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.protocol.runtime.Cancellable;
 import io.revmirror.server.state.RecentChange;
+import io.revmirror.server.validation.SortedReads;
 import java.util.NavigableSet;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,9 @@ final class LockWaiter {
 
   /** The keys and ranges that it locks. */
   final NavigableSet<ReadRange> ranges;
+
+  /** What {@link LockRanges#ALL_READS} stands for, if it locks that. */
+  final @Nullable SortedReads allReads;
 
   /** The change that it conflicted with. */
   final RecentChange change;
@@ -29,12 +33,14 @@ final class LockWaiter {
       long sessionId,
       RetryEstimate estimate,
       NavigableSet<ReadRange> ranges,
+      @Nullable SortedReads allReads,
       RecentChange change,
       ReplyReceiver receiver,
       LockQueue queue) {
     this.sessionId = sessionId;
     this.estimate = estimate;
     this.ranges = ranges;
+    this.allReads = allReads;
     this.change = change;
     this.receiver = receiver;
     this.queue = queue;

@@ -51,6 +51,10 @@ public final class ReadScan {
     searchChanges(initialChanges);
   }
 
+  public SortedReads getReads() {
+    return reads;
+  }
+
   Set<Integer> getSpaces() {
     return reads.rangesBySpace().keySet();
   }

@@ -10,8 +10,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Reads, sorted for lookup by position. */
-record SortedReads(Map<Integer, RangeSet> rangesBySpace) {
-  static SortedReads of(List<ReadRange> readRanges, List<byte[]> readKeys) {
+public record SortedReads(Map<Integer, RangeSet> rangesBySpace) {
+  public static SortedReads of(List<ReadRange> readRanges, List<byte[]> readKeys) {
     if (readRanges.size() == 1 && readKeys.isEmpty()) {
       ReadRange read = readRanges.getFirst();
       return new SortedReads(Map.of(read.space(), new RangeSet(List.of(read.range()))));
@@ -28,7 +28,7 @@ record SortedReads(Map<Integer, RangeSet> rangesBySpace) {
     return new SortedReads(sorted);
   }
 
-  boolean containsPosition(int space, byte[] position) {
+  public boolean containsPosition(int space, byte[] position) {
     RangeSet ranges = rangesBySpace.get(space);
     return ranges != null && ranges.contains(position, 0, position.length);
   }

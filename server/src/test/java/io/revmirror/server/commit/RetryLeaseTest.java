@@ -18,10 +18,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RetryLeaseTest {
   private final TestLeader leader = new TestLeader(TestLeader.CONFIG);
@@ -187,6 +190,28 @@ class RetryLeaseTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {100, 5000})
+  void secondLeaseOfALargeTransactionCoversAllItsReads(int readCount) {
+    Conflict conflict = new Conflict(0, new byte[0], 0, Conflict.NO_GRANT);
+    for (int index = 0; index < 2; index++) {
+      TestTransaction attempt = readRows(readCount).useGrant(conflict);
+      var _ = session.beginTransaction().putRow("k" + index, "").submit();
+      leader.commitAll();
+      conflict = (Conflict) attempt.submit().resultNow();
+    }
+
+    var write = session.beginTransaction().putRow("k99", "").submit();
+    var unrelated = session.beginTransaction().putRow("unread", "").submit();
+    leader.commitAll();
+    assertThat(unrelated).isDone();
+    var retry = readRows(readCount).useGrant(conflict).submit();
+    leader.commitAll();
+
+    assertThat(write.resultNow())
+        .isEqualTo(new Committed(((Committed) retry.resultNow()).revision() + 1));
+  }
+
   @Test
   void retriesThatOnlyReadTheSameKeyRunConcurrently() {
     session.beginTransaction().putRow("k0", "0").putRow("k1", "0").expectCommit();
@@ -207,6 +232,12 @@ class RetryLeaseTest {
     for (String key : List.of("k" + index % 3, "k" + (index + 1) % 3)) {
       transaction.readKey(key).putRow(key, String.valueOf(index));
     }
+    return transaction;
+  }
+
+  private TestTransaction readRows(int rowCount) {
+    TestTransaction transaction = session.beginTransaction().putRow("sum", "");
+    IntStream.range(0, rowCount).forEach(index -> transaction.readKey("k" + index));
     return transaction;
   }
 
