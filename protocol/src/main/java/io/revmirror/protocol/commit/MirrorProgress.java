@@ -6,7 +6,7 @@ import io.revmirror.protocol.Message;
 
 /**
  * Tells the leader that a mirror has just applied a large batch, so that it can pace bulk commits
- * to what the mirrors absorb. The reply is a success without content.
+ * to what the mirrors absorb. It has no reply.
  *
  * @param revision the revision of that batch
  */

@@ -4,7 +4,6 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
-import io.revmirror.protocol.Success;
 import io.revmirror.protocol.admin.HotEntryStatus;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Conflict;
@@ -107,8 +106,7 @@ public final class CommitPipeline {
   }
 
   /**
-   * Handles an {@link OpenSession}, {@link CommitRequest}, {@link ResolveRequest} or {@link
-   * MirrorProgress}.
+   * Handles an {@link OpenSession}, {@link CommitRequest} or {@link ResolveRequest}.
    *
    * @param prepared the effect of a commit's writes on a published view, if it is known
    * @param receiver gets exactly one reply, on the core loop
@@ -138,14 +136,15 @@ public final class CommitPipeline {
       } else {
         scheduler.enqueue(requester.clientId(), operation);
       }
-    } else if (request instanceof MirrorProgress progress) {
-      mirrorLag.recordProgress(requester.clientId(), progress, environment.nanoTime());
-      receiver.accept(new Success());
     } else {
       scheduler.enqueue(
           requester.clientId(),
           Operation.of(() -> handleRequest(requester, request, receiver), receiver));
     }
+  }
+
+  public void recordProgress(long clientId, MirrorProgress progress) {
+    mirrorLag.recordProgress(clientId, progress, environment.nanoTime());
   }
 
   /** Runs {@code procedure}. The future fails with a {@link CommitException} or what it threw. */

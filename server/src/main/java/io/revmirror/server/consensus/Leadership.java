@@ -4,6 +4,7 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.commit.MirrorProgress;
 import io.revmirror.protocol.runtime.WorkerPool;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.server.commit.CommitPipeline;
@@ -61,6 +62,12 @@ public final class Leadership {
       receiver.accept(notLeader);
     } else {
       pipeline.submit(requester, request, prepared, receiver);
+    }
+  }
+
+  public void recordProgress(long clientId, MirrorProgress progress) {
+    if (pipeline != null) {
+      pipeline.recordProgress(clientId, progress);
     }
   }
 

@@ -67,8 +67,8 @@ public final class Pacer {
         switch (mirrorLag.endRound(nowNanos)) {
           case NEARLY_STALE -> 0.5;
           case CONGESTED -> 0.8;
-          case CLEAR -> delaysCommits ? 0.85 : mayRise ? 1.04 : 1;
-          case NO_REPORTS -> delaysCommits ? 0.85 : mayRise ? 1.2 : 1;
+          case CLEAR -> delaysCommits ? 0.92 : mayRise ? 1.04 : 1;
+          case NO_REPORTS -> delaysCommits ? 0.92 : mayRise ? 1.2 : 1;
         };
     if (delaysCommits && !isHeld && rate == MIN_RATE) {
       floorNanos = nowNanos;

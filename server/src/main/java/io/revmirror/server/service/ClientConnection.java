@@ -97,7 +97,10 @@ final class ClientConnection {
     store.getAuditLog().logRequest(connection, request);
     switch (request) {
       case CommitRequest commit -> submitCommit(requestId, commit);
-      case OpenSession _, ResolveRequest _, MirrorProgress _ ->
+      case MirrorProgress progress ->
+          raft.executeOnCoreLoop(
+              driver -> driver.getLeadership().recordProgress(requester.clientId(), progress));
+      case OpenSession _, ResolveRequest _ ->
           dispatcher.submitRequest(
               connection, requester, request, null, () -> {}, inFlight.beginRequest(requestId, 0));
       case TraceRequest trace ->

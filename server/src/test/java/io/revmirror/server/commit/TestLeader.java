@@ -116,7 +116,7 @@ final class TestLeader implements History, AutoCloseable {
               .findFirst()
               .orElse(0);
     }
-    var _ = submit(1, new MirrorProgress(mirrorRevision));
+    pipeline.recordProgress(1, new MirrorProgress(mirrorRevision));
   }
 
   Message resolveOutcome(TransactionId id) {

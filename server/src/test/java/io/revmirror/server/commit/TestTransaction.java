@@ -97,7 +97,12 @@ final class TestTransaction {
   }
 
   TestTransaction expireAfter(Duration timeout) {
-    admission = new Admission(leader.getRuntime().nanoTime() + timeout.toNanos(), false);
+    admission = new Admission(leader.getRuntime().nanoTime() + timeout.toNanos(), false, false);
+    return this;
+  }
+
+  TestTransaction markBackground() {
+    admission = new Admission(Long.MAX_VALUE / 2, false, true);
     return this;
   }
 

@@ -117,6 +117,10 @@ final class DefaultTransaction extends DefaultView
     buffer.addBeforeCommitAction(requireNonNull(action, "action"));
   }
 
+  void markBackground() {
+    buffer.markBackground();
+  }
+
   private ResolvedQuery resolveGuardQuery(Query<?> indexQuery) {
     if (!(DefaultQuery.from(indexQuery).selector instanceof DefaultQuery.IndexSelector)
         || DefaultQuery.from(indexQuery).hasLimit()) {

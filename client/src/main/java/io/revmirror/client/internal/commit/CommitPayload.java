@@ -20,4 +20,5 @@ public record CommitPayload(
     List<Write> writes,
     int byteCount,
     RetryTiming timing,
-    String reason) {}
+    String reason,
+    boolean isBackground) {}

@@ -10,8 +10,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Reports applied bulk batches to the leader, at a bounded rate. Loop-confined. */
 final class ProgressReporter {
-  private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-  private static final long REPLY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
   private final ClientContext context;
   private final ClusterConnections cluster;
@@ -47,7 +46,7 @@ final class ProgressReporter {
   private void sendReport() {
     RpcConnection leader = cluster.getLeader();
     if (leader != null) {
-      var _ = leader.call(new MirrorProgress(largeBatchRevision), REPLY_TIMEOUT_NANOS);
+      leader.push(new MirrorProgress(largeBatchRevision));
     }
   }
 }
