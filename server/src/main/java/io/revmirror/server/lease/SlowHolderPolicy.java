@@ -26,9 +26,10 @@ final class SlowHolderPolicy {
    */
   private static final long SLOW_CLIENT_PAUSE_NANOS = SECONDS.toNanos(1);
 
-  /** Applies for a while after a slow body has delayed a request. */
-  private static final int MAX_SLOW_HOLDERS_PER_SESSION = 2;
-
+  /**
+   * For this long after a slow body has delayed a request, each client has one such lease at a
+   * time.
+   */
   private static final long HOLDER_LIMIT_DURATION_NANOS = SECONDS.toNanos(10);
 
   private static final int MIN_STANDING_QUEUE_LENGTH = 8;
@@ -84,8 +85,7 @@ final class SlowHolderPolicy {
     }
     Set<LockWaiter> holders =
         slowHoldersBySessionId.computeIfAbsent(waiter.sessionId, _ -> new HashSet<>());
-    return (holders.size() < MAX_SLOW_HOLDERS_PER_SESSION || nowNanos >= holderLimitEndNanos)
-        && holders.add(waiter);
+    return (holders.isEmpty() || nowNanos >= holderLimitEndNanos) && holders.add(waiter);
   }
 
   void removeHolder(LockWaiter holder) {

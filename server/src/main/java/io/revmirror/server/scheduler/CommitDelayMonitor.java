@@ -35,6 +35,10 @@ final class CommitDelayMonitor {
     }
   }
 
+  boolean hasClients() {
+    return !clientsById.isEmpty();
+  }
+
   /**
    * Returns whether most clients that reported since the previous call are delayed.
    *

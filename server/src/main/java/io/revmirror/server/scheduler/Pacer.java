@@ -31,6 +31,12 @@ public final class Pacer {
   /** Bounds the background commits in replication and in the leader's engine. */
   private static final long MAX_UNPUBLISHED_COST_NANOS = MILLISECONDS.toNanos(14);
 
+  /**
+   * No transaction overtakes a commit, so one beyond that bound stalls them all before any feedback
+   * arrives. Its excess counts this many more times.
+   */
+  private static final int STALL_WEIGHT = 5;
+
   /** Below the longest wait in a lane, so that a sequential writer is never refused. */
   private static final long MAX_DELAY_NANOS = SECONDS.toNanos(2);
 
@@ -109,7 +115,9 @@ public final class Pacer {
   void chargeExpensiveOperation(long revision, long costNanos, long startNanos) {
     unpublishedCommits.add(new Commit(revision, costNanos));
     unpublishedCostNanos += costNanos;
-    chargeCost(costNanos, startNanos);
+    long stallNanos =
+        commitDelay.hasClients() ? Math.max(0, costNanos - MAX_UNPUBLISHED_COST_NANOS) : 0;
+    chargeCost(costNanos + STALL_WEIGHT * stallNanos, startNanos);
   }
 
   void chargeCost(long costNanos, long startNanos) {

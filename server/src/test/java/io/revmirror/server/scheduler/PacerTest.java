@@ -90,6 +90,19 @@ class PacerTest {
   }
 
   @Test
+  void largeCommitDelaysTheNextOneLongerBesideOrdinaryCommits() {
+    long[] delaysNanos = new long[2];
+    for (int latencyNanos = 0; latencyNanos < 2; latencyNanos++) {
+      Pacer pacer = new Pacer(new MirrorLagMonitor(), 0);
+      pacer.recordOrdinaryCommit(1, latencyNanos);
+      pacer.chargeExpensiveOperation(1, 24_000_000, 0);
+      delaysNanos[latencyNanos] = pacer.requestDelayNanos(0);
+    }
+
+    assertThat(delaysNanos).containsExactly(118_000_000, 368_000_000);
+  }
+
+  @Test
   void jobWithoutMirrorsIsNotLimited() {
     assertThat(runJob(1).megabytesPerSecond()).isGreaterThan(250);
   }
