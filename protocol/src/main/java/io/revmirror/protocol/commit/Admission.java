@@ -9,10 +9,8 @@ import io.revmirror.engine.codec.ByteWriter;
  * @param deadlineNanos the time on the node's clock from which it must not accept the commit
  * @param isBusy whether the sender has at least {@link #BUSY_TRANSACTION_COUNT} transactions in its
  *     window. Only such a client counts toward the window size, and is sent {@link CommitDeferred}.
- * @param isBackground whether it is part of a bulk job, which is paced however small its commits
- *     are
  */
-public record Admission(long deadlineNanos, boolean isBusy, boolean isBackground) {
+public record Admission(long deadlineNanos, boolean isBusy) {
   /** Below the smallest window, so that deferred commits without a notice never fill one. */
   public static final int BUSY_TRANSACTION_COUNT = CommitWindow.MIN_SIZE / 2;
 
@@ -21,10 +19,10 @@ public record Admission(long deadlineNanos, boolean isBusy, boolean isBackground
   }
 
   static Admission readFrom(ByteReader reader) {
-    return new Admission(reader.readLong(), reader.readBoolean(), reader.readBoolean());
+    return new Admission(reader.readLong(), reader.readBoolean());
   }
 
   void writeTo(ByteWriter writer) {
-    writer.writeLong(deadlineNanos).writeBoolean(isBusy).writeBoolean(isBackground);
+    writer.writeLong(deadlineNanos).writeBoolean(isBusy);
   }
 }

@@ -200,12 +200,6 @@ final class CommitHandler {
     }
 
     @Override
-    public boolean isExpensive() {
-      Admission admission = request.admission();
-      return (admission != null && admission.isBackground()) || WriteOperation.super.isExpensive();
-    }
-
-    @Override
     public long getClientLatencyNanos() {
       return TimeUnit.MICROSECONDS.toNanos(request.timing().latencyMicros());
     }

@@ -97,6 +97,6 @@ final class SyntheticRequests {
         true,
         TIMING,
         "",
-        new Admission(nanoClock.getAsLong() + TIMEOUT_NANOS, false, false));
+        new Admission(nanoClock.getAsLong() + TIMEOUT_NANOS, false));
   }
 }

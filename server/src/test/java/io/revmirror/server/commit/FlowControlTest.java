@@ -49,13 +49,6 @@ class FlowControlTest {
   }
 
   @Test
-  void smallCommitOfABulkJobIsPacedLikeAnExpensiveOne() {
-    heavy.beginTransaction().putRow("row", "").markBackground().expectCommit();
-
-    assertThat(leader.getEvaluationCount()).isEqualTo(1);
-  }
-
-  @Test
   void readingReplacedRowsCountsAsCostWithoutAnIndex() {
     TestTransaction delete = heavy.beginTransaction();
     for (int index = 0; index < 4; index++) {

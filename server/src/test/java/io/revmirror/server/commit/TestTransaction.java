@@ -97,12 +97,7 @@ final class TestTransaction {
   }
 
   TestTransaction expireAfter(Duration timeout) {
-    admission = new Admission(leader.getRuntime().nanoTime() + timeout.toNanos(), false, false);
-    return this;
-  }
-
-  TestTransaction markBackground() {
-    admission = new Admission(Long.MAX_VALUE / 2, false, true);
+    admission = new Admission(leader.getRuntime().nanoTime() + timeout.toNanos(), false);
     return this;
   }
 

@@ -18,11 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The implementation of {@link BulkWriter}. */
 final class DefaultBulkWriter extends BulkWriter {
-  /** Small enough that a transaction queued behind one commit waits about a millisecond. */
-  private static final int TARGET_COMMIT_BYTES = 16 << 10;
+  /**
+   * Small enough that a transaction behind one commit waits under a millisecond, and large enough
+   * that the leader paces it as expensive.
+   */
+  private static final int TARGET_COMMIT_BYTES = 32 << 10;
 
   /** Enough that the leader has commits to validate while its batches are replicated. */
-  private static final int MAX_COMMITS_IN_FLIGHT = 64;
+  private static final int MAX_COMMITS_IN_FLIGHT = 48;
 
   private static final int MAX_BYTES_IN_FLIGHT = 6 << 20;
 

@@ -117,10 +117,6 @@ final class DefaultTransaction extends DefaultView
     buffer.addBeforeCommitAction(requireNonNull(action, "action"));
   }
 
-  void markBackground() {
-    buffer.markBackground();
-  }
-
   private ResolvedQuery resolveGuardQuery(Query<?> indexQuery) {
     if (!(DefaultQuery.from(indexQuery).selector instanceof DefaultQuery.IndexSelector)
         || DefaultQuery.from(indexQuery).hasLimit()) {

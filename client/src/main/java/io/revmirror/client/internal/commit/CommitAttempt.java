@@ -142,7 +142,7 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
 
   private void sendCommit(
       RpcConnection leader, ClientSession session, TransactionId transactionId) {
-    Admission admission = window.createAdmission(leader, deadlineNanos, payload.isBackground());
+    Admission admission = window.createAdmission(leader, deadlineNanos);
     if (admission == null) {
       return;
     }

@@ -20,5 +20,4 @@ public record CommitPayload(
     List<Write> writes,
     int byteCount,
     RetryTiming timing,
-    String reason,
-    boolean isBackground) {}
+    String reason) {}

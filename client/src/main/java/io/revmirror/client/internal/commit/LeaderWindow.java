@@ -39,8 +39,7 @@ final class LeaderWindow {
   }
 
   /** Returns null until the window of {@code leader} has arrived. */
-  @Nullable Admission createAdmission(
-      RpcConnection leader, long deadlineNanos, boolean isBackground) {
+  @Nullable Admission createAdmission(RpcConnection leader, long deadlineNanos) {
     ReceivedWindow received = windowsByConnection.get(leader);
     if (received == null) {
       return null;
@@ -48,7 +47,6 @@ final class LeaderWindow {
     long intervalNanos = deadlineNanos - received.receivedNanos();
     return new Admission(
         received.advertised().clockNanos() + intervalNanos - intervalNanos / DRIFT_DIVISOR,
-        window.getUsedSize() >= Admission.BUSY_TRANSACTION_COUNT,
-        isBackground);
+        window.getUsedSize() >= Admission.BUSY_TRANSACTION_COUNT);
   }
 }

@@ -36,7 +36,7 @@ public final class TransactionSlots {
   /** Returns false if the attempt must be dropped, and repeated after {@link #getAdmission}. */
   public boolean tryMarkSent(CommitPayload payload) {
     long requestBytes = estimateRequestBytes(payload);
-    if (payload.isBackground() || requestBytes >= MIN_LARGE_REQUEST_BYTES) {
+    if (requestBytes >= MIN_LARGE_REQUEST_BYTES) {
       slot.release();
       SendWindow.Slot current = byteSlot;
       if (current == null) {

@@ -50,7 +50,6 @@ public final class TransactionBuffer implements SourceView {
 
   private long writeValidationRevision;
   private boolean hasReadCatalog;
-  private boolean isBackground;
   private boolean isClosed;
 
   TransactionBuffer(Supplier<SourceView> viewOpener) {
@@ -205,11 +204,6 @@ public final class TransactionBuffer implements SourceView {
     writeValidationRevision = committedRevision;
   }
 
-  /** Makes the commit part of a bulk job. */
-  public void markBackground() {
-    isBackground = true;
-  }
-
   public void addBeforeCommitAction(Consumer<TransactionId> action) {
     requireOpen();
     beforeCommitAction = beforeCommitAction == null ? action : beforeCommitAction.andThen(action);
@@ -239,15 +233,7 @@ public final class TransactionBuffer implements SourceView {
     boolean hasReads = !readKeys.isEmpty() || !readRanges.isEmpty();
     long readRevision = hasReads && base != null ? base.getRevision() : writeValidationRevision;
     return new CommitPayload(
-        readRevision,
-        readKeys,
-        readRanges,
-        guards,
-        writes,
-        limits.getByteCount(),
-        timing,
-        reason,
-        isBackground);
+        readRevision, readKeys, readRanges, guards, writes, limits.getByteCount(), timing, reason);
   }
 
   @Override

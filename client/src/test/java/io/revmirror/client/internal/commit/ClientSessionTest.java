@@ -14,8 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class ClientSessionTest {
   private static final CommitPayload PAYLOAD =
-      new CommitPayload(
-          0, List.of(), List.of(), List.of(), List.of(), 0, RetryTiming.UNKNOWN, "", false);
+      new CommitPayload(0, List.of(), List.of(), List.of(), List.of(), 0, RetryTiming.UNKNOWN, "");
 
   private final ClientSession session = new ClientSession(7, new UUID(0, 1));
   private final TransactionId first = session.beginAttempt(() -> {});
@@ -47,7 +46,7 @@ class ClientSessionTest {
 
   private CommitRequest createRequest() {
     return session.createRequest(
-        second, PAYLOAD, 0, Conflict.NO_GRANT, false, new Admission(0, false, false));
+        second, PAYLOAD, 0, Conflict.NO_GRANT, false, new Admission(0, false));
   }
 
   private void countTicks(long tickCount) {

@@ -45,8 +45,7 @@ class CommitAttemptTest {
           List.of(new Write.Delete(Keys.fromString("key"))),
           3,
           RetryTiming.UNKNOWN,
-          "",
-          false);
+          "");
 
   @AutoClose private final ScriptedCluster cluster = new ScriptedCluster(3);
   private final CommitSender sender =
@@ -247,7 +246,7 @@ class CommitAttemptTest {
     cluster.runTwoTicks();
     CommitPayload large =
         new CommitPayload(
-            0, List.of(), List.of(), List.of(), List.of(), 4 << 20, RetryTiming.UNKNOWN, "", false);
+            0, List.of(), List.of(), List.of(), List.of(), 4 << 20, RetryTiming.UNKNOWN, "");
     TransactionSlots first = sender.requestSlots(SECONDS.toNanos(10));
     assertThat(first.tryMarkSent(large)).isTrue();
     TransactionSlots second = sender.requestSlots(SECONDS.toNanos(10));
