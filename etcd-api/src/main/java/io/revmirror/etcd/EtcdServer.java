@@ -8,10 +8,11 @@ import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.revmirror.engine.model.Limits;
+import io.revmirror.etcd.call.Caller;
 import io.revmirror.etcd.call.CallerInterceptor;
 import io.revmirror.etcd.call.Http2Transport;
 import io.revmirror.etcd.call.MonotonicRevision;
-import io.revmirror.etcd.call.RequestBudget;
+import io.revmirror.etcd.call.RequestMeter;
 import io.revmirror.etcd.call.UnaryResponder;
 import io.revmirror.etcd.kv.KvService;
 import io.revmirror.etcd.watch.WatchService;
@@ -38,7 +39,6 @@ public final class EtcdServer implements AutoCloseable {
   private static final int WATCH_LOOP_COUNT = 2;
   private static final int MAX_CALLS_PER_CONNECTION = 1024;
   private static final int MAX_REQUEST_BYTES = Limits.MAX_COMMIT_BYTES;
-  private static final long MAX_TOTAL_REQUEST_BYTES = 128 << 20;
 
   private final Http2Transport transport;
 
@@ -58,9 +58,10 @@ public final class EtcdServer implements AutoCloseable {
         IntStream.range(0, WATCH_LOOP_COUNT)
             .mapToObj(index -> environment.createEventLoop("etcd-watch-" + index))
             .toList();
-    UnaryResponder responder = new UnaryResponder(environment::nanoTime);
+    UnaryResponder responder = new UnaryResponder(store.getMemoryBudget());
     MonotonicRevision revisions = new MonotonicRevision(store);
-    RequestBudget requestBudget = new RequestBudget(MAX_TOTAL_REQUEST_BYTES);
+    RequestMeter requestMeter =
+        new RequestMeter(store.getMemoryBudget(), () -> Caller.getCurrent().clientId());
     server =
         transport
             .configureServer(builder)
@@ -70,8 +71,8 @@ public final class EtcdServer implements AutoCloseable {
             .keepAliveTime(1, MINUTES)
             .permitKeepAliveTime(1, SECONDS)
             .permitKeepAliveWithoutCalls(true)
-            .addStreamTracerFactory(requestBudget)
-            .intercept(requestBudget)
+            .addStreamTracerFactory(requestMeter)
+            .intercept(requestMeter)
             .intercept(new CallerInterceptor(store))
             .intercept(transport)
             .addService(new KvService(store, revisions, responder, readers))

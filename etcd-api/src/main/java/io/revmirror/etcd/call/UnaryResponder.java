@@ -1,54 +1,29 @@
 package io.revmirror.etcd.call;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import com.google.protobuf.MessageLite;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.netty.handler.codec.http2.Http2Error;
 import io.revmirror.server.scheduler.MemoryBudget;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.SequencedMap;
+import io.revmirror.server.scheduler.MemoryBudget.UnsentResponse;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Sends the responses of unary calls, and bounds the bytes that clients have yet to receive. At the
- * bound, calls that are stalled are canceled, and otherwise new ones are refused.
- */
+/** Sends the responses of unary calls, and charges them until their clients have received them. */
 public final class UnaryResponder {
-  private static final long MAX_UNSENT_BYTES = 256 << 20;
+  private final MemoryBudget budget;
 
-  private static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(2);
-
-  private record UnsentResponse(long clientId, int byteCount, long sendNanos) {}
-
-  private final LongSupplier nanoClock;
-  private final SequencedMap<Http2Call, UnsentResponse> unsentResponses = new LinkedHashMap<>();
-  private final MemoryBudget budget = new MemoryBudget(MAX_UNSENT_BYTES);
-
-  public UnaryResponder(LongSupplier nanoClock) {
-    this.nanoClock = nanoClock;
+  public UnaryResponder(MemoryBudget budget) {
+    this.budget = budget;
   }
 
-  /**
-   * Throws if the client has too many unsent responses. Call it before producing one that may be
-   * large.
-   */
-  public synchronized void requireCapacity(long clientId) {
-    while (!budget.isWithinShare(clientId)) {
-      Map.Entry<Http2Call, UnsentResponse> oldest = unsentResponses.firstEntry();
-      EtcdErrors.requireCondition(
-          nanoClock.getAsLong() - oldest.getValue().sendNanos() >= STALL_TIMEOUT_NANOS,
-          EtcdErrors.TOO_MANY_REQUESTS);
-      removeResponse(oldest.getKey());
-      oldest.getKey().resetStream(Http2Error.CANCEL);
-    }
+  /** Throws unless the share of the client has room for {@code responseBytes}. */
+  public void requireCapacity(long clientId, long responseBytes) {
+    EtcdErrors.requireCondition(
+        budget.tryMakeRoom(clientId, responseBytes), EtcdErrors.TOO_MANY_REQUESTS);
   }
 
   /** Runs {@code operation} and sends its result or failure. Call it from the service method. */
@@ -80,22 +55,19 @@ public final class UnaryResponder {
                 call.onError(status.asRuntimeException());
                 return;
               }
-              addResponse(transport, caller.clientId(), sizeGetter.applyAsInt(response));
-              var _ = callEnd.thenRun(() -> removeResponse(transport));
+              UnsentResponse unsent =
+                  chargeResponse(transport, caller.clientId(), sizeGetter.applyAsInt(response));
+              var _ = callEnd.thenRun(() -> budget.releaseResponse(unsent));
               call.onNext(response);
               call.onCompleted();
             });
   }
 
-  private synchronized void addResponse(Http2Call call, long clientId, int byteCount) {
-    unsentResponses.put(call, new UnsentResponse(clientId, byteCount, nanoClock.getAsLong()));
+  private UnsentResponse chargeResponse(Http2Call call, long clientId, int byteCount) {
     budget.addBytes(clientId, byteCount);
-  }
-
-  private synchronized void removeResponse(Http2Call call) {
-    UnsentResponse response = unsentResponses.remove(call);
-    if (response != null) {
-      budget.addBytes(response.clientId(), -response.byteCount());
-    }
+    return budget.addResponse(
+        clientId,
+        () -> budget.addBytes(clientId, -byteCount),
+        () -> call.resetStream(Http2Error.CANCEL));
   }
 }

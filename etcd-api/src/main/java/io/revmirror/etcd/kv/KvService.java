@@ -175,7 +175,7 @@ public final class KvService implements BindableService {
     Caller caller = Caller.getCurrent();
     return switch (TxnValidator.validateRequest(request, caller.identity())) {
       case WRITE -> {
-        responder.requireCapacity(caller.clientId());
+        responder.requireCapacity(caller.clientId(), 0);
         yield submitWrite(
             LeaderRequest.newBuilder()
                 .setClientId(caller.clientId())
@@ -252,7 +252,7 @@ public final class KvService implements BindableService {
               .setHeader(EtcdMessages.createHeader(store, view.getRevision()))
               .build();
       if (response.getSerializedSize() > SMALL_RESPONSE_BYTES) {
-        responder.requireCapacity(caller.clientId());
+        responder.requireCapacity(caller.clientId(), response.getSerializedSize());
       }
       return response;
     }

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Sends the responses of one stream within the {@link SendBudget}. Confined to the loop of the
- * stream.
+ * Sends the responses of one stream and charges them to the {@link WatchMemory}. Confined to the
+ * loop of the stream.
  */
 final class ResponseSender {
   /** A stream with this many unsent bytes gets no further response. */
@@ -44,17 +44,19 @@ final class ResponseSender {
 
   /** Sends a response without events. */
   void sendResponse(WatchResponse.Builder response, long revision) {
-    SendBudget.Charge charge =
-        context.sendBudget().chargeResponse(this::evictStream, RESPONSE_OVERHEAD_BYTES, null);
-    sendMessages(List.of(encodeResponse(response, revision)), RESPONSE_OVERHEAD_BYTES, charge);
+    Runnable releaseCharge =
+        context.memory().chargeResponse(this::evictStream, RESPONSE_OVERHEAD_BYTES, null);
+    sendMessages(
+        List.of(encodeResponse(response, revision)), RESPONSE_OVERHEAD_BYTES, releaseCharge);
   }
 
   /** Each header names its last event's revision, because some clients resume from the header. */
   void sendEvents(long watchId, EncodedEvents events) {
     long overheadBytes = RESPONSE_OVERHEAD_BYTES * events.fragments().size();
-    SendBudget.Charge charge =
-        context.sendBudget().chargeResponse(this::evictStream, overheadBytes, events);
-    List<EncodedEvents.Fragment> fragments = charge.getEvents().fragments();
+    EncodedEvents shared = context.memory().retainEvents(events);
+    Runnable releaseCharge =
+        context.memory().chargeResponse(this::evictStream, overheadBytes, shared);
+    List<EncodedEvents.Fragment> fragments = shared.fragments();
     List<ByteString> messages = new ArrayList<>();
     for (EncodedEvents.Fragment fragment : fragments) {
       WatchResponse.Builder response =
@@ -63,7 +65,7 @@ final class ResponseSender {
               .setFragment(messages.size() + 1 < fragments.size());
       messages.add(encodeResponse(response, fragment.lastRevision()).concat(fragment.bytes()));
     }
-    sendMessages(messages, overheadBytes + events.getByteCount(), charge);
+    sendMessages(messages, overheadBytes + events.getByteCount(), releaseCharge);
   }
 
   private ByteString encodeResponse(WatchResponse.Builder response, long revision) {
@@ -74,12 +76,12 @@ final class ResponseSender {
         .toByteString();
   }
 
-  private void sendMessages(List<ByteString> messages, long byteCount, SendBudget.Charge charge) {
+  private void sendMessages(List<ByteString> messages, long byteCount, Runnable releaseCharge) {
     unsentBytes.addAndGet(byteCount);
     transport.sendMessages(
         messages,
         () -> {
-          context.sendBudget().releaseCharge(charge);
+          releaseCharge.run();
           long remainingBytes = unsentBytes.addAndGet(-byteCount);
           if (remainingBytes < MAX_UNSENT_BYTES && remainingBytes + byteCount >= MAX_UNSENT_BYTES) {
             onReady.run();

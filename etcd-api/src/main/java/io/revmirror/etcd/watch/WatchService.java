@@ -11,31 +11,19 @@ import io.revmirror.etcd.call.MonotonicRevision;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.server.service.StoreService;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Assigns each watch stream to an event loop. */
 public final class WatchService extends WatchGrpc.WatchImplBase {
-  private static final long MAX_UNSENT_BYTES = 128 << 20;
-  private static final int MAX_WATCHER_BYTES = 128 << 20;
 
   private final List<WatchContext> contexts;
   private final AtomicInteger streamCount = new AtomicInteger();
 
   public WatchService(StoreService store, MonotonicRevision revisions, List<EventLoop> loops) {
-    SendBudget sendBudget = new SendBudget(MAX_UNSENT_BYTES);
-    Semaphore freeWatcherBytes = new Semaphore(MAX_WATCHER_BYTES);
+    WatchMemory memory = new WatchMemory(store.getMemoryBudget());
     contexts =
         loops.stream()
-            .map(
-                loop ->
-                    new WatchContext(
-                        store,
-                        revisions,
-                        sendBudget,
-                        freeWatcherBytes,
-                        loop,
-                        new ChangedRows.Cache()))
+            .map(loop -> new WatchContext(store, revisions, memory, loop, new ChangedRows.Cache()))
             .toList();
   }
 

@@ -184,7 +184,7 @@ final class WatchStream implements StreamObserver<WatchRequest> {
   private void releaseWatcher(Watcher watcher) {
     synced.removeWatcher(watcher);
     unsynced.removeWatcher(watcher);
-    context.freeWatcherBytes().release(watcher.getRetainedBytes());
+    context.memory().releaseWatcher(watcher.getRetainedBytes());
   }
 
   /**
@@ -241,7 +241,7 @@ final class WatchStream implements StreamObserver<WatchRequest> {
   private void createWatcher(WatchCreateRequest request) {
     long revision = store.getFeed().getRevision();
     String refusal = findRefusal(request);
-    if (refusal == null && !context.freeWatcherBytes().tryAcquire(Watcher.estimateBytes(request))) {
+    if (refusal == null && !context.memory().tryChargeWatcher(Watcher.estimateBytes(request))) {
       refusal = "LIMIT_EXCEEDED: node " + store.getNodeId() + " has too many watchers";
     }
     if (refusal != null) {

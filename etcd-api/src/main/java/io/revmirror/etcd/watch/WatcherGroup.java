@@ -185,7 +185,7 @@ final class WatcherGroup implements BatchSubscriber {
 
   private EncodedEvents getEvents(ChangeBatch batch, EncodedEvents.Selection selection)
       throws EventEncoder.PreviousRowsException {
-    EncodedEvents events = context.sendBudget().findEvents(selection);
+    EncodedEvents events = context.memory().findEvents(selection);
     if (events != null) {
       return events;
     }

@@ -7,6 +7,7 @@ import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.protocol.wire.Frame;
 import io.revmirror.protocol.wire.FrameCodec;
 import java.io.IOException;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,15 +29,16 @@ final class FrameAssembler {
         }
       };
 
-  private FrameBudget budget;
+  private Semaphore budget;
   private int maxBodyBytes;
   private int prefixOffset;
   private int bodyBytes;
   private byte @Nullable [] body;
   private int bodyOffset;
-  private @Nullable FrameBudget chargedBudget;
+  private @Nullable Semaphore chargedBudget;
 
-  FrameAssembler(int maxFirstBodyBytes, FrameBudget budget) {
+  /** {@code budget} has one permit for each byte that incomplete frames may still take. */
+  FrameAssembler(int maxFirstBodyBytes, Semaphore budget) {
     this.maxBodyBytes = maxFirstBodyBytes;
     this.budget = budget;
   }
@@ -62,14 +64,14 @@ final class FrameAssembler {
   }
 
   /** Charges later frames to {@code newBudget}. */
-  void setBudget(FrameBudget newBudget) {
+  void setBudget(Semaphore newBudget) {
     budget = newBudget;
   }
 
   /** Forgets the current frame and returns its bytes to the budget. */
   void discardFrame() {
     if (chargedBudget != null) {
-      chargedBudget.releaseBytes(bodyBytes);
+      chargedBudget.release(bodyBytes);
       chargedBudget = null;
     }
     body = null;
@@ -96,7 +98,7 @@ final class FrameAssembler {
       return SHARED_BODY.get();
     }
     if (bodyBytes > MAX_UNBUDGETED_BYTES) {
-      if (!budget.tryReserveBytes(bodyBytes)) {
+      if (!budget.tryAcquire(bodyBytes)) {
         throw new IOException(
             "a frame of " + bodyBytes + " bytes exceeds the budget for incomplete frames");
       }

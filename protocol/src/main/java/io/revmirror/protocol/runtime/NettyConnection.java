@@ -26,6 +26,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -76,7 +77,7 @@ final class NettyConnection implements Connection {
       Endpoint remoteEndpoint,
       NettyEventLoop loop,
       int maxFirstBodyBytes,
-      FrameBudget budget,
+      Semaphore budget,
       BacklogLimiter backlogs,
       Function<Connection, ConnectionHandler> handlerFactory) {
 
@@ -84,7 +85,7 @@ final class NettyConnection implements Connection {
     this.loop = loop;
     this.assembler = new FrameAssembler(maxFirstBodyBytes, budget);
     this.handlerFactory = handlerFactory;
-    this.outbound = new OutboundQueue(ByteBufAllocator.DEFAULT, budget);
+    this.outbound = new OutboundQueue(ByteBufAllocator.DEFAULT);
     this.backlog =
         backlogs.createBacklog(
             outbound, () -> closeWithCause(new IOException("the client does not read")));
@@ -98,7 +99,7 @@ final class NettyConnection implements Connection {
             server,
             loop,
             FrameCodec.MAX_BODY_BYTES,
-            FrameBudget.createExclusive(),
+            new Semaphore(Integer.MAX_VALUE),
             new BacklogLimiter(Long.MAX_VALUE),
             opened -> handler);
     connection.handler = handler;
@@ -108,7 +109,7 @@ final class NettyConnection implements Connection {
   static NettyConnection createInbound(
       SocketChannel channel,
       NettyEventLoop loop,
-      FrameBudget budget,
+      Semaphore budget,
       BacklogLimiter backlogs,
       Function<Connection, ConnectionHandler> handlerFactory) {
     InetSocketAddress client = channel.remoteAddress();
@@ -177,7 +178,7 @@ final class NettyConnection implements Connection {
       case CLOSE_CONNECTION ->
           closeWithCause(
               new IOException(
-                  "unsent frames exceed the free budget or the limit of "
+                  "unsent frames exceed the limit of "
                       + OutboundQueue.MAX_UNSENT_BYTES
                       + " bytes"));
       case NOTHING -> {}
@@ -205,8 +206,8 @@ final class NettyConnection implements Connection {
     loop = target;
     handler = newHandler;
     // Clients that exhaust the budget of the listener must not be able to break a peer link.
-    assembler.setBudget(FrameBudget.createExclusive());
-    outbound.setBudget(FrameBudget.createExclusive());
+    assembler.setBudget(new Semaphore(Integer.MAX_VALUE));
+
     backlog.stopCounting();
     channel
         .deregister()

@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class NettyNetwork implements Network {
   private static final long MAX_TOTAL_BACKLOG_BYTES = 512 << 20;
 
-  private static final long LISTENER_BUDGET_BYTES = 256 << 20;
+  private static final int MAX_INCOMPLETE_FRAME_BYTES = 256 << 20;
 
   private final @Nullable TlsContexts tls;
 
@@ -75,7 +76,7 @@ final class NettyNetwork implements Network {
       Endpoint endpoint,
       List<EventLoop> loops,
       Function<Connection, ConnectionHandler> handlerFactory) {
-    FrameBudget budget = new FrameBudget(LISTENER_BUDGET_BYTES);
+    Semaphore budget = new Semaphore(MAX_INCOMPLETE_FRAME_BYTES);
     BacklogLimiter backlogs = new BacklogLimiter(MAX_TOTAL_BACKLOG_BYTES);
     try {
       return new NettyListener(

@@ -17,11 +17,6 @@ import java.util.List;
 final class OutboundQueue {
   static final long MAX_UNSENT_BYTES = 3L * FrameCodec.MAX_BODY_BYTES;
 
-  /**
-   * Only a backlog above this counts toward the budget that the connections of a listener share.
-   */
-  static final long MAX_UNBUDGETED_BYTES = 16 << 20;
-
   private static final long HIGH_WATERMARK_BYTES = 1 << 20;
   private static final long LOW_WATERMARK_BYTES = HIGH_WATERMARK_BYTES / 2;
   private static final int MIN_BUFFER_BYTES = 2 << 10;
@@ -40,8 +35,7 @@ final class OutboundQueue {
 
   private final ByteBufAllocator allocator;
   private List<ByteBuf> buffers = new ArrayList<>();
-  private FrameBudget budget;
-  private long budgetedBytes;
+
   private long unsentBytes;
   private boolean isFlushScheduled;
   private boolean closed;
@@ -56,8 +50,7 @@ final class OutboundQueue {
     CLOSE_CONNECTION
   }
 
-  OutboundQueue(ByteBufAllocator allocator, FrameBudget budget) {
-    this.budget = budget;
+  OutboundQueue(ByteBufAllocator allocator) {
     this.allocator = allocator;
   }
 
@@ -95,17 +88,12 @@ final class OutboundQueue {
   /** Records bytes that the socket accepted, and returns whether that made the queue writable. */
   synchronized boolean recordSentBytes(int byteCount) {
     unsentBytes -= byteCount;
-    releaseBudgetAbove(unsentBytes);
+
     if (writable || closed || unsentBytes > LOW_WATERMARK_BYTES) {
       return false;
     }
     writable = true;
     return true;
-  }
-
-  synchronized void setBudget(FrameBudget newBudget) {
-    releaseBudgetAbove(0);
-    budget = newBudget;
   }
 
   void omitExtensions() {
@@ -122,7 +110,6 @@ final class OutboundQueue {
 
   /** Discards all later frames. The queued ones can still be drained. */
   synchronized void close() {
-    releaseBudgetAbove(0);
     closed = true;
     writable = false;
   }
@@ -131,7 +118,7 @@ final class OutboundQueue {
     if (closed) {
       return AppendResult.NOTHING;
     }
-    if (unsentBytes + length > MAX_UNSENT_BYTES || !tryReserveBudget(unsentBytes + length)) {
+    if (unsentBytes + length > MAX_UNSENT_BYTES) {
       close();
       return AppendResult.CLOSE_CONNECTION;
     }
@@ -153,25 +140,6 @@ final class OutboundQueue {
     boolean wasScheduled = isFlushScheduled;
     isFlushScheduled = true;
     return wasScheduled ? AppendResult.NOTHING : AppendResult.SCHEDULE_FLUSH;
-  }
-
-  private boolean tryReserveBudget(long backlogBytes) {
-    long missingBytes = backlogBytes - MAX_UNBUDGETED_BYTES - budgetedBytes;
-    if (missingBytes > 0) {
-      if (!budget.tryReserveBytes(missingBytes)) {
-        return false;
-      }
-      budgetedBytes += missingBytes;
-    }
-    return true;
-  }
-
-  private void releaseBudgetAbove(long backlogBytes) {
-    long surplusBytes = budgetedBytes - Math.max(0, backlogBytes - MAX_UNBUDGETED_BYTES);
-    if (surplusBytes > 0) {
-      budget.releaseBytes(surplusBytes);
-      budgetedBytes -= surplusBytes;
-    }
   }
 
   private void copyBytes(byte[] source, int length) {

@@ -42,8 +42,7 @@ class BacklogLimiterTest {
 
   private BacklogLimiter.Backlog addBacklog(long lastInputNanos) {
     int index = queues.size();
-    OutboundQueue queue =
-        new OutboundQueue(ByteBufAllocator.DEFAULT, FrameBudget.createExclusive());
+    OutboundQueue queue = new OutboundQueue(ByteBufAllocator.DEFAULT);
     queues.add(queue);
     BacklogLimiter.Backlog backlog = limiter.createBacklog(queue, () -> closedIndexes.add(index));
     backlog.recordInput(lastInputNanos);

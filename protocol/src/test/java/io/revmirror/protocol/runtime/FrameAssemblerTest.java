@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 
 class FrameAssemblerTest {
@@ -23,7 +24,7 @@ class FrameAssemblerTest {
         List.of(new Frame(300, new Failure(ErrorCode.STALE, "text")), new Frame(0, new Success()));
     ByteWriter writer = new ByteWriter();
     expected.forEach(frame -> FrameCodec.writeFrame(writer, frame.requestId(), frame.message()));
-    FrameAssembler assembler = createAssembler(FrameBudget.createExclusive());
+    FrameAssembler assembler = createAssembler(new Semaphore(Integer.MAX_VALUE));
     List<Frame> actual = new ArrayList<>();
     for (byte next : writer.toByteArray()) {
       Optional.ofNullable(assembler.readFrame(Unpooled.wrappedBuffer(new byte[] {next})))
@@ -34,7 +35,7 @@ class FrameAssemblerTest {
 
   @Test
   void boundsTheIncompleteFramesOfAllConnections() throws IOException {
-    FrameBudget budget = new FrameBudget(1 << 20);
+    Semaphore budget = new Semaphore(1 << 20);
     FrameAssembler first = createAssembler(budget);
     assertThat(first.readFrame(Unpooled.copyInt(1 << 20))).isNull();
 
@@ -49,7 +50,7 @@ class FrameAssemblerTest {
     assertThat(createAssembler(budget).readFrame(Unpooled.copyInt(1 << 20))).isNull();
   }
 
-  private static FrameAssembler createAssembler(FrameBudget budget) {
+  private static FrameAssembler createAssembler(Semaphore budget) {
     return new FrameAssembler(FrameCodec.MAX_BODY_BYTES, budget);
   }
 }

@@ -1,29 +1,37 @@
 package io.revmirror.server.scheduler;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * Shares buffer memory between clients with a dynamic threshold: a client may hold as much as is
  * still free. One client can thus fill half of the budget, two a third each, and a newcomer finds
- * room. Thread-safe.
+ * room. Before a client is refused, responses that have been unread for 2 s are canceled, oldest
+ * first. Thread-safe.
  */
 public final class MemoryBudget {
+  private static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
   private final long capacityBytes;
+  private final LongSupplier nanoClock;
   private final AtomicLong totalBytes = new AtomicLong();
   private final Map<Long, Long> bytesByClientId = new ConcurrentHashMap<>();
+  private final SequencedSet<UnsentResponse> unsentResponses = new LinkedHashSet<>();
 
-  public MemoryBudget(long capacityBytes) {
+  public MemoryBudget(long capacityBytes, LongSupplier nanoClock) {
     this.capacityBytes = capacityBytes;
+    this.nanoClock = nanoClock;
   }
 
   public long getClientBytes(long clientId) {
     return bytesByClientId.getOrDefault(clientId, 0L);
-  }
-
-  public boolean isWithinShare(long clientId) {
-    return getClientBytes(clientId) <= capacityBytes - totalBytes.get();
   }
 
   /** Charges {@code byteCount}, or releases it if negative, and returns what the client holds. */
@@ -37,5 +45,80 @@ public final class MemoryBudget {
               return sum == 0 ? null : sum;
             });
     return clientBytes == null ? 0 : clientBytes;
+  }
+
+  /**
+   * Returns whether the client is within its share, and {@code byteCount} takes at most half of the
+   * free memory, so that large charges leave room for other clients.
+   */
+  public boolean tryMakeRoom(long clientId, long byteCount) {
+    while (Math.max(getClientBytes(clientId), 2 * byteCount) > capacityBytes - totalBytes.get()) {
+      if (!cancelStalledResponse()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Registers a charged response that its client has yet to receive. Neither callback may block.
+   *
+   * @param releaseBytes releases the charge. It runs once, on any thread.
+   * @param cancelCall discards the response, on any thread
+   */
+  public synchronized UnsentResponse addResponse(
+      long clientId, Runnable releaseBytes, Runnable cancelCall) {
+    unsentResponses.add(new UnsentResponse(clientId, releaseBytes, cancelCall));
+    return unsentResponses.getLast();
+  }
+
+  /** Does nothing if {@code response} has been canceled. */
+  public synchronized void releaseResponse(UnsentResponse response) {
+    if (unsentResponses.remove(response)) {
+      response.releaseBytes.run();
+    }
+  }
+
+  /** For a client that cannot be refused: cancels its own oldest responses too, stalled or not. */
+  public void makeRoom(long clientId) {
+    boolean hasCanceled = true;
+    while (hasCanceled && !tryMakeRoom(clientId, 0)) {
+      hasCanceled = cancelOldestResponse(clientId);
+    }
+  }
+
+  private synchronized boolean cancelOldestResponse(long clientId) {
+    Optional<UnsentResponse> oldest =
+        unsentResponses.stream().filter(response -> response.clientId == clientId).findFirst();
+    oldest.ifPresent(this::cancelResponse);
+    return oldest.isPresent();
+  }
+
+  private synchronized boolean cancelStalledResponse() {
+    if (unsentResponses.isEmpty()
+        || nanoClock.getAsLong() - unsentResponses.getFirst().sendNanos < STALL_TIMEOUT_NANOS) {
+      return false;
+    }
+    cancelResponse(unsentResponses.getFirst());
+    return true;
+  }
+
+  private void cancelResponse(UnsentResponse response) {
+    releaseResponse(response);
+    response.cancelCall.run();
+  }
+
+  /** The handle for {@link #releaseResponse}. */
+  public final class UnsentResponse {
+    private final long sendNanos = nanoClock.getAsLong();
+    private final long clientId;
+    private final Runnable releaseBytes;
+    private final Runnable cancelCall;
+
+    private UnsentResponse(long clientId, Runnable releaseBytes, Runnable cancelCall) {
+      this.clientId = clientId;
+      this.releaseBytes = releaseBytes;
+      this.cancelCall = cancelCall;
+    }
   }
 }

@@ -3,7 +3,6 @@ package io.revmirror.server.service;
 import io.revmirror.protocol.admin.MirrorStatus;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.runtime.Connection;
-import io.revmirror.server.scheduler.MemoryBudget;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -14,13 +13,11 @@ import java.util.stream.Stream;
 /** The open client connections of a node. Thread-safe. */
 public final class ClientRegistry {
   private static final int MAX_CONNECTION_COUNT = 16_384;
-  private static final long REQUEST_BUDGET_BYTES = 256 << 20;
 
   private final Map<Long, ClientConnection> clientsById = new ConcurrentSkipListMap<>();
   private final Map<Integer, String> peerNamesById = new ConcurrentSkipListMap<>();
   private final AtomicLong lastClientId = new AtomicLong();
   private final WindowAllocator windowAllocator = new WindowAllocator();
-  private final MemoryBudget requestBudget = new MemoryBudget(REQUEST_BUDGET_BYTES);
 
   /** Sends the current topology to every client. */
   public void pushTopology() {
@@ -61,7 +58,8 @@ public final class ClientRegistry {
             connection,
             clientId,
             clientName,
-            new InFlightRequests(connection, clientId, requestBudget, store.getAuditLog()),
+            new InFlightRequests(
+                connection, clientId, store.getMemoryBudget(), store.getAuditLog()),
             new WindowAdvertiser(connection, clientId, windowAllocator));
     clientsById.put(clientId, client);
     return client;

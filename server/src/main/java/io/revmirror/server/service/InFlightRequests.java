@@ -31,7 +31,7 @@ final class InFlightRequests {
   }
 
   boolean canAdmit(long requestBytes) {
-    return nodeBudget.isWithinShare(clientId)
+    return nodeBudget.tryMakeRoom(clientId, requestBytes)
         || nodeBudget.getClientBytes(clientId) + requestBytes <= SMALL_CONNECTION_BYTES;
   }
 

@@ -55,7 +55,7 @@ final class LeaderForwarder {
   private final EventLoop loop;
   private final RpcConnectionCache connections;
   private volatile Token latestToken = new Token(0, 0);
-  private final MemoryBudget budget = new MemoryBudget(MAX_IN_FLIGHT_BYTES);
+  private final MemoryBudget connectionWindow;
   private volatile Function<byte[], CompletableFuture<byte[]>> handler =
       _ ->
           CompletableFuture.failedFuture(
@@ -66,6 +66,7 @@ final class LeaderForwarder {
     this.raft = raft;
     this.loop = loop;
     context = raft.getContext();
+    connectionWindow = new MemoryBudget(MAX_IN_FLIGHT_BYTES, context::getNanoTime);
     connections =
         new RpcConnectionCache(
             context.environment().getNetwork(),
@@ -81,9 +82,9 @@ final class LeaderForwarder {
   CompletableFuture<byte[]> callLeader(long clientId, byte[] request) {
     long chargedBytes = request.length + CALL_OVERHEAD_BYTES;
     ForwardedCall call = new ForwardedCall(request);
-    var _ = call.result.whenComplete((_, _) -> budget.addBytes(clientId, -chargedBytes));
-    if (budget.addBytes(clientId, chargedBytes) > SMALL_CLIENT_BYTES
-        && !budget.isWithinShare(clientId)) {
+    var _ = call.result.whenComplete((_, _) -> connectionWindow.addBytes(clientId, -chargedBytes));
+    if (connectionWindow.addBytes(clientId, chargedBytes) > SMALL_CLIENT_BYTES
+        && !connectionWindow.tryMakeRoom(clientId, 0)) {
       call.failCall(
           ErrorCode.OVERLOADED,
           "node " + context.getNodeId() + " has too many forwarded bytes in flight");

@@ -20,6 +20,7 @@ import io.revmirror.server.consensus.Leadership;
 import io.revmirror.server.consensus.RaftHandle;
 import io.revmirror.server.propagation.PropagationService;
 import io.revmirror.server.scheduler.FairExecutor;
+import io.revmirror.server.scheduler.MemoryBudget;
 import io.revmirror.server.stream.ChangeFeed;
 import io.revmirror.server.validation.CommitException;
 import java.time.Duration;
@@ -39,7 +40,10 @@ import org.jspecify.annotations.Nullable;
  * complete once the node has stopped.
  */
 public final class StoreService {
+  private static final long MEMORY_BUDGET_BYTES = 256 << 20;
+
   private final RaftHandle raft;
+  private final MemoryBudget memoryBudget;
   private final CommitDispatcher commitDispatcher;
   private final AdminService admin;
   private final ClientRegistry clients;
@@ -59,6 +63,7 @@ public final class StoreService {
     this.raft = raft;
     this.admin = admin;
     this.clients = clients;
+    memoryBudget = new MemoryBudget(MEMORY_BUDGET_BYTES, raft.getContext()::getNanoTime);
     propagation = new PropagationService(raft);
     commitDispatcher = new CommitDispatcher(raft);
     forwarder = new LeaderForwarder(raft, forwardingLoop);
@@ -67,6 +72,11 @@ public final class StoreService {
 
   public AuditLog getAuditLog() {
     return auditLog;
+  }
+
+  /** Returns the budget for the requests, responses and watchers of all clients of this node. */
+  public MemoryBudget getMemoryBudget() {
+    return memoryBudget;
   }
 
   public UUID getClusterId() {

@@ -5,8 +5,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class FairSharingTest {
@@ -45,14 +48,41 @@ class FairSharingTest {
 
   @Test
   void eachClientMayHoldAsMuchMemoryAsRemainsFree() {
-    MemoryBudget budget = new MemoryBudget(1023);
+    MemoryBudget budget = new MemoryBudget(1023, () -> 0);
     for (int clientId = 1; clientId <= 5; clientId++) {
-      while (budget.isWithinShare(clientId)) {
+      while (budget.tryMakeRoom(clientId, 0)) {
         budget.addBytes(clientId, 1);
       }
       assertThat(budget.getClientBytes(clientId)).isEqualTo(1024 >> clientId);
     }
     assertThat(budget.addBytes(1, -512)).isZero();
-    assertThat(budget.isWithinShare(2)).isTrue();
+    assertThat(budget.tryMakeRoom(2, 0)).isTrue();
+  }
+
+  @Test
+  void cancelsStalledResponsesBeforeRefusingAClient() {
+    AtomicLong nowNanos = new AtomicLong();
+    MemoryBudget budget = new MemoryBudget(1000, nowNanos::get);
+    List<Long> canceledClientIds = new ArrayList<>();
+    List<MemoryBudget.UnsentResponse> responses = new ArrayList<>();
+    for (long clientId : new long[] {1, 2, 3}) {
+      budget.addBytes(clientId, 300);
+      responses.add(
+          budget.addResponse(
+              clientId,
+              () -> budget.addBytes(clientId, -300),
+              () -> canceledClientIds.add(clientId)));
+    }
+    assertThat(budget.tryMakeRoom(4, 50)).isTrue();
+    assertThat(budget.tryMakeRoom(4, 51)).isFalse();
+    assertThat(canceledClientIds).isEmpty();
+
+    budget.makeRoom(3);
+    assertThat(canceledClientIds).containsExactly(3L);
+    nowNanos.set(2_000_000_000);
+    assertThat(budget.tryMakeRoom(4, 350)).isTrue();
+    responses.forEach(budget::releaseResponse);
+    assertThat(canceledClientIds).containsExactly(3L, 1L);
+    assertThat(List.of(1L, 2L, 3L)).allMatch(clientId -> budget.getClientBytes(clientId) == 0);
   }
 }

@@ -12,6 +12,7 @@ import io.grpc.stub.StreamObserver;
 import io.revmirror.etcd.api.KVGrpc;
 import io.revmirror.etcd.api.PutRequest;
 import io.revmirror.etcd.api.PutResponse;
+import io.revmirror.server.scheduler.MemoryBudget;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -22,14 +23,15 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 
-class RequestBudgetTest {
+class RequestMeterTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   private final Queue<Integer> receivedSizes = new ConcurrentLinkedQueue<>();
 
   @Test
   void refusesLargeRequestsUntilOpenCallsEnd() throws IOException {
-    RequestBudget budget = new RequestBudget(200_000); // One connection may fill half.
+    // One connection may fill half.
+    RequestMeter meter = new RequestMeter(new MemoryBudget(200_000, () -> 0), () -> 1);
     KVGrpc.KVImplBase silentService =
         new KVGrpc.KVImplBase() {
           @Override
@@ -40,8 +42,8 @@ class RequestBudgetTest {
     Server server =
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0))
             .directExecutor()
-            .addStreamTracerFactory(budget)
-            .intercept(budget)
+            .addStreamTracerFactory(meter)
+            .intercept(meter)
             .addService(silentService)
             .build()
             .start();

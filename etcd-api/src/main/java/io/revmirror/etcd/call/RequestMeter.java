@@ -3,7 +3,6 @@ package io.revmirror.etcd.call;
 import io.grpc.Context;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
-import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
@@ -11,24 +10,28 @@ import io.grpc.ServerInterceptor;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import io.revmirror.server.scheduler.MemoryBudget;
-import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the request bytes of all open calls; gRPC itself bounds only each message. Register it
- * both as a stream tracer factory and as an interceptor, on a server with a direct executor.
+ * Charges the requests of open calls to the budget of the node; gRPC itself bounds only each
+ * message. Register it both as a stream tracer factory and as an interceptor, on a server with a
+ * direct executor.
  *
  * <p>A call is refused while its message is still arriving, and the service then never sees that
  * message, so a refused write has no effect. Small requests are always admitted.
  */
-public final class RequestBudget extends ServerStreamTracer.Factory implements ServerInterceptor {
+public final class RequestMeter extends ServerStreamTracer.Factory implements ServerInterceptor {
   private static final long SMALL_REQUEST_BYTES = 16 << 10;
   private static final Context.Key<StreamUsage> USAGE_KEY = Context.key("stream-usage");
 
   private final MemoryBudget budget;
+  private final LongSupplier clientIdSupplier;
 
-  public RequestBudget(long maxBytes) {
-    budget = new MemoryBudget(maxBytes);
+  /** {@code clientIdSupplier} identifies the connection of the call that is starting. */
+  public RequestMeter(MemoryBudget budget, LongSupplier clientIdSupplier) {
+    this.budget = budget;
+    this.clientIdSupplier = clientIdSupplier;
   }
 
   @Override
@@ -60,7 +63,7 @@ public final class RequestBudget extends ServerStreamTracer.Factory implements S
     synchronized void attachCall(RefusableCall<?, ?> startedCall) {
       call = startedCall;
       budget.addBytes(clientId, -streamBytes);
-      clientId = Objects.hashCode(startedCall.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
+      clientId = clientIdSupplier.getAsLong();
       budget.addBytes(clientId, streamBytes);
     }
 
@@ -76,7 +79,7 @@ public final class RequestBudget extends ServerStreamTracer.Factory implements S
       }
       streamBytes += byteCount;
       budget.addBytes(clientId, byteCount);
-      if (!budget.isWithinShare(clientId) && streamBytes > SMALL_REQUEST_BYTES && call != null) {
+      if (streamBytes > SMALL_REQUEST_BYTES && call != null && !budget.tryMakeRoom(clientId, 0)) {
         call.refuseCall();
       }
     }
