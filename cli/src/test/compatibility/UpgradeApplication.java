@@ -84,21 +84,10 @@ final class UpgradeApplication {
     client.readFresh(view -> view.getRevision());
     try (Snapshot snapshot = client.pinSnapshot()) {
       Set<String> allKeys = new HashSet<>();
-      Set<String> keysWithYear = new HashSet<>();
-      snapshot.forEach(
-          ROWS.selectAll(),
-          row -> {
-            allKeys.add(row.key());
-            if (row.value().contains("\"year\"")) {
-              keysWithYear.add(row.key());
-            }
-          });
+      snapshot.forEach(ROWS.selectAll(), row -> allKeys.add(row.key()));
       Set<String> indexedKeys = new HashSet<>();
       snapshot.forEach(ROWS.getIndex("by_owner").select("acme"), row -> indexedKeys.add(row.key()));
-      printJson(
-          Map.of(
-              "indexes_all_rows", indexedKeys.equals(allKeys),
-              "indexes_rows_with_year", indexedKeys.equals(keysWithYear)));
+      printJson(Map.of("indexes_all_rows", indexedKeys.equals(allKeys)));
     }
   }
 

@@ -5,6 +5,9 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.revmirror.client.Mirror;
+import io.revmirror.client.Row;
+import io.revmirror.client.Table;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -20,11 +23,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Opens files that earlier versions wrote, and expects the results that those versions gave. At
- * each release, add an archive with {@code src/test/compatibility/record}. Never replace an
- * archive.
+ * each release, add archives with {@code record} and {@code record-cache} in {@code
+ * src/test/compatibility}. Never replace an archive.
  */
 class CompatibilityTest {
-  static final List<String> VERSIONS = List.of("0.1.0", "0.2.0");
+  static final List<String> VERSIONS = List.of("0.1.0", "0.2.0", "0.3.0");
 
   @TempDir Path directory;
 
@@ -49,6 +52,27 @@ class CompatibilityTest {
     extractArchive(version);
     try (EmbeddedCluster cluster = EmbeddedCluster.start(restoreBackup(), 1)) {
       assertRecordedContent(cluster);
+    }
+  }
+
+  @ParameterizedTest
+  @FieldSource("VERSIONS")
+  void mirrorStartsFromTheCache(String version) throws IOException {
+    extractArchive(version + "-cache");
+    Table<String> rows = Table.ofStrings("");
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 1);
+        Mirror mirror =
+            Mirror.builder()
+                .endpoints(cluster.getEndpoints())
+                .cacheDirectory(directory.resolve("cache"))
+                .connect()) {
+      assertThat(mirror.readFresh(view -> view.find(rows.selectAll())).value())
+          .map(Row::value)
+          .isEqualTo(readRecordedResult("rows.json").findValuesAsText("value"));
+      assertThat(mirror.read(view -> view.find(rows.getIndex("by_tag"), "cached")).value())
+          .map(Row::key)
+          .containsExactly("devices/us/1", "devices/us/2");
+      assertThat(mirror.getStatistics().snapshotBytes()).as("bytes downloaded").isZero();
     }
   }
 
