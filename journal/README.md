@@ -1,7 +1,7 @@
 # Design journal
 
 Each entry has a problem, the options tried, their numbers and the decision. Entries describe the code when they were written;
-[docs/](../docs/architecture.md) describes it today. P1 to P10 are the [guarantees](../docs/guarantees.md), and T1, T2 and so on
+[docs/](../docs/architecture.md) describes it today. P1 to P11 are the [guarantees](../docs/guarantees.md), and T1, T2 and so on
 the [performance targets](../docs/performance.md).
 
 ## Consensus and nodes

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * One test for each of P1-P10, and a short run of overlapping faults, on five store processes and
+ * One test for each of P1-P11, and a short run of overlapping faults, on five store processes and
  * the recording client processes. Each test injects the faults that threaten its promise under
  * load, and then checks the whole history.
  */
@@ -151,6 +151,12 @@ final class PromiseTest {
     Thread.sleep(Duration.ofSeconds(3));
     cluster.getNetwork().removePartition(partition);
     assertPromiseHeld(Promise.P10_REVOCATION_BARRIER, "barriers");
+  }
+
+  @Test
+  void p11TransactionsOfIsolatedClientAreCurrent() throws Exception {
+    injector.injectFault(FaultType.ISOLATE_CLIENT, SEED);
+    assertPromiseHeld(Promise.P11_CURRENT_TRANSACTIONS, "reads: TRANSACTION");
   }
 
   @Test

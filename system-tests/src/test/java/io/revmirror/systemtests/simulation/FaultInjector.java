@@ -61,9 +61,12 @@ final class FaultInjector {
       if (remainingNanos <= 0) {
         return;
       }
-      injectFault(
-          scheduler.drawElement(enabledTypes),
-          Math.min(remainingNanos, scheduler.drawNanos(30, 8000)));
+      FaultType type = scheduler.drawElement(enabledTypes);
+      long faultNanos =
+          type == FaultType.LATE_REQUESTS
+              ? scheduler.drawNanos(1000, 20_000)
+              : scheduler.drawNanos(30, 8000);
+      injectFault(type, Math.min(remainingNanos, faultNanos));
     }
   }
 
@@ -93,6 +96,7 @@ final class FaultInjector {
               durationNanos);
       case SLOW_NODE -> degradeMachine(node.machine, durationNanos);
       case SLOW_APPLICATION -> degradeMachine(application, durationNanos);
+      case LATE_REQUESTS -> holdRequests(application, durationNanos);
       case CONNECTION_RESET -> applyToProcess(anyMachine, network::resetConnections);
       case PAUSE -> applyToProcess(anyMachine, process -> process.pauseFor(durationNanos));
       case WALL_CLOCK_STEP ->
@@ -134,6 +138,25 @@ final class FaultInjector {
         operator.growCluster();
       }
       case SECOND_CLUSTER -> hostFaults.exposeToSecondCluster(node, durationNanos);
+    }
+  }
+
+  /**
+   * Delivers what {@code application} sends only after {@code durationNanos}, by when it may be
+   * paused or killed.
+   */
+  private void holdRequests(Machine application, long durationNanos) {
+    network.blockLinks(List.of(application), network.getMachines(), durationNanos);
+    if (scheduler.drawBoolean(0.6)) {
+      long delayNanos = Math.min(durationNanos, scheduler.drawNanos(50, 1000));
+      Runnable crash =
+          scheduler.drawBoolean(0.7)
+              ? application::killProcess
+              : () ->
+                  applyToProcess(
+                      application, process -> process.pauseFor(durationNanos - delayNanos));
+      scheduler.schedule(
+          delayNanos, () -> crashApplication(application, crash, durationNanos - delayNanos));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.revmirror.systemtests.faults.check;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -13,6 +14,14 @@ import java.util.stream.Collectors;
 /** Checks the promises that relate the revision of a call to the calls that ended before it. */
 final class RealTimeChecker {
   private static final long MAX_STALENESS_NANOS = SECONDS.toNanos(2);
+
+  /** The modes that must include every commit saved before the call. */
+  private static final Map<ReadMode, Promise> CURRENT_READ_PROMISES =
+      Map.of(
+          ReadMode.FRESH,
+          Promise.P7_FRESH_READS,
+          ReadMode.TRANSACTION,
+          Promise.P11_CURRENT_TRANSACTIONS);
 
   private final History history;
   private final Verdict verdict;
@@ -68,9 +77,9 @@ final class RealTimeChecker {
     RevisionTimeline committed = new RevisionTimeline(calls);
     for (Event.Read read : reads) {
       verdict.addStatistic("reads: " + read.mode(), 1);
-      if (read.mode() == ReadMode.FRESH) {
-        checkMinRevision(
-            Promise.P7_FRESH_READS, read, committed.getRevisionBefore(read.startNanos()));
+      Promise promise = CURRENT_READ_PROMISES.get(read.mode());
+      if (promise != null) {
+        checkMinRevision(promise, read, committed.getRevisionBefore(read.startNanos()));
       } else {
         checkMinRevision(
             Promise.P8_BOUNDED_STALENESS,
@@ -138,12 +147,12 @@ final class RealTimeChecker {
             barrier,
             loss);
       } else if (call instanceof Event.Read read
-          && read.mode() == ReadMode.FRESH
+          && CURRENT_READ_PROMISES.containsKey(read.mode())
           && read.endNanos() > loss.startNanos()) {
         verdict.recordCheck(
-            Promise.P7_FRESH_READS,
+            requireNonNull(CURRENT_READ_PROMISES.get(read.mode())),
             read.startNanos() <= loss.startNanos(),
-            "a fresh read succeeded without a majority",
+            "a fresh read or transaction succeeded without a majority",
             read,
             loss);
       }

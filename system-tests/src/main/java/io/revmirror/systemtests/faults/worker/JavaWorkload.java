@@ -67,6 +67,7 @@ final class JavaWorkload implements Workload {
   public List<LoadGenerator> createReadLoad(RandomGenerator seeds) {
     List<LoadGenerator> load = new ArrayList<>();
     load.add(createReads(100, seeds, ReadMode.FRESH, Duration.ZERO));
+    load.add(createReads(40, seeds, ReadMode.TRANSACTION, Duration.ZERO));
     load.add(createReads(2, seeds, ReadMode.PINNED, Duration.ofSeconds(1)));
     load.add(new LoadGenerator(20, seeds.nextLong(), _ -> reads.countEverything()));
     if (client instanceof Mirror mirror) {

@@ -1,11 +1,14 @@
 package io.revmirror.systemtests.faults.worker;
 
 import io.revmirror.client.Client;
+import io.revmirror.client.CommitResult;
 import io.revmirror.client.Mirror;
 import io.revmirror.client.ReadResult;
 import io.revmirror.client.Snapshot;
+import io.revmirror.client.Transaction;
 import io.revmirror.client.UnavailableException;
 import io.revmirror.client.View;
+import io.revmirror.client.internal.Futures;
 import io.revmirror.systemtests.faults.history.Event;
 import io.revmirror.systemtests.faults.history.HistoryFile;
 import io.revmirror.systemtests.faults.history.Items;
@@ -15,6 +18,7 @@ import io.revmirror.systemtests.faults.history.ReadMode;
 import io.revmirror.systemtests.faults.history.Selection;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -23,6 +27,16 @@ import java.util.random.RandomGenerator;
 final class ReadRecorder {
   private record CallbackResult(List<Observation> observations, long validAtNanos) {}
 
+  @SuppressWarnings("serial")
+  private static final class BodyException extends RuntimeException {
+    final ReadResult<CallbackResult> result;
+
+    BodyException(ReadResult<CallbackResult> result) {
+      this.result = result;
+    }
+  }
+
+  private final AtomicLong transactionCount = new AtomicLong();
   private final Client client;
   private final Schema schema;
   private final KeySpace keySpace;
@@ -82,12 +96,13 @@ final class ReadRecorder {
             case FRESH -> client.readFresh(callback);
             case AT_LEAST -> client.readAtLeast(minRevision, callback);
             case PINNED -> readPinned(callback, startNanos);
+            case TRANSACTION -> readInTransaction(callback);
           };
       lastRevision = result.revision();
       history.appendEvent(
           new Event.Read(
               history.getProcess(),
-              client instanceof Mirror ? mode : ReadMode.FRESH,
+              client instanceof Mirror || mode == ReadMode.TRANSACTION ? mode : ReadMode.FRESH,
               startNanos,
               result.value().validAtNanos(),
               System.nanoTime(),
@@ -98,6 +113,30 @@ final class ReadRecorder {
     } catch (UnavailableException e) {
       history.appendFailure(mode.name(), e.getCode().name());
       return false;
+    }
+  }
+
+  /**
+   * Alternates between bodies that return and throw, and between blocking and asynchronous calls.
+   */
+  private ReadResult<CallbackResult> readInTransaction(Function<View, CallbackResult> callback) {
+    long variant = transactionCount.getAndIncrement() % 4;
+    Function<Transaction, CallbackResult> body =
+        transaction -> {
+          CallbackResult result = callback.apply(transaction);
+          if (variant % 2 == 1) {
+            // No attempt has this write, so its commit would make the store differ from the model.
+            transaction.put(schema.getTable(), "discarded", "");
+            throw new BodyException(new ReadResult<>(result, transaction.getRevision()));
+          }
+          return result;
+        };
+    try {
+      CommitResult<CallbackResult> result =
+          variant < 2 ? client.transact(body) : Futures.joinFuture(client.transactAsync(body));
+      return new ReadResult<>(result.value(), result.revision());
+    } catch (BodyException e) {
+      return e.result;
     }
   }
 

@@ -194,6 +194,19 @@ final class HistoryTest {
   }
 
   @Test
+  void detectsTransactionOnStaleView() {
+    addRead(MIRROR, ReadMode.TRANSACTION, 2, 1);
+    assertViolations(Promise.P11_CURRENT_TRANSACTIONS);
+  }
+
+  @Test
+  void detectsTransactionWithoutMajority() {
+    events.add(new Event.QuorumLoss(2 * SECOND, 4 * SECOND));
+    addRead(MIRROR, ReadMode.TRANSACTION, 3, 2);
+    assertViolations(Promise.P11_CURRENT_TRANSACTIONS);
+  }
+
+  @Test
   void detectsReadPastStalenessBound() {
     addRead(MIRROR, ReadMode.DEFAULT, 4, 1);
     assertViolations(Promise.P8_BOUNDED_STALENESS);

@@ -17,6 +17,7 @@ public abstract class Invariant {
             new P1Durable(),
             new P2Resolvable(),
             new P9NoQueueing(),
+            new P9NoLateWrites(),
             new P4OneRevision(),
             new P3Serializable(),
             new P5Monotonic(),
@@ -24,6 +25,7 @@ public abstract class Invariant {
             new P7FreshReads(),
             new P8BoundedStaleness(),
             new P10RevocationBarrier(),
+            new P11CurrentTransactions(),
             new CompleteNotifications())
         .forEach(invariant -> invariant.checkHistory(history, model));
   }

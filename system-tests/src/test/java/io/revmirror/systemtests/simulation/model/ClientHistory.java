@@ -13,6 +13,7 @@ public final class ClientHistory {
     READ,
     FRESH_READ,
     COMMIT,
+    UNCOMMITTED_TRANSACTION,
     RESOLUTION,
     BARRIER
   }
@@ -33,12 +34,16 @@ public final class ClientHistory {
   /** A statement to the application that an attempt committed at a revision, or for 0 did not. */
   public record Outcome(String markerKey, long revision, String detail) {}
 
+  /** When the body of an attempt ran, and when its transaction timed out. */
+  public record Lifetime(String markerKey, long bodyNanos, long deadlineNanos) {}
+
   /** One call of a change listener. {@code changes} is null for a reload. */
   public record Notification(long revision, Map<String, Optional<RowImage>> changes) {}
 
   public final List<Call> calls = new ArrayList<>();
   public final List<ViewRecord> views = new ArrayList<>();
   public final List<Attempt> attempts = new ArrayList<>();
+  public final List<Lifetime> lifetimes = new ArrayList<>();
   public final List<Outcome> acknowledgements = new ArrayList<>();
   public final List<Outcome> refusals = new ArrayList<>();
   public final List<Outcome> resolutions = new ArrayList<>();

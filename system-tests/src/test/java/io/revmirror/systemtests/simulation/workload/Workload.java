@@ -185,13 +185,14 @@ public final class Workload {
     } else if (scheduler.drawBoolean(0.08)) {
       runRevocation(application, client);
     } else {
-      switch (scheduler.getRandom().nextInt(16)) {
+      switch (scheduler.getRandom().nextInt(18)) {
         case 0 -> writes.resolveRandomId(application, client);
         case 1 -> reads.readAtLeast(application, client);
         case 2 -> reads.readPinnedSnapshot(application, client);
         case 3, 4 -> reads.readFresh(application, client, generator.drawQueries(1));
         case 5, 6 -> reads.readDefault(application, client);
         case 7 -> writes.commitWithoutChanges(application, client);
+        case 8, 9 -> writes.runUncommittedTransaction(application, client);
         default -> writes.runTransaction(application, client);
       }
     }

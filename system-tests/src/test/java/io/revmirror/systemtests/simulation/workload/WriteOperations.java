@@ -4,16 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.client.Client;
 import io.revmirror.client.CommitResult;
-import io.revmirror.client.Mirror;
 import io.revmirror.client.OutcomeUnknownException;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.Transaction;
+import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.systemtests.simulation.model.Attempt;
 import io.revmirror.systemtests.simulation.model.ClientHistory;
 import io.revmirror.systemtests.simulation.model.ClientHistory.Call;
 import io.revmirror.systemtests.simulation.model.ClientHistory.CallKind;
+import io.revmirror.systemtests.simulation.model.ClientHistory.Lifetime;
 import io.revmirror.systemtests.simulation.model.ClientHistory.Outcome;
 import io.revmirror.systemtests.simulation.model.ItemIndex;
 import io.revmirror.systemtests.simulation.model.ItemQuery;
@@ -21,6 +22,7 @@ import io.revmirror.systemtests.simulation.model.ItemWrite;
 import io.revmirror.systemtests.simulation.model.ViewRecord;
 import io.revmirror.testkit.Scheduler;
 import io.revmirror.testkit.SimulationLog;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -32,6 +34,17 @@ import java.util.function.Function;
 
 /** The transactions and resolutions of the workload. Each method runs on an application thread. */
 final class WriteOperations {
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+
+  @SuppressWarnings("serial")
+  private static final class BodyException extends RuntimeException {
+    final ViewRecord reads;
+
+    BodyException(ViewRecord reads) {
+      this.reads = reads;
+    }
+  }
+
   private final Scheduler scheduler;
   private final ClientHistory history;
   private final OperationGenerator generator;
@@ -51,16 +64,23 @@ final class WriteOperations {
     List<ItemQuery> queries = generator.drawQueries(0);
     List<ItemWrite> writes = generator.drawWrites(knownRevisions);
     List<Attempt> attempts = new ArrayList<>();
+    Duration timeout =
+        scheduler.drawBoolean(0.25)
+            ? Duration.ofNanos(scheduler.drawNanos(20, 3000))
+            : DEFAULT_TIMEOUT;
     Function<Transaction, Attempt> body =
         transaction -> {
           recordRefusal(attempts, "the body ran again");
           attempts.add(runBody(application, transaction, queries, writes));
+          history.lifetimes.add(
+              new Lifetime(
+                  attempts.getLast().markerKey(),
+                  scheduler.getNowNanos(),
+                  startNanos + timeout.toNanos()));
           return attempts.getLast();
         };
     try {
-      boolean isAsync = client instanceof Mirror && scheduler.drawBoolean(0.3);
-      CommitResult<Attempt> result =
-          isAsync ? Futures.joinFuture(client.transactAsync(body)) : client.transact(body);
+      CommitResult<Attempt> result = callTransact(client, timeout, body);
       recordCommit(result);
       recordCall(CallKind.COMMIT, application, startNanos, result.revision());
     } catch (OutcomeUnknownException e) {
@@ -71,6 +91,32 @@ final class WriteOperations {
       recordRefusal(attempts, e.toString());
       throw e;
     }
+  }
+
+  /** Runs a body that only reads, or that throws after its reads and writes. */
+  void runUncommittedTransaction(Application application, Client client) {
+    long startNanos = scheduler.getNowNanos();
+    List<ItemQuery> queries = generator.drawQueries(1);
+    boolean isThrowing = scheduler.drawBoolean(0.5);
+    Function<Transaction, ViewRecord> body =
+        transaction -> {
+          ViewRecord reads = Schema.runQueries(application.process.getHost(), transaction, queries);
+          if (isThrowing) {
+            // No attempt has these writes, so their commit would violate P4.
+            generator.drawWrites(Map.of()).forEach(write -> Schema.applyWrite(transaction, write));
+            throw new BodyException(reads);
+          }
+          return reads;
+        };
+    ViewRecord view;
+    try {
+      CommitResult<ViewRecord> result = callTransact(client, DEFAULT_TIMEOUT, body);
+      view = new ViewRecord(result.value().host(), result.revision(), result.value().results());
+    } catch (BodyException e) {
+      view = e.reads;
+    }
+    history.views.add(view);
+    recordCall(CallKind.UNCOMMITTED_TRANSACTION, application, startNanos, view.revision());
   }
 
   /** A commit that changes nothing returns a current revision at which its reads still hold. */
@@ -121,6 +167,14 @@ final class WriteOperations {
       client.dropIndex(index.getName());
     }
     SimulationLog.recordEvent("index creation", client.createIndex(Schema.createSpec(index)));
+  }
+
+  private <T> CommitResult<T> callTransact(
+      Client client, Duration timeout, Function<Transaction, T> body) {
+    TransactionOptions options = TransactionOptions.DEFAULT.withTimeout(timeout);
+    return scheduler.drawBoolean(0.3)
+        ? Futures.joinFuture(client.transactAsync(options, body))
+        : client.transact(options, body);
   }
 
   private Attempt runBody(
