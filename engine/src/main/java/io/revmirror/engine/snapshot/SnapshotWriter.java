@@ -62,7 +62,7 @@ public final class SnapshotWriter implements AutoCloseable {
     this.view = view;
     this.targetChunkBytes = targetChunkBytes;
     exporter = new StateExporter(view);
-    exporterGuard = new ResourceGuard("snapshot writer", exporter::freeMemory);
+    exporterGuard = new ResourceGuard("snapshot writer", exporter.createReleaser());
     IndexTrees.describeTrees(view.getCatalog())
         .forEach(definition -> remainingSpaces.add(definition.id()));
   }

@@ -89,9 +89,14 @@ public final class StateExporter {
     }
   }
 
-  /** Must be called exactly once, when no other method is running. */
-  public void freeMemory() {
-    NativeRegions.freeRegion(rankTable, (long) state.rowIdLimit() * Integer.BYTES);
+  /**
+   * Returns the action that frees the memory, to run once when no method is running. It does not
+   * refer to the view, through which a cleaner would keep the engine's whole owner reachable.
+   */
+  public Runnable createReleaser() {
+    long address = rankTable;
+    long tableBytes = (long) state.rowIdLimit() * Integer.BYTES;
+    return () -> NativeRegions.freeRegion(address, tableBytes);
   }
 
   private int delimitRows(int fromRank, int targetBytes, Runnable onEntry) {
