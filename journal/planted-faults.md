@@ -110,3 +110,13 @@ A missing sync can be seen only by the simulation, or by recording against machi
 +    return recorded != null;
    }
 ```
+
+## Current transactions and late writes
+
+Both fixes of 0.4.0 were removed together: `isFresh` starts true in `TransactionRun`, and `CommitHandler` ignores `Admission.isExpired`.
+Of simulation seeds 0 to 99, 41 then failed P11 and 6 failed P9; a seed reports only its first violation. With the fixes, seeds 0 to 299 passed.
+
+P9 is checked without reading a node's clock: a write whose revision follows that of a body which ran after its deadline was accepted late.
+
+The first longer run exhausted the heap. The engine had gained its owner's clock, so the cleaner of an open snapshot writer kept every
+finished simulation reachable. The cleaner now refers only to the memory that it frees.
