@@ -1,4 +1,4 @@
-# The rolling upgrade from 0.2.0
+# Rolling upgrades
 
 ## Problem
 
@@ -52,3 +52,17 @@ The 0.2.0 writers and etcdctl had 8 errors. In the second run, their 5 errors al
   now starts mirrors until one does. A download cannot run out of sources that way, because its manifest is that of one of the nodes.
 
 Not covered: an upgrade at the full rate or size, and a return to 0.2.0 of an application with a new cache.
+
+## From 0.3.0 to 0.4.0
+
+A node accepts one earlier version, so the window moved to client versions 3 and 2, peer versions 4 and 3, and membership formats 4 and 3.
+The extensions of 0.3.0 became ordinary fields, and the branches for 0.2.0 programs were deleted.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| A disk of 0.2.0 or 0.1.0 | It counts as not upgraded from 0.3.0, and its leader writes the formats of 0.3.0 at once. No 0.2.0 node can connect to that leader. | A version number in the membership, with a branch for each value |
+| The flag `clusterUpgraded` in a status | Always true, because 0.3.0 reads it as its own upgrade. A new trailing field has the state, and its absence marks a 0.3.0 node. | Reusing the flag: one 0.3.0 node would report the new upgrade as complete. |
+| Null trees and instant fields, whose encodings were designed for 0.2.0 mirrors | They stay, since they are stored data. | |
+
+The driver now also runs a continuous backup of the previous version, which the new one continues. `CompatibilityTest` also starts a mirror
+from a cache of each release.

@@ -1,7 +1,6 @@
 package io.revmirror.engine;
 
 import io.revmirror.engine.batch.ChangeBatch;
-import io.revmirror.engine.store.OffHeapEngine;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -17,11 +16,6 @@ import java.util.random.RandomGenerator;
 public interface Engine extends AutoCloseable {
   /** The revision of a store without commits. */
   long INITIAL_REVISION = 1;
-
-  /** Returns an engine without rows or indexes, published at {@code revision}. */
-  static Engine createEmpty(long revision, long historyHash) {
-    return OffHeapEngine.createEmpty(revision, historyHash);
-  }
 
   /**
    * Applies {@code batch} without publishing it. Adding a present index member, removing an absent

@@ -9,6 +9,7 @@ import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.engine.snapshot.EncodedSnapshot;
+import io.revmirror.engine.store.OffHeapEngine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -23,7 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class CompactionTest {
   private static final int MAX_RECLAIM_CALLS = 10_000;
 
-  @AutoClose private final Engine engine = Engine.createEmpty(1, 0);
+  @AutoClose private final Engine engine = OffHeapEngine.createEmpty(1, 0);
   private final RandomHistory history = new RandomHistory(1, KeyShape.DECIMAL, 1);
   private final SplittableRandom random = new SplittableRandom(1);
 

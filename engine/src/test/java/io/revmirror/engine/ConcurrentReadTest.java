@@ -3,6 +3,7 @@ package io.revmirror.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.store.OffHeapEngine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -26,7 +27,7 @@ class ConcurrentReadTest {
 
   @Test
   void viewsAreExactWhileTablesGrow() throws Exception {
-    try (Engine engine = Engine.createEmpty(1, 0)) {
+    try (Engine engine = OffHeapEngine.createEmpty(1, 0)) {
       runRace(
           createWriter(engine, 60_000, 0.1),
           () -> checkNewView(engine),
@@ -37,7 +38,7 @@ class ConcurrentReadTest {
 
   @Test
   void viewsAreExactWhileKeysAreDeletedAndRecreated() throws Exception {
-    try (Engine engine = Engine.createEmpty(1, 0)) {
+    try (Engine engine = OffHeapEngine.createEmpty(1, 0)) {
       runRace(
           createWriter(engine, 300, 0.5),
           () -> checkNewView(engine),
@@ -51,7 +52,7 @@ class ConcurrentReadTest {
     RandomHistory history = new RandomHistory(1, KeyShape.DECIMAL, 16_000);
     history.commitCreateIndex(1);
     AtomicInteger releaseCount = new AtomicInteger();
-    try (Engine engine = Engine.createEmpty(1, 0)) {
+    try (Engine engine = OffHeapEngine.createEmpty(1, 0)) {
       runRace(
           () -> {
             long reservedBytes = engine.getMemoryUsage().reservedBytes();
@@ -69,7 +70,7 @@ class ConcurrentReadTest {
 
   @Test
   void expiringViewsAreExactOrThrow() throws Exception {
-    try (Engine engine = Engine.createEmpty(1, 0)) {
+    try (Engine engine = OffHeapEngine.createEmpty(1, 0)) {
       engine.setMaxRetainedBytes(0);
       runRace(
           createWriter(engine, 2000, 0.3),
@@ -80,10 +81,10 @@ class ConcurrentReadTest {
 
   @Test
   void viewsOfAClosingEngineAreExactOrThrow() throws Exception {
-    AtomicReference<Engine> current = new AtomicReference<>(Engine.createEmpty(1, 0));
+    AtomicReference<Engine> current = new AtomicReference<>(OffHeapEngine.createEmpty(1, 0));
     Runnable replaceEngine =
         () -> {
-          Engine engine = Engine.createEmpty(1, 0);
+          Engine engine = OffHeapEngine.createEmpty(1, 0);
           Runnable writer = createWriter(engine, 200, 0);
           for (int count = 0; count < 10; count++) {
             writer.run();
@@ -97,7 +98,7 @@ class ConcurrentReadTest {
   @Test
   void sharedViewClosedByAnotherThreadIsExactOrThrows() throws Exception {
     AtomicInteger closedViewCount = new AtomicInteger();
-    try (Engine engine = Engine.createEmpty(1, 0)) {
+    try (Engine engine = OffHeapEngine.createEmpty(1, 0)) {
       AtomicReference<EngineView> sharedView = new AtomicReference<>(engine.openView());
       Runnable writer = createWriter(engine, 300, 0.3);
       runRace(

@@ -12,6 +12,7 @@ import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.engine.store.OffHeapEngine;
 import java.util.ConcurrentModificationException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -26,7 +27,7 @@ class EngineApplyTest {
   private static final byte[] INDEX_KEY = {4};
   private static final IndexSpec SPEC = RandomHistory.createSpec(1);
 
-  @AutoClose private final Engine engine = Engine.createEmpty(1, 0);
+  @AutoClose private final Engine engine = OffHeapEngine.createEmpty(1, 0);
   private final EngineView applied = engine.getWriterView();
 
   @BeforeEach

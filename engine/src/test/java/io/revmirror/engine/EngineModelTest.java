@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.StoredRow;
+import io.revmirror.engine.store.OffHeapEngine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -24,7 +25,7 @@ class EngineModelTest {
     RandomHistory history = new RandomHistory(seed, keyShape, 10_000);
     SplittableRandom random = new SplittableRandom(seed);
     List<OpenView> openViews = new ArrayList<>();
-    try (Engine engine = Engine.createEmpty(1, 0)) {
+    try (Engine engine = OffHeapEngine.createEmpty(1, 0)) {
       for (int step = 0; step < 600; step++) {
         if (step % 60 == 0) {
           history.commitCreateIndex(4 + step / 60);
@@ -59,7 +60,7 @@ class EngineModelTest {
     SplittableRandom random = new SplittableRandom(seed);
     TreeMap<Long, ModelState> models = new TreeMap<>();
     models.put(1L, new ModelState());
-    try (Engine engine = Engine.createEmpty(1, 0)) {
+    try (Engine engine = OffHeapEngine.createEmpty(1, 0)) {
       engine.retainRowHistoryFrom(1);
       EngineView view = engine.openView();
       for (int step = 0; step < 600; step++) {
@@ -96,7 +97,7 @@ class EngineModelTest {
     RandomHistory history = new RandomHistory(seed, KeyShape.DECIMAL, 20_000);
     SplittableRandom random = new SplittableRandom(seed);
     history.commitCreateIndex(3);
-    try (Engine engine = Engine.createEmpty(1, 0)) {
+    try (Engine engine = OffHeapEngine.createEmpty(1, 0)) {
       for (int step = 0; step < 150; step++) {
         int firstKey = random.nextInt(20_000);
         int endKey = firstKey + random.nextInt(400);
@@ -119,8 +120,8 @@ class EngineModelTest {
     SplittableRandom random = new SplittableRandom(seed);
     List.of(1, 2, 3).forEach(history::commitCreateIndex);
     int oldestIndexId = 1;
-    try (Engine engine = Engine.createEmpty(1, 0);
-        Engine reference = Engine.createEmpty(1, 0)) {
+    try (Engine engine = OffHeapEngine.createEmpty(1, 0);
+        Engine reference = OffHeapEngine.createEmpty(1, 0)) {
       for (int step = 0; step < 60; step++) {
         List<ChangeBatch> batches = new ArrayList<>();
         long[] expectedDigests = new long[1 + random.nextInt(8)];

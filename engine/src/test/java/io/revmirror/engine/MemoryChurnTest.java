@@ -2,6 +2,7 @@ package io.revmirror.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.revmirror.engine.store.OffHeapEngine;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.AutoClose;
@@ -12,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MemoryChurnTest {
   private static final int ROW_COUNT = 20_000;
 
-  @AutoClose private final Engine engine = Engine.createEmpty(1, 0);
+  @AutoClose private final Engine engine = OffHeapEngine.createEmpty(1, 0);
   private final RandomHistory history = new RandomHistory(1, KeyShape.DECIMAL, ROW_COUNT);
   private final SplittableRandom random = new SplittableRandom(1);
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.revmirror.engine.store.OffHeapEngine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class ViewLifecycleTest {
   private static final byte[] KEY = KeyShape.DECIMAL.createKey(0);
 
-  @AutoClose private final Engine engine = Engine.createEmpty(1, 0);
+  @AutoClose private final Engine engine = OffHeapEngine.createEmpty(1, 0);
   private final RandomHistory history = new RandomHistory(1, KeyShape.DECIMAL, 1);
 
   @Test

@@ -20,6 +20,7 @@ import io.revmirror.engine.disk.SnapshotFile;
 import io.revmirror.engine.disk.SnapshotFileWriter;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.engine.store.OffHeapEngine;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -68,7 +69,7 @@ public final class BackupDriver {
                 clusterId,
                 BackupSchedule.DEFAULT,
                 new BackupClock(System::currentTimeMillis, System::nanoTime));
-        Engine empty = Engine.createEmpty(1, 0);
+        Engine empty = OffHeapEngine.createEmpty(1, 0);
         EngineView view = empty.openView()) {
       Path downloadPath = writer.beginDownload();
       SnapshotFileWriter.writeView(disk, downloadPath, view, clusterId, Runnable::run, 1).join();

@@ -6,6 +6,7 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.engine.store.OffHeapEngine;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.Hello;
@@ -159,7 +160,7 @@ public final class ScriptedNode implements ConnectionHandler {
   }
 
   private ProbeReply computeState() {
-    try (Engine engine = Engine.createEmpty(Engine.INITIAL_REVISION, 0)) {
+    try (Engine engine = OffHeapEngine.createEmpty(Engine.INITIAL_REVISION, 0)) {
       batches.forEach(engine::apply);
       EngineView view = engine.getWriterView();
       return new ProbeReply(view.getRevision(), view.getHistoryHash(), view.getDigest());

@@ -65,7 +65,7 @@ public final class OffHeapEngine implements Engine {
     publish();
   }
 
-  /** See {@link Engine#createEmpty}. */
+  /** See {@link OffHeapEngine#createEmpty}. */
   public static Engine createEmpty(long revision, long historyHash) {
     EngineMemory memory = EngineMemory.create(0);
     var rows = new StateWriter.InitialRows(memory.nodes().createEmptyTree(), 0, 0);

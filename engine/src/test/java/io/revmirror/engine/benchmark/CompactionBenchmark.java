@@ -4,6 +4,7 @@ import io.revmirror.engine.Engine;
 import io.revmirror.engine.MemoryUsage;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.benchmark.ApplyWorkloads.Kind;
+import io.revmirror.engine.store.OffHeapEngine;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -19,7 +20,7 @@ import java.util.List;
 public final class CompactionBenchmark {
   private static final int COMMIT_ROWS = 20;
 
-  private final Engine engine = Engine.createEmpty(1, 0);
+  private final Engine engine = OffHeapEngine.createEmpty(1, 0);
   private final List<Long> callNanos = new ArrayList<>();
 
   private CompactionBenchmark() {}

@@ -4,6 +4,7 @@ import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.store.OffHeapEngine;
 import java.lang.reflect.Method;
 import java.util.Arrays;
 import java.util.List;
@@ -19,7 +20,7 @@ import java.util.function.LongSupplier;
 public final class EngineDriver implements BiFunction<String, List<byte[]>, LongSupplier> {
   private static final int HISTORY_REVISIONS = Integer.getInteger("historyRevisions", 0);
 
-  private final Engine engine = Engine.createEmpty(1, 0);
+  private final Engine engine = OffHeapEngine.createEmpty(1, 0);
   private final Method applyBatches =
       Arrays.stream(Engine.class.getMethods())
           .filter(method -> method.getName().equals("applyBatches"))

@@ -8,6 +8,7 @@ import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.engine.store.OffHeapEngine;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,7 +27,7 @@ final class CyclingEngine {
   private static final int CHECKED_KEYS = 200;
   private static final long FIRST_REVISION = Engine.INITIAL_REVISION + 1;
 
-  private final Engine engine = Engine.createEmpty(Engine.INITIAL_REVISION, 0);
+  private final Engine engine = OffHeapEngine.createEmpty(Engine.INITIAL_REVISION, 0);
   private final int historyRevisions;
 
   CyclingEngine(int historyRevisions, long maxRetainedBytes) {

@@ -9,6 +9,7 @@ import io.revmirror.engine.KeyShape;
 import io.revmirror.engine.RandomHistory;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.codec.Sha256;
+import io.revmirror.engine.store.OffHeapEngine;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -102,7 +103,7 @@ class SnapshotFuzzTest {
   }
 
   private EncodedSnapshot createSnapshot() {
-    try (Engine engine = Engine.createEmpty(1, 0)) {
+    try (Engine engine = OffHeapEngine.createEmpty(1, 0)) {
       List.of(1, 3).forEach(history::commitCreateIndex);
       for (int keyNumber = 0; keyNumber < 100; keyNumber++) {
         history.commitPut(keyNumber, keyNumber % 5);

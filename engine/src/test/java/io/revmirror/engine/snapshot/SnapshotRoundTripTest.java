@@ -14,6 +14,7 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.model.Limits;
 import io.revmirror.engine.snapshot.SnapshotWriter.PendingChunk;
+import io.revmirror.engine.store.OffHeapEngine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -23,7 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SnapshotRoundTripTest {
-  @AutoClose private final Engine source = Engine.createEmpty(1, 0);
+  @AutoClose private final Engine source = OffHeapEngine.createEmpty(1, 0);
 
   @ParameterizedTest(name = "seed {0}, {1}, chunks of {2} bytes")
   @CsvSource({

@@ -10,6 +10,7 @@ import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.engine.store.OffHeapEngine;
 import io.revmirror.etcd.api.RangeRequest;
 import io.revmirror.etcd.api.RangeRequest.SortOrder;
 import io.revmirror.etcd.api.RangeRequest.SortTarget;
@@ -30,7 +31,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RangeReaderTest {
   private static final int ROW_COUNT = 4000;
 
-  private final Engine engine = Engine.createEmpty(1, 0);
+  private final Engine engine = OffHeapEngine.createEmpty(1, 0);
   private final List<StoredRow> rows = new ArrayList<>();
   private final RangeRequest.Builder request =
       RangeRequest.newBuilder()

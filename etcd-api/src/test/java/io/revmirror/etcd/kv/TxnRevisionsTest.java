@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.StatusRuntimeException;
 import io.revmirror.engine.Engine;
+import io.revmirror.engine.store.OffHeapEngine;
 import io.revmirror.etcd.RandomRequests;
 import io.revmirror.etcd.api.EncodedTxnResponse;
 import io.revmirror.etcd.api.TxnRequest;
@@ -21,7 +22,7 @@ class TxnRevisionsTest {
   private static final int OVERTAKING_COMMIT_COUNT = 3;
 
   @AutoClose private final ResponseMemory memory = new ResponseMemory(Long.MAX_VALUE);
-  @AutoClose private final Engine engine = Engine.createEmpty(1, 0);
+  @AutoClose private final Engine engine = OffHeapEngine.createEmpty(1, 0);
   private final PendingState state = new PendingState(engine);
 
   @Test

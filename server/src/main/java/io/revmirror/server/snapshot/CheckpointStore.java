@@ -6,6 +6,7 @@ import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.engine.disk.SnapshotFile;
 import io.revmirror.engine.disk.SnapshotFileWriter;
 import io.revmirror.engine.snapshot.SnapshotManifest;
+import io.revmirror.engine.store.OffHeapEngine;
 import io.revmirror.raft.model.SnapshotMetadata;
 import io.revmirror.server.disk.BackgroundIo;
 import io.revmirror.server.disk.DataDirectory;
@@ -182,7 +183,7 @@ public final class CheckpointStore implements Closeable {
   private CompletableFuture<LoadedCheckpoint> loadOrFallBack(
       Optional<Checkpoint> newest, Executor workers) {
     if (newest.isEmpty()) {
-      Engine engine = Engine.createEmpty(Engine.INITIAL_REVISION, 0);
+      Engine engine = OffHeapEngine.createEmpty(Engine.INITIAL_REVISION, 0);
       return CompletableFuture.completedFuture(
           new LoadedCheckpoint(SnapshotMetadata.EMPTY, engine, new byte[0]));
     }

@@ -6,6 +6,7 @@ import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.store.OffHeapEngine;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.CommitRequest;
@@ -44,7 +45,7 @@ public final class WritePathWarmUp {
   private static final CommitConfig CONFIG = CommitConfig.DEFAULT.withConflictWindowBytes(1 << 17);
 
   private final CompletableFuture<Long> result = new CompletableFuture<>();
-  private final Engine engine = Engine.createEmpty(Engine.INITIAL_REVISION, 0);
+  private final Engine engine = OffHeapEngine.createEmpty(Engine.INITIAL_REVISION, 0);
   private final ReplicatedState state =
       new ReplicatedState(engine, new byte[0], CONFIG.conflictWindowBytes());
   private final WritePreparer preparer = new WritePreparer(CONFIG.maxCommitBytes());

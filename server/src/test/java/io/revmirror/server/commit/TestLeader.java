@@ -9,6 +9,7 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.engine.store.OffHeapEngine;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.CommitRequest;
@@ -32,7 +33,7 @@ final class TestLeader implements History, AutoCloseable {
   static final CommitConfig CONFIG = CommitConfig.DEFAULT.withConflictWindowBytes(1 << 20);
 
   private final ManualRuntime runtime = new ManualRuntime();
-  private final Engine engine = Engine.createEmpty(1, 0);
+  private final Engine engine = OffHeapEngine.createEmpty(1, 0);
   private final ArrayDeque<ChangeBatch> proposed = new ArrayDeque<>();
   private final List<ChangeBatch> history = new ArrayList<>();
   private final List<BatchMark> marks = new ArrayList<>();

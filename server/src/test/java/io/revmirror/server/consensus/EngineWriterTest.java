@@ -6,6 +6,7 @@ import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.engine.store.OffHeapEngine;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,7 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class EngineWriterTest {
-  private final Engine engine = Engine.createEmpty(1, 0);
+  private final Engine engine = OffHeapEngine.createEmpty(1, 0);
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final List<Long> digests = new ArrayList<>();
   private final List<Throwable> failures = new ArrayList<>();
@@ -36,7 +37,7 @@ class EngineWriterTest {
   @Test
   void reportsTheDigestAfterEachEntryOfAGroup() {
     List<Long> expected = new ArrayList<>();
-    try (Engine reference = Engine.createEmpty(1, 0)) {
+    try (Engine reference = OffHeapEngine.createEmpty(1, 0)) {
       for (ChangeBatch batch : Arrays.asList(null, createBatch(1), null, createBatch(2))) {
         writer.addEntry(batch);
         if (batch != null) {

@@ -10,6 +10,7 @@ import io.revmirror.engine.model.IndexKeyBuilder;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.engine.store.OffHeapEngine;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -34,7 +35,7 @@ class IndexVerifierTest {
     for (String owner : owners) {
       builder.addIndexMember(1, new IndexKeyBuilder().appendString(owner).build(), key);
     }
-    try (Engine engine = Engine.createEmpty(1, 0)) {
+    try (Engine engine = OffHeapEngine.createEmpty(1, 0)) {
       engine.apply(builder.endCommit().build());
       return IndexVerifier.findMismatches(engine.getWriterView());
     }

@@ -9,6 +9,7 @@ import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.engine.store.OffHeapEngine;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
@@ -29,7 +30,7 @@ class ConnectionViewsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void closingAViewWaitsForItsRunningScanAndRefusesTheQueuedOne(boolean closesConnection) {
-    try (Engine engine = Engine.createEmpty(1, 0)) {
+    try (Engine engine = OffHeapEngine.createEmpty(1, 0)) {
       ChangeBatchBuilder builder = new ChangeBatchBuilder(1, 0).beginCommit(TransactionId.NONE);
       for (int index = 0; index < ROW_COUNT; index++) {
         builder.putRow(Keys.fromString("k" + index), new byte[0], 2, 1);

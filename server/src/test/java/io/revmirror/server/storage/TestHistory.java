@@ -5,6 +5,7 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.engine.store.OffHeapEngine;
 import io.revmirror.raft.model.EntryType;
 import io.revmirror.raft.model.LogEntry;
 import io.revmirror.raft.model.LogPosition;
@@ -60,7 +61,7 @@ final class TestHistory {
   }
 
   long computeDigest(long revision) {
-    try (Engine engine = Engine.createEmpty(1, 0)) {
+    try (Engine engine = OffHeapEngine.createEmpty(1, 0)) {
       getBatches(1, revision).forEach(engine::apply);
       return engine.getWriterView().getDigest();
     }

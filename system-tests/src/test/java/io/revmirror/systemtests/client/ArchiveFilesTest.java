@@ -30,6 +30,7 @@ import io.revmirror.engine.disk.SnapshotFile;
 import io.revmirror.engine.disk.SnapshotFileWriter;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.engine.store.OffHeapEngine;
 import io.revmirror.protocol.cluster.RevokedIdentities;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -325,7 +326,7 @@ class ArchiveFilesTest {
     elapsedMillis = 1000;
     localSkewMillis = 0;
     try (ArchiveWriter writer = openWriter(disk);
-        Engine engine = Engine.createEmpty(1, 0)) {
+        Engine engine = OffHeapEngine.createEmpty(1, 0)) {
       if (writer.getRevision() == 0) {
         addSnapshot(disk, writer, engine);
       }

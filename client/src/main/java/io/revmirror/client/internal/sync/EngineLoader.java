@@ -8,6 +8,7 @@ import io.revmirror.client.internal.peer.PeerServer;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.snapshot.SnapshotManifest;
+import io.revmirror.engine.store.OffHeapEngine;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.WorkerPool;
@@ -80,7 +81,7 @@ final class EngineLoader {
         cached.thenApplyAsync(
             copy ->
                 copy.map(this::resumeFromCache)
-                    .orElseGet(() -> Engine.createEmpty(Engine.INITIAL_REVISION, 0)),
+                    .orElseGet(() -> OffHeapEngine.createEmpty(Engine.INITIAL_REVISION, 0)),
             context.getLoop());
     return initialLoad;
   }

@@ -7,6 +7,7 @@ import io.revmirror.client.internal.ScriptedNode;
 import io.revmirror.client.internal.replica.Replica;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.store.OffHeapEngine;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.rpc.RpcConnection;
@@ -36,7 +37,7 @@ class StreamFollowerTest implements StreamFollower.Observer {
 
   @BeforeEach
   void installEngine() {
-    replica.installEngine(Engine.createEmpty(Engine.INITIAL_REVISION, 0));
+    replica.installEngine(OffHeapEngine.createEmpty(Engine.INITIAL_REVISION, 0));
   }
 
   @Test
