@@ -2,6 +2,7 @@ package io.revmirror.bench.fleet;
 
 import io.revmirror.bench.system.Timing;
 import io.revmirror.bench.worker.CpuMeter;
+import io.revmirror.bench.worker.MeasuredSamples;
 import io.revmirror.bench.worker.Phase;
 import io.revmirror.bench.worker.PhaseRecorder;
 import io.revmirror.bench.worker.Worker;
@@ -41,8 +42,10 @@ public final class ReadLoad {
   private final Phase phase;
   private final MirrorReader reader;
   private final double readsPerTick;
-  private final LongArrayList visibleRevisions = new LongArrayList();
-  private final LongArrayList visibleSinceNanos = new LongArrayList();
+  private final LongArrayList visibleRevisions =
+      new LongArrayList(MeasuredSamples.INITIAL_CAPACITY);
+  private final LongArrayList visibleSinceNanos =
+      new LongArrayList(MeasuredSamples.INITIAL_CAPACITY);
   private long visibleRevision;
   private double dueReadCount;
   private long tickCount;

@@ -81,6 +81,10 @@ public final class HotCommand extends FixedRateScenario {
   @Override
   protected Report runScenario(Coordinator coordinator) throws Exception {
     FleetWorkload fleet = createFleetWorkload();
+    // The long warm-up includes the hot transaction's body, which would deoptimize the commit path.
+    HotEntry firstEntry = new HotEntry(reads.getFirst(), entryRowCounts.getFirst());
+    coordinator.runPhase(
+        List.of(fleet, new HotCalibration(firstEntry)), Duration.ofSeconds(1), _ -> {});
     ControlPhase control = ControlPhase.runPhase(coordinator, fleet);
     List<Report> phases = new ArrayList<>();
     for (HotEntry.Read read : reads) {

@@ -83,8 +83,7 @@ final class HotLoad {
         Plan plan = samplePlan(random, offsetNanos);
         recorder
             .getSeries(HotWorkload.HOT_SERIES)
-            .submitAt(
-                offsetNanos, transaction -> toggleMember(plan, transaction), finished::release);
+            .submitAt(offsetNanos, createReadModifyWrite(plan), finished::release);
         finished.acquire();
       }
       Thread.sleep(CALIBRATION_INTERVAL);
@@ -112,22 +111,21 @@ final class HotLoad {
   }
 
   void submitReadModifyWrites(int rate) throws InterruptedException {
+    submitAll(HotWorkload.HOT_SERIES, rate, this::createReadModifyWrite);
+  }
+
+  private Consumer<RecordingTransaction> createReadModifyWrite(Plan plan) {
     boolean isFirstMirror = worker.getSetup().roleIndex() == 0;
-    submitAll(
-        HotWorkload.HOT_SERIES,
-        rate,
-        plan -> {
-          AtomicBoolean isRetry = new AtomicBoolean();
-          return transaction -> {
-            if (isFirstMirror && hotCase == HotCase.ABANDONED && isRetry.getAndSet(true)) {
-              throw new CommitFailedException("ABANDONED");
-            }
-            toggleMember(plan, transaction);
-            if (isFirstMirror && hotCase == HotCase.DISTANT) {
-              Timing.sleepUninterruptibly(DISTANT_DELAY);
-            }
-          };
-        });
+    AtomicBoolean isRetry = new AtomicBoolean();
+    return transaction -> {
+      if (isFirstMirror && hotCase == HotCase.ABANDONED && isRetry.getAndSet(true)) {
+        throw new CommitFailedException("ABANDONED");
+      }
+      toggleMember(plan, transaction);
+      if (isFirstMirror && hotCase == HotCase.DISTANT) {
+        Timing.sleepUninterruptibly(DISTANT_DELAY);
+      }
+    };
   }
 
   private void addUnderQuota(Plan plan, RecordingTransaction transaction) {
@@ -163,7 +161,7 @@ final class HotLoad {
     }
   }
 
-  /** Submits from virtual threads, so that a slow first attempt does not delay later arrivals. */
+  /** Submits from other threads, so that a slow first attempt does not delay later arrivals. */
   private void submitAll(
       String seriesName,
       double totalRate,
@@ -173,7 +171,7 @@ final class HotLoad {
     RandomGenerator random = recorder.createRandom(seriesName);
     double rate = totalRate / worker.getSetup().roleCount();
     PoissonArrivals arrivals = new PoissonArrivals(random, rate, recorder.getPhase());
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
       while (arrivals.moveToNext()) {
         long offsetNanos = arrivals.getOffsetNanos();
         Consumer<RecordingTransaction> body = bodyFactory.apply(samplePlan(random, offsetNanos));

@@ -38,11 +38,11 @@ public final class CommitSeries {
   private final Semaphore inFlightPermits = new Semaphore(MAX_IN_FLIGHT);
   private final AtomicReference<@Nullable Throwable> unexpectedFailure = new AtomicReference<>();
   private final Queue<FailedAttempt> failedAttempts = new ConcurrentLinkedQueue<>();
-  private final LongArrayList scheduledNanos = new LongArrayList();
-  private final LongArrayList finishedNanos = new LongArrayList();
+  private final LongArrayList scheduledNanos = new LongArrayList(MeasuredSamples.INITIAL_CAPACITY);
+  private final LongArrayList finishedNanos = new LongArrayList(MeasuredSamples.INITIAL_CAPACITY);
   private final MeasuredSamples startDelayNanos;
-  private final LongArrayList revisions = new LongArrayList();
-  private final IntArrayList attemptCounts = new IntArrayList();
+  private final LongArrayList revisions = new LongArrayList(MeasuredSamples.INITIAL_CAPACITY);
+  private final IntArrayList attemptCounts = new IntArrayList(MeasuredSamples.INITIAL_CAPACITY);
   private final Map<String, Long> failureCounts = new TreeMap<>();
 
   CommitSeries(Worker worker, PhaseRecorder recorder, Phase phase) {

@@ -9,9 +9,12 @@ import java.util.stream.IntStream;
  * takes, so all workers would deoptimize together when measurement starts. Not thread-safe.
  */
 public final class MeasuredSamples {
+  /** A list of the default capacity first grows by a branch that only a new phase takes. */
+  public static final int INITIAL_CAPACITY = 16;
+
   private final Phase phase;
-  private final LongArrayList offsetsNanos = new LongArrayList();
-  private final LongArrayList values = new LongArrayList();
+  private final LongArrayList offsetsNanos = new LongArrayList(INITIAL_CAPACITY);
+  private final LongArrayList values = new LongArrayList(INITIAL_CAPACITY);
 
   public MeasuredSamples(Phase phase) {
     this.phase = phase;

@@ -6,6 +6,7 @@ import io.revmirror.client.Mirror;
 import io.revmirror.client.UnavailableException;
 import io.revmirror.client.View;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Mirror} as a {@link TargetMirror}. */
@@ -17,13 +18,7 @@ public final class RevmirrorMirror extends RevmirrorClient<Mirror> implements Ta
   @Override
   public long readView(Consumer<TargetView> reader) {
     try {
-      return getClient()
-          .<@Nullable Void>read(
-              view -> {
-                reader.accept(new RevmirrorView(view));
-                return null;
-              })
-          .revision();
+      return getClient().read(adaptReader(reader)).revision();
     } catch (UnavailableException refusal) {
       return REFUSED;
     }
@@ -32,7 +27,7 @@ public final class RevmirrorMirror extends RevmirrorClient<Mirror> implements Ta
   @Override
   public long readFreshRevision() {
     try {
-      return getClient().readFresh(View::getRevision).revision();
+      return getClient().readFresh(adaptReader(_ -> {})).revision();
     } catch (UnavailableException refusal) {
       return REFUSED;
     }
@@ -46,5 +41,13 @@ public final class RevmirrorMirror extends RevmirrorClient<Mirror> implements Ta
   @Override
   public int getSourceNodeId() {
     return getClient().getStatistics().sourceNodeId();
+  }
+
+  /** A second class of callback would deoptimize the read path at the end of a phase. */
+  private static Function<View, @Nullable Void> adaptReader(Consumer<TargetView> reader) {
+    return view -> {
+      reader.accept(new RevmirrorView(view));
+      return null;
+    };
   }
 }
