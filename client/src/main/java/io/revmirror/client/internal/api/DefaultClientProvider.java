@@ -18,7 +18,6 @@ import io.revmirror.client.internal.codec.jackson3.Jackson3Binding;
 import io.revmirror.client.internal.sync.LoadOptions;
 import io.revmirror.client.internal.sync.RetainedState;
 import io.revmirror.engine.snapshot.ZstdLibrary;
-import io.revmirror.engine.store.ApplyPathWarmUp;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.runtime.Environment;
@@ -53,9 +52,6 @@ public final class DefaultClientProvider implements ClientProvider {
   public Mirror startMirror(
       Settings settings, @Nullable Path cacheDirectory, @Nullable Endpoint peerEndpoint) {
     ZstdLibrary.requireLoaded();
-    if (environment == null) {
-      Thread.ofPlatform().daemon().start(ApplyPathWarmUp::runOnPrivateEngine);
-    }
     return new DefaultMirror(
         createContextFactory(settings),
         new RetainedState(new LoadOptions(cacheDirectory, peerEndpoint)));
