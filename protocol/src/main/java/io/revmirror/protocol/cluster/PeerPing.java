@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * Asks a peer for a {@link PeerPong}, and reports the delays that the sender has measured.
  *
- * @param utilizationPercent how busy the core loop of the sender was in the last second
+ * @param utilizationPercent how busy the core loop of the sender has been recently
  */
 public record PeerPing(List<Delay> delays, int utilizationPercent) implements Message {
   /**

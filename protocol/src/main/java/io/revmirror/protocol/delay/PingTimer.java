@@ -33,6 +33,10 @@ public final class PingTimer {
     return isOutstanding;
   }
 
+  public long getLastRoundTripNanos() {
+    return roundTripNanos;
+  }
+
   /**
    * Returns the last round trip, or the age of the outstanding ping if that is greater. A stall or
    * a queue therefore shows before a ping has passed it.

@@ -5,7 +5,7 @@ import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.runtime.Network;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -16,7 +16,7 @@ public final class RpcConnectionCache {
   private final EventLoop loop;
   private final Hello hello;
   private final long connectTimeoutNanos;
-  private final Map<Endpoint, CompletableFuture<RpcConnection>> connections = new HashMap<>();
+  private final Map<Endpoint, CompletableFuture<RpcConnection>> connections = new LinkedHashMap<>();
 
   public RpcConnectionCache(
       Network network, EventLoop loop, Hello hello, long connectTimeoutNanos) {
@@ -43,6 +43,12 @@ public final class RpcConnectionCache {
                             connection.close();
                           }
                         }));
+  }
+
+  public synchronized void close() {
+    for (CompletableFuture<RpcConnection> connection : connections.values()) {
+      var _ = connection.thenAccept(RpcConnection::close);
+    }
   }
 
   private synchronized CompletableFuture<RpcConnection> getOrOpenConnection(Endpoint endpoint) {

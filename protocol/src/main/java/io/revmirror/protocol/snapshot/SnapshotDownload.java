@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 public final class SnapshotDownload<T> {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotDownload.class);
   private static final int WINDOW_CHUNK_COUNT = 24;
-  private static final int MAX_QUEUED_REQUEST_COUNT = 4;
+  private static final int MAX_QUEUED_REQUEST_COUNT = 3;
   private static final long HOLD_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
   private static final long NO_SOURCE_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
@@ -151,7 +151,7 @@ public final class SnapshotDownload<T> {
               environment.getNetwork(), loop, manifest.clusterId(), options.hello().clientName());
       runOnCompletion(loop, peers::close);
       pacer = new TransferPacer(environment, options, manifest);
-      sink.setUploadBudget(pacer.getUploadBudget());
+      sink.setUploadBudget(pacer.uploadBudget);
       long uploadNanos = options.peerPort() == 0 ? 0 : ChunkRedirect.PEER_RETENTION_NANOS;
       runOnCompletion(Runnable::run, () -> pacer.closeAfter(uploadNanos));
       // A store node goes before all mirrors, because the cluster is degraded until it is done.
@@ -205,7 +205,7 @@ public final class SnapshotDownload<T> {
 
     private void fillWindow() {
       int endIndex = Math.min(manifest.getChunkCount(), loadedCount + WINDOW_CHUNK_COUNT);
-      BandwidthBudget budget = pacer.getDownloadBudget();
+      BandwidthBudget budget = pacer.downloadBudget;
       while (requestedCount < endIndex
           && !isWaitingForBudget
           && !result.isDone()

@@ -5,29 +5,21 @@ import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.Hello;
-import io.revmirror.protocol.rpc.RpcConnection;
+import io.revmirror.protocol.rpc.RpcConnectionCache;
 import io.revmirror.protocol.rpc.RpcException;
-import io.revmirror.protocol.rpc.RpcListener;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.runtime.Network;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.function.Consumer;
 
 /** The connections of one download, opened on demand. Confined to the download's loop. */
 final class SourceConnections {
-  private final Network network;
   private final EventLoop loop;
-  private final Hello hello;
-  private final Map<Endpoint, CompletableFuture<RpcConnection>> connections = new LinkedHashMap<>();
-  private boolean closed;
+  private final RpcConnectionCache connections;
+  private boolean isClosed;
 
   SourceConnections(Network network, EventLoop loop, Hello hello) {
-    this.network = network;
     this.loop = loop;
-    this.hello = hello;
+    connections = new RpcConnectionCache(network, loop, hello, NodeSources.INITIAL_TIMEOUT_NANOS);
   }
 
   /**
@@ -36,53 +28,27 @@ final class SourceConnections {
    */
   void sendRequest(
       Endpoint endpoint, Message request, long timeoutNanos, Consumer<Message> replyHandler) {
-    if (closed) {
+    if (isClosed) {
       return;
     }
-    CompletableFuture<RpcConnection> connection = getConnection(endpoint, timeoutNanos);
+    Consumer<Message> receiver =
+        reply -> {
+          if (!isClosed) {
+            replyHandler.accept(reply);
+          }
+        };
     DiskTasks.handleResult(
-        connection.thenCompose(open -> open.call(request, timeoutNanos)),
+        connections.call(endpoint, request, timeoutNanos),
         loop,
-        reply -> deliverReply(replyHandler, reply),
-        error -> {
-          // Closing drops the late replies, which would delay those of later requests.
-          var _ = connection.thenAccept(RpcConnection::close);
-          deliverReply(
-              replyHandler,
-              new Failure(RpcException.from(error).getCode(), String.valueOf(error.getMessage())));
-        });
-  }
-
-  boolean isConnected(Endpoint endpoint) {
-    CompletableFuture<RpcConnection> connection = connections.get(endpoint);
-    return connection != null
-        && connection.state() == Future.State.SUCCESS
-        && connection.resultNow().isOpen();
+        receiver,
+        error ->
+            receiver.accept(
+                new Failure(
+                    RpcException.from(error).getCode(), String.valueOf(error.getMessage()))));
   }
 
   void close() {
-    closed = true;
-    for (CompletableFuture<RpcConnection> connection : connections.values()) {
-      var _ = connection.thenAccept(RpcConnection::close);
-    }
-    connections.clear();
-  }
-
-  private void deliverReply(Consumer<Message> replyHandler, Message reply) {
-    if (!closed) {
-      replyHandler.accept(reply);
-    }
-  }
-
-  private CompletableFuture<RpcConnection> getConnection(Endpoint endpoint, long timeoutNanos) {
-    CompletableFuture<RpcConnection> connection = connections.get(endpoint);
-    if (connection == null
-        || connection.isCompletedExceptionally()
-        || (connection.isDone() && !connection.resultNow().isOpen())) {
-      connection =
-          RpcConnection.connect(network, loop, endpoint, hello, timeoutNanos, RpcListener.NONE);
-      connections.put(endpoint, connection);
-    }
-    return connection;
+    isClosed = true;
+    connections.close();
   }
 }

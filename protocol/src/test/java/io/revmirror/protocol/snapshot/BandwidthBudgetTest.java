@@ -15,10 +15,16 @@ class BandwidthBudgetTest {
   private long nowNanos;
   private final BandwidthBudget budget =
       new BandwidthBudget(() -> nowNanos, 100_000_000, 500_000_000);
+  private final QueueMonitor<String> monitor =
+      new QueueMonitor<>(() -> nowNanos, STEPS_PER_SAMPLE * STEP_NANOS, budget);
   private double linkBytesPerSecond = 215e6;
   private long pathNanos = 1_500_000;
   private long busyUntilNanos;
   private long maxQueueNanos;
+
+  BandwidthBudgetTest() {
+    monitor.addTarget("peer");
+  }
 
   @Test
   void fillsTheLinkDespiteJitterAndKeepsItsQueueShort() {
@@ -52,13 +58,9 @@ class BandwidthBudgetTest {
   }
 
   @Test
-  void nodeThatHasLostItsPeersReturnsToTheInitialRate() {
-    budget.addRoundTrip(pathNanos);
-    budget.addRemoteRoundTrip(new DelayBaseline(), pathNanos);
-    assertThat(budget.getTransferNanos(1_000_000)).isEqualTo(50_000_000);
-
+  void startsAtTheInitialRateAfterAnIdleSecond() {
+    measureRate(3);
     nowNanos += 2_000_000_000;
-    budget.addRemoteRoundTrip(new DelayBaseline(), pathNanos);
     budget.chargeBytes(CHUNK_BYTES);
     assertThat(budget.getTransferNanos(1_000_000)).isEqualTo(10_000_000);
   }
@@ -70,7 +72,8 @@ class BandwidthBudgetTest {
       long queueNanos = Math.max(0, busyUntilNanos - nowNanos);
       maxQueueNanos = Math.max(maxQueueNanos, queueNanos);
       if (step % STEPS_PER_SAMPLE == 0) {
-        budget.addRoundTrip(pathNanos + queueNanos + (long) (1e6 * random.nextExponential()));
+        monitor.addRoundTrip(
+            "peer", pathNanos + queueNanos + (long) (1e6 * random.nextExponential()));
       }
       if (budget.pollDelayNanos() == 0) {
         budget.chargeBytes(CHUNK_BYTES);

@@ -1,20 +1,16 @@
 package io.revmirror.server.consensus;
 
 import io.revmirror.protocol.cluster.PeerPing;
-import io.revmirror.protocol.snapshot.BandwidthBudget;
+import io.revmirror.protocol.snapshot.QueueMonitor;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.raft.model.Member;
-import io.revmirror.server.placement.AdvantageCounter;
 import io.revmirror.server.placement.DelayMatrix;
 import io.revmirror.server.placement.DelayWindow;
 import io.revmirror.server.placement.ReplacementBackoff;
-import io.revmirror.server.placement.SurgeDetector;
-import io.revmirror.server.placement.UtilizationWindow;
+import io.revmirror.server.placement.Utilization;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,14 +20,15 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The leader acts first, because its transfer leaves no outcome unknown. If it is too slow for
  * that, the successor starts the election by itself. A leader that is only moderately slower gets
- * several seconds to recover, and then always transfers. A leader whose own work explains its delay
- * stays, because its successor would have the same work and colder code.
+ * several seconds to recover. A leader whose own work explains its delay stays, because its
+ * successor would have the same work and colder code.
  */
 final class LeaderPlacement {
   private static final int TAKEOVER_DELAY_TICKS = 5;
   private static final int RETRY_INTERVAL_TICKS = 500;
   private static final int IDLE_TIMEOUT_TICKS = 100;
   private static final int IDLE_PING_INTERVAL_TICKS = 5;
+  private static final int MAX_DISADVANTAGE_TICKS = 5 * DelayWindow.TICK_COUNT;
   private static final int BUSY_PERCENT = 33;
   private static final int SATURATED_PERCENT = 70;
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderPlacement.class);
@@ -41,24 +38,26 @@ final class LeaderPlacement {
   private final Map<Integer, PeerLink> links;
   private final DelayMatrix matrix = new DelayMatrix(RaftDriver.TICK_NANOS);
   private final DelayWindow localLag;
-  private final BandwidthBudget snapshotBudget;
+  private final QueueMonitor<Integer> queueMonitor;
   private final ReplacementBackoff backoff = new ReplacementBackoff();
-  private final ReplacementBackoff moderateBackoff = new ReplacementBackoff();
-  private final AdvantageCounter advantages = new AdvantageCounter();
-  private final SurgeDetector surges = new SurgeDetector();
-  private final UtilizationWindow utilization = new UtilizationWindow();
+  private final Utilization utilization = new Utilization();
   private long tickCount;
   private long nextAttemptTick;
   private long lastIndex;
   private long idleTicks;
+  private int leaderUtilizationPercent;
+
+  /** The ticks in which a voter was moderately faster than the leader, less the other ticks. */
+  private int disadvantageTicks;
 
   /**
-   * {@code snapshotBudget} gets the least round trip of each round of pings, which only this node's
+   * {@code queueMonitor} gets the least round trip of each round of pings, which only this node's
    * own link and processors raise.
    */
   LeaderPlacement(
-      int nodeId, RaftNode raft, Map<Integer, PeerLink> links, BandwidthBudget snapshotBudget) {
-    this.snapshotBudget = snapshotBudget;
+      int nodeId, RaftNode raft, Map<Integer, PeerLink> links, QueueMonitor<Integer> queueMonitor) {
+    this.queueMonitor = queueMonitor;
+    queueMonitor.addTarget(nodeId);
     this.nodeId = nodeId;
     this.raft = raft;
     this.links = links;
@@ -67,62 +66,56 @@ final class LeaderPlacement {
 
   void onPing(int peerId, PeerPing ping) {
     matrix.setDelays(peerId, ping.delays());
-    holdBusyLeader(peerId, ping.utilizationPercent());
+    recordUtilization(peerId, ping.utilizationPercent());
   }
 
-  void tick(long revision, long nowNanos, long totalWorkNanos) {
+  void tick(long nowNanos, long totalWorkNanos) {
     tickCount++;
     int utilizationPercent = utilization.countTick(nowNanos, totalWorkNanos);
-    holdBusyLeader(nodeId, utilizationPercent);
+    recordUtilization(nodeId, utilizationPercent);
     List<PeerPing.Delay> delays = sampleDelays();
     matrix.setDelays(nodeId, delays);
     idleTicks = raft.getLastPosition().index() == lastIndex ? idleTicks + 1 : 0;
     lastIndex = raft.getLastPosition().index();
     if (idleTicks < IDLE_TIMEOUT_TICKS
-        || !snapshotBudget.isIdle()
+        || !queueMonitor.isIdle()
         || tickCount % IDLE_PING_INTERVAL_TICKS == 0) {
       links.values().stream()
           .mapToLong(PeerLink::getRoundTripNanos)
-          .filter(nanos -> nanos < DelayWindow.MAX_NANOS)
           .min()
-          .ifPresent(snapshotBudget::addRoundTrip);
+          .ifPresent(nanos -> queueMonitor.addRoundTrip(nodeId, nanos));
       PeerPing ping = new PeerPing(delays, utilizationPercent);
       links.values().forEach(link -> link.sendPing(ping));
-    }
-    if (surges.countTick(revision)) {
-      backoff.restartHold();
-      moderateBackoff.restartHold();
     }
     compareVoters();
   }
 
-  private void holdBusyLeader(int reporterId, int utilizationPercent) {
-    if (reporterId == raft.getLeaderId() && utilizationPercent >= BUSY_PERCENT) {
-      moderateBackoff.restartHold();
-      if (utilizationPercent >= SATURATED_PERCENT) {
-        backoff.restartHold();
-      }
+  private void recordUtilization(int reporterId, int percent) {
+    if (reporterId == raft.getLeaderId()) {
+      leaderUtilizationPercent = percent;
     }
   }
 
   private void compareVoters() {
     int leaderId = raft.getLeaderId();
     DelayMatrix.Ranking ranking = matrix.rankVoters(raft.getMembership(), leaderId);
-    Set<Integer> slowIds = new HashSet<>(ranking.slowIds());
-    slowIds.addAll(matrix.findRecentlyLaggingIds(raft.getMembership()));
-    raft.setSlowIds(slowIds);
+    raft.setSlowIds(ranking.slowIds());
+    if (leaderUtilizationPercent >= SATURATED_PERCENT) {
+      backoff.restartHold();
+    }
+    boolean hasDisadvantage =
+        ranking.fasterId() != Member.NONE && leaderUtilizationPercent < BUSY_PERCENT;
+    long balanceTicks = raft.isLeader() ? disadvantageTicks + (hasDisadvantage ? 1L : -1L) : 0;
+    disadvantageTicks = Math.clamp(balanceTicks, 0, MAX_DISADVANTAGE_TICKS);
     int successorId = ranking.successorId();
-    long overdueTicks = backoff.countTick(leaderId, successorId != Member.NONE, ranking.slowIds());
-    int fasterId = advantages.countTick(raft.getTerm(), ranking.fasterIds());
-    long moderateTicks =
-        moderateBackoff.countTick(leaderId, !ranking.fasterIds().isEmpty(), ranking.slowIds());
-    if (isActionDue(overdueTicks, successorId)) {
+    long overdueTicks =
+        backoff.countTick(
+            leaderId, successorId != Member.NONE || hasDisadvantage, ranking.slowIds());
+    if (successorId == Member.NONE && disadvantageTicks == MAX_DISADVANTAGE_TICKS) {
+      successorId = ranking.fasterId();
+    }
+    if (successorId != Member.NONE && isActionDue(overdueTicks, successorId)) {
       replaceLeader(leaderId, successorId);
-    } else if (raft.isLeader()
-        && fasterId != Member.NONE
-        && moderateTicks > 0
-        && successorId == Member.NONE) {
-      replaceLeader(leaderId, fasterId);
     }
   }
 

@@ -13,9 +13,9 @@ import io.revmirror.protocol.cluster.PeerPing;
 import io.revmirror.protocol.cluster.PeerPong;
 import io.revmirror.protocol.cluster.PeerState;
 import io.revmirror.protocol.cluster.Welcome;
+import io.revmirror.protocol.delay.PingTimer;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.runtime.ConnectionHandler;
-import io.revmirror.server.placement.DelayWindow;
 import java.net.ConnectException;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +57,7 @@ final class PeerConnection implements ConnectionHandler {
   private final NodeContext context;
   private final int peerId;
   private final Listener listener;
+  private final PingTimer pingTimer = new PingTimer();
   private @Nullable Connection connection;
   private boolean isWelcomed;
   private boolean isEstablished;
@@ -66,10 +67,7 @@ final class PeerConnection implements ConnectionHandler {
   private long ageTicks;
   private long silentTicks;
   private long ticksSinceHeartbeat;
-  private boolean isPingOutstanding;
-  private long pingSentNanos;
   private long pingSentTick;
-  private long roundTripNanos = DelayWindow.MAX_NANOS;
   private String closeCause = "the handshake did not complete";
 
   private PeerConnection(NodeContext context, int peerId, Listener listener, boolean isWelcomed) {
@@ -165,18 +163,15 @@ final class PeerConnection implements ConnectionHandler {
 
   /** Sends {@code ping}, unless one is outstanding. */
   void sendPing(PeerPing ping) {
-    if (isEstablished && !isPingOutstanding) {
-      isPingOutstanding = true;
-      pingSentNanos = context.getNanoTime();
+    if (isEstablished && pingTimer.tryStartPing(context.getNanoTime())) {
       pingSentTick = ageTicks;
       sendMessage(ping);
       sendHeartbeatAfter(HEARTBEAT_TICKS);
     }
   }
 
-  /** Returns the last round trip, or the age of the outstanding ping if that is greater. */
   long getRoundTripNanos() {
-    return Math.max(roundTripNanos, isPingOutstanding ? context.getNanoTime() - pingSentNanos : 0);
+    return pingTimer.getRoundTripNanos(context.getNanoTime());
   }
 
   /**
@@ -184,9 +179,9 @@ final class PeerConnection implements ConnectionHandler {
    * sibling}, the link's other connection. A pause of the peer would stop both.
    */
   boolean isPingLost(PeerConnection sibling) {
-    return isPingOutstanding
+    return pingTimer.isOutstanding()
         && ageTicks - pingSentTick == PING_TIMEOUT_TICKS
-        && 2 * roundTripNanos < PING_TIMEOUT_TICKS * RaftDriver.TICK_NANOS
+        && 2 * pingTimer.getLastRoundTripNanos() < PING_TIMEOUT_TICKS * RaftDriver.TICK_NANOS
         && 2 * sibling.silentTicks <= PING_TIMEOUT_TICKS;
   }
 
@@ -213,9 +208,8 @@ final class PeerConnection implements ConnectionHandler {
   @Override
   public void onMessage(Connection source, long requestId, Message message) {
     silentTicks = 0;
-    if (isPingOutstanding && message instanceof PeerPong) {
-      isPingOutstanding = false;
-      roundTripNanos = context.getNanoTime() - pingSentNanos;
+    if (isEstablished && message instanceof PeerPong) {
+      pingTimer.recordAnswer(context.getNanoTime());
     } else if (isEstablished) {
       if (message instanceof PeerPing) {
         sendMessage(new PeerPong());

@@ -2,6 +2,7 @@ package io.revmirror.server.consensus;
 
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.cluster.PeerPing;
+import io.revmirror.protocol.delay.PingTimer;
 import io.revmirror.server.placement.DelayWindow;
 import java.util.ArrayList;
 import java.util.List;
@@ -151,7 +152,7 @@ final class PeerLink {
   }
 
   long getRoundTripNanos() {
-    return dialed == null ? DelayWindow.MAX_NANOS : dialed.getRoundTripNanos();
+    return dialed == null ? PingTimer.MAX_NANOS : dialed.getRoundTripNanos();
   }
 
   void sendPing(PeerPing ping) {

@@ -13,6 +13,7 @@ import io.revmirror.protocol.cluster.QuotaStatus;
 import io.revmirror.protocol.cluster.RaftPayload;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.snapshot.BandwidthBudget;
+import io.revmirror.protocol.snapshot.QueueMonitor;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.raft.message.OutboundMessage;
 import io.revmirror.raft.message.RaftMessage;
@@ -56,7 +57,12 @@ final class PeerLinks implements PeerConnection.Listener {
     this.digestMonitor = digestMonitor;
     this.quotaMonitor = quotaMonitor;
     this.drainScheduler = drainScheduler;
-    placement = new LeaderPlacement(context.getNodeId(), raft, links, snapshotBudget);
+    placement =
+        new LeaderPlacement(
+            context.getNodeId(),
+            raft,
+            links,
+            new QueueMonitor<>(context::getNanoTime, RaftDriver.TICK_NANOS, snapshotBudget));
     processId = context.environment().getRandom().nextLong();
     ownEndpoint = requireNonNull(context.config().members().get(context.getNodeId()));
     configuredIdsByNode.put(context.getNodeId(), context.config().raft().configuredIds());
@@ -117,7 +123,7 @@ final class PeerLinks implements PeerConnection.Listener {
     }
   }
 
-  void tick(long revision) {
+  void tick() {
     links.values().forEach(link -> link.tick(raft.getMembership().isUpgraded()));
     links.values().removeIf(PeerLink::isUnused);
     if (!raft.getMembership().revokedNames().isEmpty()) {
@@ -127,7 +133,7 @@ final class PeerLinks implements PeerConnection.Listener {
           .filter(this::isRevoked)
           .forEach(PeerConnection::close);
     }
-    placement.tick(revision, context.getNanoTime(), context.coreLoop().getWorkNanos());
+    placement.tick(context.getNanoTime(), context.coreLoop().getWorkNanos());
     raft.upgradeCluster(this::usesCurrentVersion);
   }
 

@@ -179,7 +179,7 @@ public final class RaftDriver {
   private void tick() {
     context.coreLoop().schedule(TICK_NANOS, this::tick);
     // Before the core's clock advances, which ages even a new write by a whole tick.
-    peers.tick(storage.getFeed().getRevision());
+    peers.tick();
     raft.tick(context.getNanoTime());
     replica.tick();
     quotaMonitor.updateRestriction(raft.getMembership(), peers::isConnected);

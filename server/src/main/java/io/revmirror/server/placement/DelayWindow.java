@@ -1,8 +1,9 @@
 package io.revmirror.server.placement;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static io.revmirror.protocol.delay.PingTimer.MAX_NANOS;
 
 import io.revmirror.protocol.cluster.PeerPing;
+import io.revmirror.protocol.delay.RecentLatencies;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
@@ -11,17 +12,11 @@ import java.util.Queue;
  * as it lasts, and a pause of the measuring process weighs one tick.
  */
 public final class DelayWindow {
-  /** The greatest delay, which also stands for one that has not been measured. */
-  public static final long MAX_NANOS = SECONDS.toNanos(10);
-
-  static final int TICK_COUNT = 100;
+  public static final int TICK_COUNT = 100;
 
   private final int nodeId;
-  private final SlidingQuantile sustained =
-      new SlidingQuantile(TICK_COUNT, TICK_COUNT / 3, MAX_NANOS);
-  private final SlidingQuantile peak =
-      new SlidingQuantile(4 * TICK_COUNT, TICK_COUNT / 8, MAX_NANOS);
-
+  private final RecentLatencies lastSecond = new RecentLatencies(TICK_COUNT);
+  private final RecentLatencies lastFourSeconds = new RecentLatencies(4 * TICK_COUNT);
   private final Queue<Long> lossExpiryTicks = new ArrayDeque<>();
   private long tickCount;
 
@@ -35,10 +30,14 @@ public final class DelayWindow {
 
   /** Adds the sample of one tick, and returns the new statistics. */
   public PeerPing.Delay addSample(long delayNanos) {
-    long sample = Math.min(delayNanos, MAX_NANOS);
+    lastSecond.addSample(Math.min(delayNanos, MAX_NANOS));
+    lastFourSeconds.addSample(Math.min(delayNanos, MAX_NANOS));
     tickCount++;
     lossExpiryTicks.removeIf(expiryTick -> expiryTick < tickCount);
     return new PeerPing.Delay(
-        nodeId, sustained.addSample(sample), peak.addSample(sample), lossExpiryTicks.size());
+        nodeId,
+        lastSecond.getPercentileNanos(68),
+        lastFourSeconds.isFull() ? lastFourSeconds.getPercentileNanos(97) : MAX_NANOS,
+        lossExpiryTicks.size());
   }
 }

@@ -25,6 +25,7 @@ import io.revmirror.protocol.read.ViewRequest;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.security.Role;
 import io.revmirror.protocol.snapshot.ClientPing;
+import io.revmirror.protocol.snapshot.QueueMonitor;
 import io.revmirror.protocol.snapshot.SnapshotRequest;
 import io.revmirror.protocol.stream.FetchReply;
 import io.revmirror.protocol.stream.FetchRequest;
@@ -34,7 +35,6 @@ import io.revmirror.protocol.trace.TraceRequest;
 import io.revmirror.server.admin.AdminService;
 import io.revmirror.server.commit.Requester;
 import io.revmirror.server.consensus.RaftHandle;
-import io.revmirror.server.snapshot.ClientPinger;
 import io.revmirror.server.stream.Subscription;
 import io.revmirror.server.trace.ConnectionTimeline;
 import io.revmirror.server.validation.RequestSizes;
@@ -58,7 +58,6 @@ final class ClientConnection {
   private final ConnectionViews views;
   private final ConnectionTimeline timeline = new ConnectionTimeline();
   private volatile @Nullable Subscription subscription;
-  private boolean isPinged;
   private List<String> pushedRevokedNames = List.of();
 
   ClientConnection(
@@ -116,7 +115,7 @@ final class ClientConnection {
       case ViewRequest read ->
           views.handleRequest(
               read, inFlight.beginRequest(requestId, ViewReader.estimateBytes(read)));
-      case ClientPing _ -> getPinger().recordEcho(connection);
+      case ClientPing _ -> getClientMonitor().recordAnswer(connection);
       case CloseView close -> views.closeView(close.viewId());
       case Subscribe subscribe -> startStream(requestId, subscribe);
       case StreamDemand demand -> addStreamDemand(demand);
@@ -157,7 +156,7 @@ final class ClientConnection {
     probes.recordDisconnection();
     store.getClients().removeClient(requester.clientId());
     views.closeAllViews();
-    getPinger().removeClient(connection);
+    getClientMonitor().removeTarget(connection);
     closeSubscription();
   }
 
@@ -247,10 +246,7 @@ final class ClientConnection {
   }
 
   private void answerDelayProbe(Consumer<Message> receiver) {
-    if (!isPinged) {
-      isPinged = true;
-      getPinger().addClient(connection);
-    }
+    getClientMonitor().addTarget(connection);
     raft.getReadBarrier()
         .waitUntilCurrent(
             () -> receiver.accept(new DelayProbe(raft.getEngine().getRevision())),
@@ -318,8 +314,8 @@ final class ClientConnection {
     }
   }
 
-  private ClientPinger getPinger() {
-    return raft.getSnapshotService().getPinger();
+  private QueueMonitor<Connection> getClientMonitor() {
+    return raft.getSnapshotService().getClientMonitor();
   }
 
   private long getNanoTime() {

@@ -19,10 +19,12 @@ import io.revmirror.protocol.snapshot.BandwidthBudget;
 import io.revmirror.protocol.snapshot.ChunkRedirect;
 import io.revmirror.protocol.snapshot.ChunkReply;
 import io.revmirror.protocol.snapshot.ChunkRequest;
+import io.revmirror.protocol.snapshot.ClientPing;
 import io.revmirror.protocol.snapshot.HoldReply;
 import io.revmirror.protocol.snapshot.HoldRequest;
 import io.revmirror.protocol.snapshot.ManifestReply;
 import io.revmirror.protocol.snapshot.ManifestRequest;
+import io.revmirror.protocol.snapshot.QueueMonitor;
 import io.revmirror.protocol.snapshot.SnapshotRequest;
 import io.revmirror.server.stream.RetentionHolds;
 import java.util.List;
@@ -39,6 +41,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SnapshotService {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotService.class);
+  private static final long PING_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
 
   /** Lets healthy mirrors overtake one that passes nothing on; in front it costs an extra copy. */
   private static final long FAILING_PEER_DELAY_NANOS = MILLISECONDS.toNanos(500);
@@ -52,7 +55,7 @@ public final class SnapshotService {
   private final PeerFailures peerFailures;
   private final PeerTracker peerTracker;
   private final BandwidthBudget budget;
-  private final ClientPinger pinger;
+  private final QueueMonitor<Connection> clientMonitor;
   private final ChunkQueue queue;
   private final AtomicLong servedBytes = new AtomicLong();
   private volatile boolean isLeader;
@@ -71,7 +74,9 @@ public final class SnapshotService {
     this.loop = loop;
     this.readers = readers;
     this.budget = budget;
-    this.pinger = new ClientPinger(environment::nanoTime, loop, budget);
+    clientMonitor = new QueueMonitor<>(environment::nanoTime, PING_INTERVAL_NANOS, budget);
+    clientMonitor.sendPings(
+        loop, client -> client.send(Connection.PUSH_REQUEST_ID, new ClientPing()));
     this.onDamage = onDamage;
     this.peerFailures = new PeerFailures(environment::nanoTime);
     this.peerTracker = new PeerTracker(environment, peerFailures);
@@ -103,8 +108,9 @@ public final class SnapshotService {
     return budget;
   }
 
-  public ClientPinger getPinger() {
-    return pinger;
+  /** Pings to reading clients cross queues that those between nodes do not. */
+  public QueueMonitor<Connection> getClientMonitor() {
+    return clientMonitor;
   }
 
   public void setLeader(boolean isLeader) {

@@ -23,7 +23,7 @@ public record StorageConfig(
   private static final int MAX_SEGMENT_BYTES = 256 << 20;
   private static final long MAX_SIZE_BYTES = 1L << 50;
   private static final long UNLIMITED_BYTES_PER_SECOND = MAX_SIZE_BYTES;
-  private static final long INITIAL_SNAPSHOT_BYTES_PER_SECOND = 100_000_000;
+  private static final long INITIAL_SNAPSHOT_BYTES_PER_SECOND = 20_000_000;
 
   public StorageConfig {
     requireInRange("segmentBytes", segmentBytes, MAX_SEGMENT_BYTES);
@@ -49,13 +49,9 @@ public record StorageConfig(
         UNLIMITED_BYTES_PER_SECOND);
   }
 
-  /** Creates a budget that keeps its initial rate for as long as it gets no round trips. */
   BandwidthBudget createSnapshotBudget(LongSupplier nanoClock) {
-    boolean isUnlimited = snapshotBytesPerSecond == UNLIMITED_BYTES_PER_SECOND;
     return new BandwidthBudget(
-        nanoClock,
-        isUnlimited ? INITIAL_SNAPSHOT_BYTES_PER_SECOND : snapshotBytesPerSecond,
-        snapshotBytesPerSecond);
+        nanoClock, INITIAL_SNAPSHOT_BYTES_PER_SECOND, snapshotBytesPerSecond);
   }
 
   public StorageConfig withMarkerDirectory(Path value) {

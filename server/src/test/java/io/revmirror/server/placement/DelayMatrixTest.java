@@ -6,7 +6,6 @@ import io.revmirror.protocol.cluster.PeerPing;
 import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
 import io.revmirror.server.placement.DelayMatrix.Ranking;
-import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.IntBinaryOperator;
@@ -16,14 +15,13 @@ import org.junit.jupiter.api.Test;
 
 /** Node 1 leads. A node's report about itself is its local lag. */
 class DelayMatrixTest {
-  private static final Ranking NO_SLOW_NODE = new Ranking(Set.of(), Member.NONE, List.of());
+  private static final Ranking NO_SLOW_NODE = new Ranking(Set.of(), Member.NONE, Member.NONE);
 
   @Test
   void slowLeaderHasASuccessorEvenIfItMeasuresNoDelay() {
     for (int voterCount : new int[] {3, 4, 5, 7}) {
       assertThat(rankVoters(voterCount, (from, to) -> from != 1 && to == 1 ? 23 : 3))
-          .isEqualTo(
-              new Ranking(Set.of(1), 2, IntStream.rangeClosed(2, voterCount).boxed().toList()));
+          .isEqualTo(new Ranking(Set.of(1), 2, 2));
     }
   }
 
@@ -31,7 +29,7 @@ class DelayMatrixTest {
   void slowFollowerDoesNotMakeTheLeaderSlow() {
     for (int voterCount : new int[] {3, 4, 5}) {
       assertThat(rankVoters(voterCount, (from, to) -> from == 2 || to == 2 ? 200 : 1))
-          .isEqualTo(new Ranking(Set.of(2), Member.NONE, List.of()));
+          .isEqualTo(new Ranking(Set.of(2), Member.NONE, Member.NONE));
     }
   }
 
@@ -45,12 +43,12 @@ class DelayMatrixTest {
   }
 
   @Test
-  void moderatelySlowLeaderHasFasterVotersButNoSuccessor() {
+  void moderatelySlowLeaderHasAFasterVoterButNoSuccessor() {
     double[] hostMillis = {0, 5.4, 3.9, 1, 2.2, 1};
     assertThat(rankVoters(5, (from, to) -> hostMillis[from] + hostMillis[to]))
-        .isEqualTo(new Ranking(Set.of(), Member.NONE, List.of(3, 5)));
-    assertThat(rankVoters(5, (from, to) -> from == 1 || to == 1 ? 8 : 0.2))
-        .isEqualTo(new Ranking(Set.of(), Member.NONE, List.of(2, 3, 4, 5)));
+        .isEqualTo(new Ranking(Set.of(), Member.NONE, 3));
+    assertThat(rankVoters(5, (from, to) -> (from == 1) != (to == 1) ? 8 : 0.2))
+        .isEqualTo(new Ranking(Set.of(), Member.NONE, 2));
   }
 
   @Test
@@ -62,9 +60,9 @@ class DelayMatrixTest {
   @Test
   void nodeWithASlowDiskIsNoSuccessorButMayRemainTheLeader() {
     assertThat(rankVoters(5, (from, to) -> to == 1 || (from == 2 && to == 2) ? 50 : 1))
-        .isEqualTo(new Ranking(Set.of(1, 2), 3, List.of(3, 4, 5)));
+        .isEqualTo(new Ranking(Set.of(1, 2), 3, 3));
     assertThat(rankVoters(5, (from, to) -> from == 1 && to == 1 ? 50 : 1))
-        .isEqualTo(new Ranking(Set.of(1), Member.NONE, List.of()));
+        .isEqualTo(new Ranking(Set.of(1), Member.NONE, Member.NONE));
   }
 
   @Test
@@ -83,7 +81,7 @@ class DelayMatrixTest {
   }
 
   @Test
-  void nodeWithARecentDiskLagIsTheLastSuccessor() {
+  void nodeWithARecentDiskLagIsNoSuccessor() {
     Ranking ranking =
         rankReports(
             5,
@@ -91,7 +89,7 @@ class DelayMatrixTest {
                 from == 2 && to == 2
                     ? new PeerPing.Delay(2, 0, 45_000_000, 0)
                     : createDelay(to, to == 1 ? 50 : 1));
-    assertThat(ranking).isEqualTo(new Ranking(Set.of(1), 3, List.of(2, 3, 4, 5)));
+    assertThat(ranking).isEqualTo(new Ranking(Set.of(1, 2), 3, 3));
   }
 
   private static int findSuccessorByLoss(IntBinaryOperator lossCounts) {

@@ -28,7 +28,7 @@ class CompressedStreamTest extends StorageTestBase {
     }
     TestConnection connection = subscribeCompressed(node, history.getHistoryHash(2));
     node.commitThrough(310);
-    scheduler.runForMillis(10);
+    scheduler.runForMillis(50);
 
     assertThat(getReceivedBatches(connection)).isEqualTo(history.getBatches(2, 310));
   }

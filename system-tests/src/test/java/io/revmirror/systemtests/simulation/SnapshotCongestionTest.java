@@ -4,20 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Downloads beside transactions on links of 150 MB/s, in simulated time. */
 class SnapshotCongestionTest {
   @ParameterizedTest
-  @CsvSource({"NODE_UPLINKS, 0.8", "SHARED_DOWNLINK, 0.8", "HOST_DOWNLINKS, 0.5"})
-  void chunksFillTheLinkWithoutDoublingTheTransactionLatency(
-      ReloadStorm.Bottleneck bottleneck, double minUtilization) throws IOException {
+  @EnumSource
+  void chunksFillTheLinkWithoutDoublingTheTransactionLatency(ReloadStorm.Bottleneck bottleneck)
+      throws IOException {
     try (SimulatedFleet fleet =
         new SimulatedFleet(Long.getLong("fleet.seed", 0), 3, 8, 2_000_000)) {
       ReloadStorm.Result result = ReloadStorm.measureStorm(fleet, 12, bottleneck, 150e6, 1);
 
       assertThat(result.stormMillis()).isLessThan(2 * result.healthyMillis());
-      assertThat(result.utilization()).isGreaterThan(minUtilization);
+      assertThat(result.utilization()).isGreaterThan(0.8);
     }
   }
 }

@@ -13,10 +13,10 @@ import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.cluster.Welcome;
-import io.revmirror.protocol.read.CloseView;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.security.Identity;
+import io.revmirror.protocol.snapshot.ClientPing;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -51,9 +51,6 @@ public final class ClusterConnections {
 
   /** How long after the first answer a silent endpoint counts as unreachable. */
   private static final int SELECTION_TIMEOUT_TICKS = 20;
-
-  /** No view has id 0, so nodes ignore this message. */
-  private static final CloseView KEEPALIVE = new CloseView(0);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterConnections.class);
 
@@ -275,7 +272,7 @@ public final class ClusterConnections {
       streamLinks()
           .filter(link -> link.getClusterId() != null)
           .filter(link -> leader == null || isIgnored(link))
-          .forEach(link -> link.getConnection().push(KEEPALIVE));
+          .forEach(link -> link.getConnection().push(new ClientPing()));
     }
     if (clusterId == null) {
       selectionTicks = getAnswers().isEmpty() ? 0 : selectionTicks + 1;

@@ -33,7 +33,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,9 +42,8 @@ import org.slf4j.LoggerFactory;
  * available. The stream has its own connection, so commit replies never queue behind it and closing
  * it ends the subscription. Loop-confined.
  *
- * <p>A move leaves no gap: the source keeps streaming until its successor has accepted the
- * subscription. Batches may thus come from several nodes. Those of known revisions are dropped, and
- * the engine checks that each other one continues its history.
+ * <p>Batches come from several nodes. Those of known revisions are dropped, and the engine checks
+ * that each other one continues its history.
  */
 final class StreamFollower implements RpcListener {
   private static final long SUBSCRIBE_TIMEOUT_NANOS = SECONDS.toNanos(3);
@@ -91,7 +89,6 @@ final class StreamFollower implements RpcListener {
 
   private volatile int sourceNodeId;
   private @Nullable Source source;
-  private @Nullable Source successor;
   private @Nullable RpcException historyRefusal;
   private long lastDialNanos;
 
@@ -141,7 +138,9 @@ final class StreamFollower implements RpcListener {
 
   void sendDemand(StreamDemand demand) {
     context.checkLoopThread();
-    streamSubscriptions().forEach(target -> target.connection().push(demand));
+    if (source != null) {
+      source.connection().push(demand);
+    }
   }
 
   /**
@@ -192,16 +191,16 @@ final class StreamFollower implements RpcListener {
   void disconnect() {
     context.checkLoopThread();
     burst.discardBatches();
-    List<Source> subscriptions = streamSubscriptions().toList();
+    RpcConnection connection = getConnection();
     source = null;
-    successor = null;
     sourceNodeId = 0;
-    subscriptions.forEach(closed -> closed.connection().close());
+    if (connection != null) {
+      connection.close();
+    }
   }
 
   @Override
   public void onPush(RpcConnection connection, Message message) {
-
     if (source == null || !source.connection().equals(connection)) {
       return;
     }
@@ -226,10 +225,6 @@ final class StreamFollower implements RpcListener {
     }
   }
 
-  private Stream<Source> streamSubscriptions() {
-    return Stream.concat(Stream.ofNullable(source), Stream.ofNullable(successor));
-  }
-
   private void receiveBatch(RpcConnection connection, ChangeBatch batch) {
     // An earlier batch of the same frame may have ended the subscription.
     if (source == null || !source.connection().equals(connection)) {
@@ -251,7 +246,7 @@ final class StreamFollower implements RpcListener {
       }
       if (source.monitor().countTick(isServing)) {
         abandonSource(source, "it is silent or lagging");
-      } else if (isServing && successor == null && dialedLinks.isEmpty()) {
+      } else if (isServing && dialedLinks.isEmpty()) {
         delayMonitor.findReplacement().ifPresent(this::dialNode);
       }
     }
@@ -292,11 +287,9 @@ final class StreamFollower implements RpcListener {
       connection.close();
       return;
     }
-    Source subscribed = new Source(link, connection, new SourceMonitor(engine.getRevision()));
-    successor = subscribed;
-    if (source == null) {
-      promoteSuccessor(subscribed);
-    }
+    disconnect();
+    source = new Source(link, connection, new SourceMonitor(engine.getRevision()));
+    sourceNodeId = link.getNodeId();
     // On loopback, receiving a byte costs less than decompressing it.
     Subscribe.Mode mode =
         connection.isLoopback() ? Subscribe.Mode.REPLICA : Subscribe.Mode.COMPRESSED_REPLICA;
@@ -304,35 +297,12 @@ final class StreamFollower implements RpcListener {
         new Subscribe(engine.getRevision(), engine.getWriterView().getHistoryHash(), mode);
     Futures.handleReply(
         connection.call(request, Subscribed.class, SUBSCRIBE_TIMEOUT_NANOS),
-        _ -> {
-          promoteSuccessor(subscribed);
-          observer.onSubscribed();
-        },
+        _ -> observer.onSubscribed(),
         failure -> onStreamFailed(connection, failure));
     connection.push(observer.getDemand());
   }
 
-  private void promoteSuccessor(Source subscribed) {
-    if (!subscribed.equals(successor)) {
-      return;
-    }
-    Source replaced = source;
-    source = subscribed;
-    successor = null;
-    sourceNodeId = subscribed.link().getNodeId();
-    if (replaced != null) {
-      LOGGER.debug(
-          "Moved the stream from node {} to node {}", replaced.link().getNodeId(), sourceNodeId);
-      replaced.connection().close();
-    }
-  }
-
   private void onStreamFailed(RpcConnection connection, RpcException failure) {
-    if (successor != null && successor.connection().equals(connection)) {
-      successor.link().markSuspected();
-      successor = null;
-      connection.close();
-    }
     if (source == null || !source.connection().equals(connection)) {
       return;
     }

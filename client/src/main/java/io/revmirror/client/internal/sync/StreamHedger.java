@@ -17,13 +17,13 @@ import java.util.function.LongSupplier;
  *
  * <p>Delays are multiples of the median latency of this mirror's commits. At most one fetch is
  * outstanding, and at most one starts per median. Fetches that end no wait, as when the leader or
- * this mirror's link is slow, may take a twentieth of the time, so that a stall adds little load.
+ * this mirror's link is slow, may take 2% of the time, so that a stall adds little load.
  */
 final class StreamHedger {
   private static final int COMMIT_DELAY_FACTOR = 2;
 
-  private static final int DEBT_FACTOR = 20;
-  private static final long MAX_DEBT_NANOS = SECONDS.toNanos(2);
+  private static final int DEBT_FACTOR = 50;
+  private static final long MAX_DEBT_NANOS = SECONDS.toNanos(5);
 
   private final EventLoop loop;
   private final LongSupplier clock;

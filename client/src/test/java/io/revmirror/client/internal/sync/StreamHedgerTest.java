@@ -67,7 +67,7 @@ class StreamHedgerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 1000", "false, 75"})
+  @CsvSource({"true, 1000", "false, 45"})
   void onlyFetchesThatEndAWaitMayFollowEachOther(boolean endsWait, int expectedCount) {
     fetchResult = CompletableFuture.completedFuture(endsWait);
     for (int index = 0; index < 1000; index++) {
