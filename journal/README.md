@@ -121,6 +121,7 @@ the [performance targets](../docs/performance.md).
 - [baseline](baseline.md): Compare later versions with the first commit that ran end to end.
 - [local-capacity](local-capacity.md): 0.1.0 on one machine beside etcd: the mirrors' CPU time is the limit.
 - [failure-measurements](failure-measurements.md): 0.1.0 under failovers, reloads, hot entries and bulk jobs, and which runs do not count.
+- [synchronized-stalls](synchronized-stalls.md): Replicas stagger their periodic work, and nodes compile untaken branches; a warm-up in mirrors did not pay.
 - [jit-warm-up](jit-warm-up.md): Repeated inlining and compile thresholds make warm-up slow; only the application can set the options that help.
 - [local-capacity-2](local-capacity-2.md): 0.2.0 on one machine: 14 times etcd's capacity, with the latency target still missed.
 - [final-measurements](final-measurements.md): The single runs of 0.2.0 at full size, and which do not count.

@@ -71,6 +71,6 @@ Pacing was kept although its gain here is within the noise. It bounds what a che
 saturated, as with 60 local mirrors, where p99 had doubled for 2 s at each checkpoint. A write now lasts a third of the time since the
 previous one, at most 30 s. `compact` and `backup` wait that long too, and a loading mirror has up to 90,000 more commits to replay.
 
-Not built: staggering, because a node that starts later pins its view longer and offers the snapshot later; and recycled files.
+Not built then: [staggering](synchronized-stalls.md), because a node that starts later pins its view longer and offers the snapshot later; and recycled files.
 Deleting in steps of 1 MiB had a sync p99 of 2.0 ms in one run, but was no better in a C model (4.2 and 5.2 against 4.4 and 3.3 ms),
 so the step is unchanged.
