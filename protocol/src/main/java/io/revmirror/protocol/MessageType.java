@@ -4,9 +4,14 @@ import io.revmirror.engine.codec.ByteReader;
 import java.util.function.Function;
 
 /**
- * One row of a message table.
+ * One row of the message table.
  *
  * @param id the type byte of the frame, from 1 to 255; never reused for another message
  */
 public record MessageType<T extends Message>(
-    int id, Class<T> messageClass, Function<ByteReader, T> decoder) {}
+    int id, Class<T> messageClass, Function<ByteReader, T> decoder) {
+  /** For a message that does not override {@link Message#writeTo}. */
+  public MessageType(int id, Class<T> messageClass) {
+    this(id, messageClass, reader -> RecordCodec.readRecord(messageClass, reader));
+  }
+}

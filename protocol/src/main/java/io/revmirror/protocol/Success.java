@@ -1,9 +1,4 @@
 package io.revmirror.protocol;
 
-import io.revmirror.engine.codec.ByteWriter;
-
 /** The reply to a request that succeeded and has no result. */
-public record Success() implements Message {
-  @Override
-  public void writeTo(ByteWriter writer) {}
-}
+public record Success() implements Message {}

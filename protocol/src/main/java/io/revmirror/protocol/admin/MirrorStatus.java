@@ -3,6 +3,7 @@ package io.revmirror.protocol.admin;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.RecordCodec;
 import io.revmirror.protocol.read.Probe;
 
 /**
@@ -41,7 +42,7 @@ public record MirrorStatus(
   public static MirrorStatus readFrom(ByteReader reader) {
     return new MirrorStatus(
         reader.readString(),
-        Endpoint.readFrom(reader),
+        RecordCodec.readRecord(Endpoint.class, reader),
         reader.readBoolean(),
         reader.readString(),
         reader.readVarLong(),
@@ -108,7 +109,7 @@ public record MirrorStatus(
 
   public void writeTo(ByteWriter writer) {
     writer.writeString(name);
-    address.writeTo(writer);
+    RecordCodec.writeRecord(address, writer);
     writer.writeBoolean(streaming);
     writer.writeString(state);
     writer.writeVarLong(revision);

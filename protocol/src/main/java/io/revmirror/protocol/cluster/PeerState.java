@@ -1,8 +1,7 @@
 package io.revmirror.protocol.cluster;
 
-import io.revmirror.engine.codec.ByteReader;
-import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.FixedWidth;
 import io.revmirror.protocol.Message;
 import java.util.List;
 
@@ -20,28 +19,9 @@ import java.util.List;
 public record PeerState(
     List<Integer> configuredIds,
     Endpoint endpoint,
-    long processId,
-    long incarnation,
-    long recipientIncarnation,
+    @FixedWidth long processId,
+    @FixedWidth long incarnation,
+    @FixedWidth long recipientIncarnation,
     long lastIndex,
     long lastTerm)
-    implements Message {
-  public static PeerState readFrom(ByteReader reader) {
-    return new PeerState(
-        reader.readList(ByteReader::readVarInt),
-        Endpoint.readFrom(reader),
-        reader.readLong(),
-        reader.readLong(),
-        reader.readLong(),
-        reader.readVarLong(),
-        reader.readVarLong());
-  }
-
-  @Override
-  public void writeTo(ByteWriter writer) {
-    writer.writeList(configuredIds, (element, output) -> output.writeVarInt(element));
-    endpoint.writeTo(writer);
-    writer.writeLong(processId).writeLong(incarnation).writeLong(recipientIncarnation);
-    writer.writeVarLong(lastIndex).writeVarLong(lastTerm);
-  }
-}
+    implements Message {}
