@@ -1,5 +1,7 @@
 package io.revmirror.protocol;
 
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -44,6 +46,14 @@ public record Endpoint(String host, int port) {
   /** Parses one or more comma-separated endpoints. */
   public static List<Endpoint> parseList(String text) {
     return Arrays.stream(text.split(",", -1)).map(Endpoint::parse).toList();
+  }
+
+  public static Endpoint readFrom(ByteReader reader) {
+    return new Endpoint(reader.readString(), reader.readVarInt());
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeString(host).writeVarInt(port);
   }
 
   @Override

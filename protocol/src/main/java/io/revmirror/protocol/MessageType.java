@@ -4,14 +4,9 @@ import io.revmirror.engine.codec.ByteReader;
 import java.util.function.Function;
 
 /**
- * One row of the message table.
+ * One row of a message table.
  *
  * @param id the type byte of the frame, from 1 to 255; never reused for another message
  */
 public record MessageType<T extends Message>(
-    int id, Class<T> messageClass, Function<ByteReader, T> decoder) {
-  /** For a message that does not override {@link Message#writeTo}. */
-  public MessageType(int id, Class<T> messageClass) {
-    this(id, messageClass, reader -> RecordCodec.readRecord(messageClass, reader));
-  }
-}
+    int id, Class<T> messageClass, Function<ByteReader, T> decoder) {}

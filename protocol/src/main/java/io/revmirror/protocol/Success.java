@@ -1,4 +1,9 @@
 package io.revmirror.protocol;
 
+import io.revmirror.engine.codec.ByteWriter;
+
 /** The reply to a request that succeeded and has no result. */
-public record Success() implements Message {}
+public record Success() implements Message {
+  @Override
+  public void writeTo(ByteWriter writer) {}
+}

@@ -101,7 +101,7 @@ public final class ByteReader {
   }
 
   /** Reads an ordinal and returns that element of {@code constants}. */
-  public <E extends Enum<?>> E readEnum(E[] constants) {
+  public <E extends Enum<E>> E readEnum(E[] constants) {
     int ordinal = readVarInt();
     if (ordinal >= constants.length) {
       String typeName = constants.getClass().getComponentType().getSimpleName();

@@ -3,7 +3,6 @@ package io.revmirror.protocol.admin;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Endpoint;
-import io.revmirror.protocol.RecordCodec;
 import io.revmirror.protocol.read.Probe;
 
 /**
@@ -42,7 +41,7 @@ public record MirrorStatus(
   public static MirrorStatus readFrom(ByteReader reader) {
     return new MirrorStatus(
         reader.readString(),
-        RecordCodec.readRecord(Endpoint.class, reader),
+        Endpoint.readFrom(reader),
         reader.readBoolean(),
         reader.readString(),
         reader.readVarLong(),
@@ -109,7 +108,7 @@ public record MirrorStatus(
 
   public void writeTo(ByteWriter writer) {
     writer.writeString(name);
-    RecordCodec.writeRecord(address, writer);
+    address.writeTo(writer);
     writer.writeBoolean(streaming);
     writer.writeString(state);
     writer.writeVarLong(revision);

@@ -3,7 +3,6 @@ package io.revmirror.protocol.admin;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Message;
-import io.revmirror.protocol.RecordCodec;
 import io.revmirror.protocol.cluster.QuotaStatus;
 import io.revmirror.protocol.cluster.Topology;
 import java.util.ArrayList;
@@ -50,20 +49,18 @@ public record NodeStatus(
     NodeRole role = reader.readEnum(NodeRole.values());
     boolean ready = reader.readBoolean();
     String detail = reader.readString();
-    Topology topology = RecordCodec.readRecord(Topology.class, reader);
-    ReplicaStatus replica = RecordCodec.readRecord(ReplicaStatus.class, reader);
-    CommitLatency commitLatency = RecordCodec.readRecord(CommitLatency.class, reader);
-    List<FollowerProgress> followers =
-        reader.readList(input -> RecordCodec.readRecord(FollowerProgress.class, input));
+    Topology topology = Topology.readFrom(reader);
+    ReplicaStatus replica = ReplicaStatus.readFrom(reader);
+    CommitLatency commitLatency = CommitLatency.readFrom(reader);
+    List<FollowerProgress> followers = reader.readList(FollowerProgress::readFrom);
     List<MirrorStatus> mirrors = new ArrayList<>(reader.readList(MirrorStatus::readFrom));
     List<IndexStatus> indexes = new ArrayList<>(reader.readList(IndexStatus::readFrom));
-    List<HotEntryStatus> hotEntries =
-        reader.readList(input -> RecordCodec.readRecord(HotEntryStatus.class, input));
+    List<HotEntryStatus> hotEntries = reader.readList(HotEntryStatus::readFrom);
 
-    LogStatus log = RecordCodec.readRecord(LogStatus.class, reader);
+    LogStatus log = LogStatus.readFrom(reader);
     reader.readBoolean(); // See writeTo.
     mirrors.replaceAll(mirror -> mirror.withId(reader.readInt()));
-    QuotaStatus quota = RecordCodec.readRecord(QuotaStatus.class, reader);
+    QuotaStatus quota = QuotaStatus.readFrom(reader);
     boolean writesRestricted = reader.readBoolean();
     int checkpointFailureCount = reader.readVarInt();
     long certificateExpiryMillis = reader.readVarLong();
@@ -108,13 +105,13 @@ public record NodeStatus(
     writer.writeBoolean(ready);
     writer.writeString(detail);
     topology.writeTo(writer);
-    RecordCodec.writeRecord(replica, writer);
-    RecordCodec.writeRecord(commitLatency, writer);
-    writer.writeList(followers, RecordCodec::writeRecord);
+    replica.writeTo(writer);
+    commitLatency.writeTo(writer);
+    writer.writeList(followers, FollowerProgress::writeTo);
     writer.writeList(mirrors, MirrorStatus::writeTo);
     writer.writeList(indexes, IndexStatus::writeTo);
-    writer.writeList(hotEntries, RecordCodec::writeRecord);
-    RecordCodec.writeRecord(log, writer);
+    writer.writeList(hotEntries, HotEntryStatus::writeTo);
+    log.writeTo(writer);
     writer.writeBoolean(true); // Version 0.3.0 reads this as its own completed upgrade.
     mirrors.forEach(mirror -> writer.writeInt(mirror.id()));
     quota.writeTo(writer);

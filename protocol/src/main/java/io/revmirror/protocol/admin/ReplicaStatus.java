@@ -1,5 +1,7 @@
 package io.revmirror.protocol.admin;
 
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
 import java.util.List;
 
 /**
@@ -20,4 +22,29 @@ public record ReplicaStatus(
     long memoryBytes,
     long diskBytes,
     long servedSnapshotBytes,
-    List<Integer> divergentNodeIds) {}
+    List<Integer> divergentNodeIds) {
+  public static ReplicaStatus readFrom(ByteReader reader) {
+    return new ReplicaStatus(
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readList(ByteReader::readVarInt));
+  }
+
+  public void writeTo(ByteWriter writer) {
+    writer.writeVarLong(revision);
+    writer.writeVarLong(oldestRevision);
+    writer.writeVarLong(appliedIndex);
+    writer.writeVarLong(rowCount);
+    writer.writeVarLong(dataBytes);
+    writer.writeVarLong(memoryBytes);
+    writer.writeVarLong(diskBytes);
+    writer.writeVarLong(servedSnapshotBytes);
+    writer.writeList(divergentNodeIds, (element, output) -> output.writeVarInt(element));
+  }
+}

@@ -1,5 +1,7 @@
 package io.revmirror.protocol.admin;
 
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Message;
 import java.util.List;
 
@@ -10,4 +12,22 @@ import java.util.List;
  */
 public record VerifyReply(
     int nodeId, long revision, long rowCount, long digest, List<String> problems)
-    implements Message {}
+    implements Message {
+  public static VerifyReply readFrom(ByteReader reader) {
+    return new VerifyReply(
+        reader.readVarInt(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readList(ByteReader::readString));
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    writer.writeVarInt(nodeId);
+    writer.writeVarLong(revision);
+    writer.writeVarLong(rowCount);
+    writer.writeVarLong(digest);
+    writer.writeList(problems, (element, output) -> output.writeString(element));
+  }
+}

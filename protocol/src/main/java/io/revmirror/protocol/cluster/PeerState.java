@@ -1,7 +1,8 @@
 package io.revmirror.protocol.cluster;
 
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Endpoint;
-import io.revmirror.protocol.FixedWidth;
 import io.revmirror.protocol.Message;
 import java.util.List;
 
@@ -19,9 +20,28 @@ import java.util.List;
 public record PeerState(
     List<Integer> configuredIds,
     Endpoint endpoint,
-    @FixedWidth long processId,
-    @FixedWidth long incarnation,
-    @FixedWidth long recipientIncarnation,
+    long processId,
+    long incarnation,
+    long recipientIncarnation,
     long lastIndex,
     long lastTerm)
-    implements Message {}
+    implements Message {
+  public static PeerState readFrom(ByteReader reader) {
+    return new PeerState(
+        reader.readList(ByteReader::readVarInt),
+        Endpoint.readFrom(reader),
+        reader.readLong(),
+        reader.readLong(),
+        reader.readLong(),
+        reader.readVarLong(),
+        reader.readVarLong());
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    writer.writeList(configuredIds, (element, output) -> output.writeVarInt(element));
+    endpoint.writeTo(writer);
+    writer.writeLong(processId).writeLong(incarnation).writeLong(recipientIncarnation);
+    writer.writeVarLong(lastIndex).writeVarLong(lastTerm);
+  }
+}

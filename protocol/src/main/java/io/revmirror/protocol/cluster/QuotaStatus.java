@@ -1,5 +1,7 @@
 package io.revmirror.protocol.cluster;
 
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Message;
 
 /**
@@ -21,4 +23,20 @@ public record QuotaStatus(
     boolean diskSpaceLow)
     implements Message {
   public static final int ANY_ROW_BYTES = Integer.MAX_VALUE;
+
+  public static QuotaStatus readFrom(ByteReader reader) {
+    return new QuotaStatus(
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarInt(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readBoolean());
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    writer.writeVarLong(memoryUsedBytes).writeVarLong(memoryQuotaBytes).writeVarInt(maxRowBytes);
+    writer.writeVarLong(diskUsedBytes).writeVarLong(diskQuotaBytes).writeBoolean(diskSpaceLow);
+  }
 }

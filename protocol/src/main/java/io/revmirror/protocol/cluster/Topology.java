@@ -1,5 +1,7 @@
 package io.revmirror.protocol.cluster;
 
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Message;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,16 @@ import org.jspecify.annotations.Nullable;
 public record Topology(long term, int leaderId, List<Member> members) implements Message {
   /** Each election after a {@code vouch} advances the term past a multiple of this. */
   public static final long TERMS_PER_VOUCH = 10_000_000;
+
+  public static Topology readFrom(ByteReader reader) {
+    return new Topology(
+        reader.readVarLong(), reader.readVarInt(), reader.readList(Member::readFrom));
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    writer.writeVarLong(term).writeVarInt(leaderId).writeList(members, Member::writeTo);
+  }
 
   public @Nullable Member findMember(int nodeId) {
     return members.stream().filter(member -> member.id() == nodeId).findFirst().orElse(null);

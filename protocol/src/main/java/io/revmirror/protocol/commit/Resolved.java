@@ -1,5 +1,7 @@
 package io.revmirror.protocol.commit;
 
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Message;
 
 /**
@@ -7,4 +9,13 @@ import io.revmirror.protocol.Message;
  *
  * @param revision 0 if it did not commit
  */
-public record Resolved(boolean committed, long revision) implements Message {}
+public record Resolved(boolean committed, long revision) implements Message {
+  public static Resolved readFrom(ByteReader reader) {
+    return new Resolved(reader.readBoolean(), reader.readVarLong());
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    writer.writeBoolean(committed).writeVarLong(revision);
+  }
+}

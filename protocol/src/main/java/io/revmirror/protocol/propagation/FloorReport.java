@@ -1,10 +1,21 @@
 package io.revmirror.protocol.propagation;
 
-import io.revmirror.protocol.FixedWidth;
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Message;
 
 /**
  * Pushed by a mirror that will never begin a read below {@code revision}. The first one on a
  * connection precedes its probes, and assigns their permits to the random {@code holderId}.
  */
-public record FloorReport(@FixedWidth long holderId, long revision) implements Message {}
+public record FloorReport(long holderId, long revision) implements Message {
+
+  public static FloorReport readFrom(ByteReader reader) {
+    return new FloorReport(reader.readLong(), reader.readVarLong());
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    writer.writeLong(holderId).writeVarLong(revision);
+  }
+}

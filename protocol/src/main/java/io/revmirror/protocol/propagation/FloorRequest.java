@@ -1,9 +1,21 @@
 package io.revmirror.protocol.propagation;
 
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Message;
 
 /**
  * Pushed to a mirror, which answers with a {@link FloorReport} of at least the committed {@code
  * revision}.
  */
-public record FloorRequest(long revision) implements Message {}
+public record FloorRequest(long revision) implements Message {
+
+  public static FloorRequest readFrom(ByteReader reader) {
+    return new FloorRequest(reader.readVarLong());
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    writer.writeVarLong(revision);
+  }
+}

@@ -1,6 +1,7 @@
 package io.revmirror.protocol.propagation;
 
-import io.revmirror.protocol.FixedWidth;
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Message;
 import java.util.List;
 
@@ -12,5 +13,22 @@ public record IssuersReply(List<Issuer> issuers) implements Message {
    *
    * @param nonce identifies the process, or is 0 for processes that the leader does not know
    */
-  public record Issuer(@FixedWidth long nonce, long remainingNanos) {}
+  public record Issuer(long nonce, long remainingNanos) {
+    private static Issuer readFrom(ByteReader reader) {
+      return new Issuer(reader.readLong(), reader.readVarLong());
+    }
+
+    private void writeTo(ByteWriter writer) {
+      writer.writeLong(nonce).writeVarLong(remainingNanos);
+    }
+  }
+
+  public static IssuersReply readFrom(ByteReader reader) {
+    return new IssuersReply(reader.readList(Issuer::readFrom));
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    writer.writeList(issuers, Issuer::writeTo);
+  }
 }

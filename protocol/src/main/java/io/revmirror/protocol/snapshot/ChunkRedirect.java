@@ -6,7 +6,6 @@ import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.Message;
-import io.revmirror.protocol.RecordCodec;
 import java.util.List;
 
 /** Names mirrors that have the requested chunk or will have it soon, in the order to try them. */
@@ -17,12 +16,11 @@ public record ChunkRedirect(List<Endpoint> peers) implements Message {
   private static final int MAX_PEER_COUNT = 8;
 
   public static ChunkRedirect readFrom(ByteReader reader) {
-    return new ChunkRedirect(
-        reader.readList(MAX_PEER_COUNT, input -> RecordCodec.readRecord(Endpoint.class, input)));
+    return new ChunkRedirect(reader.readList(MAX_PEER_COUNT, Endpoint::readFrom));
   }
 
   @Override
   public void writeTo(ByteWriter writer) {
-    writer.writeList(peers, RecordCodec::writeRecord);
+    writer.writeList(peers, Endpoint::writeTo);
   }
 }

@@ -1,5 +1,7 @@
 package io.revmirror.protocol.snapshot;
 
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.codec.MalformedDataException;
 
 /**
@@ -23,5 +25,21 @@ public record ChunkRequest(
     if (peerPort > 0xFFFF) {
       throw new MalformedDataException("peerPort " + peerPort + " is not a TCP port");
     }
+  }
+
+  public static ChunkRequest readFrom(ByteReader reader) {
+    return new ChunkRequest(
+        reader.readVarLong(),
+        reader.readVarInt(),
+        reader.readVarLong(),
+        reader.readBoolean(),
+        reader.readVarInt(),
+        reader.readBoolean());
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    writer.writeVarLong(snapshotRevision).writeVarInt(chunkIndex).writeVarLong(startTimeMillis);
+    writer.writeBoolean(allowLeader).writeVarInt(peerPort).writeBoolean(allowRedirect);
   }
 }

@@ -3,7 +3,6 @@ package io.revmirror.protocol.snapshot;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Endpoint;
-import io.revmirror.protocol.RecordCodec;
 import java.util.List;
 
 /**
@@ -18,13 +17,11 @@ public record HoldRequest(long snapshotRevision, List<Endpoint> failedPeers)
 
   public static HoldRequest readFrom(ByteReader reader) {
     return new HoldRequest(
-        reader.readVarLong(),
-        reader.readList(
-            MAX_FAILED_PEER_COUNT, input -> RecordCodec.readRecord(Endpoint.class, input)));
+        reader.readVarLong(), reader.readList(MAX_FAILED_PEER_COUNT, Endpoint::readFrom));
   }
 
   @Override
   public void writeTo(ByteWriter writer) {
-    writer.writeVarLong(snapshotRevision).writeList(failedPeers, RecordCodec::writeRecord);
+    writer.writeVarLong(snapshotRevision).writeList(failedPeers, Endpoint::writeTo);
   }
 }

@@ -1,13 +1,14 @@
 package io.revmirror.protocol.stream;
 
-import io.revmirror.protocol.FixedWidth;
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Message;
 
 /**
  * Starts the stream after a batch boundary. The reply is {@link Subscribed}, or a failure with
  * {@code COMPACTED} or {@code HISTORY_MISMATCH}.
  */
-public record Subscribe(long revision, @FixedWidth long historyHash, Mode mode) implements Message {
+public record Subscribe(long revision, long historyHash, Mode mode) implements Message {
   /** What the subscriber holds and accepts. */
   public enum Mode {
     /**
@@ -27,5 +28,14 @@ public record Subscribe(long revision, @FixedWidth long historyHash, Mode mode) 
 
   public boolean isReplica() {
     return mode != Mode.WATCH;
+  }
+
+  public static Subscribe readFrom(ByteReader reader) {
+    return new Subscribe(reader.readVarLong(), reader.readLong(), reader.readEnum(Mode.values()));
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    writer.writeVarLong(revision).writeLong(historyHash).writeEnum(mode);
   }
 }

@@ -1,5 +1,7 @@
 package io.revmirror.protocol.trace;
 
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Message;
 import java.util.List;
 
@@ -20,5 +22,18 @@ public record TraceRequest(List<Long> sequences, long revision, long latencyNano
       throw new IllegalArgumentException(
           sequences.size() + " sequences exceed the limit of " + MAX_ATTEMPT_COUNT);
     }
+  }
+
+  public static TraceRequest readFrom(ByteReader reader) {
+    return new TraceRequest(
+        reader.readList(ByteReader::readVarLong), reader.readVarLong(), reader.readVarLong());
+  }
+
+  @Override
+  public void writeTo(ByteWriter writer) {
+    writer
+        .writeList(sequences, (sequence, output) -> output.writeVarLong(sequence))
+        .writeVarLong(revision)
+        .writeVarLong(latencyNanos);
   }
 }
