@@ -4,7 +4,7 @@ import io.revmirror.engine.codec.ByteWriter;
 
 /**
  * An immutable wire message. Each implementation has a static {@code readFrom} method and a {@link
- * MessageType} in the table of its package.
+ * MessageType} in the message table.
  */
 public interface Message {
   /** Writes the fields, without the frame header. May be called from any thread, repeatedly. */

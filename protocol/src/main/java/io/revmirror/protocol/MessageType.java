@@ -4,7 +4,7 @@ import io.revmirror.engine.codec.ByteReader;
 import java.util.function.Function;
 
 /**
- * One row of a message table.
+ * One row of the message table.
  *
  * @param id the type byte of the frame, from 1 to 255; never reused for another message
  */
