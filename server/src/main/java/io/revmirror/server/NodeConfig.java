@@ -103,19 +103,6 @@ public record NodeConfig(
         quotaSource);
   }
 
-  public NodeConfig withRaft(RaftConfig config) {
-    return new NodeConfig(
-        nodeId,
-        listenEndpoint,
-        members,
-        storage,
-        commit,
-        config,
-        clientLoopCount,
-        clusterId,
-        quotaSource);
-  }
-
   public NodeConfig withClientLoopCount(int loopCount) {
     return new NodeConfig(
         nodeId, listenEndpoint, members, storage, commit, raft, loopCount, clusterId, quotaSource);

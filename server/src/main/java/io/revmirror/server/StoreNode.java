@@ -22,12 +22,14 @@ import io.revmirror.server.consensus.NodeContext;
 import io.revmirror.server.consensus.RaftDriver;
 import io.revmirror.server.consensus.RaftHandle;
 import io.revmirror.server.consensus.StorageEvents;
+import io.revmirror.server.disk.DataDirectory;
 import io.revmirror.server.disk.NodeIdentity;
 import io.revmirror.server.scheduler.FairExecutor;
 import io.revmirror.server.service.ClientRegistry;
 import io.revmirror.server.service.ConnectionAcceptor;
 import io.revmirror.server.service.StoreService;
 import io.revmirror.server.storage.NodeStorage;
+import io.revmirror.server.storage.StorageFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;
@@ -88,7 +90,7 @@ public final class StoreNode implements AutoCloseable {
    * formatted with the same members and {@code clusterId}.
    */
   public static void format(NodeConfig config, Disk disk, UUID clusterId) throws IOException {
-    NodeStorage.format(
+    StorageFormat.formatDirectory(
         config.storage(),
         disk,
         new NodeIdentity(clusterId, config.nodeId()),
@@ -113,7 +115,7 @@ public final class StoreNode implements AutoCloseable {
           requireNonNullElse(
               RevokedIdentities.fromBackup(backup.getManifest()), RevokedIdentities.NONE);
     }
-    NodeStorage.restore(
+    StorageFormat.restoreDirectory(
         config.storage(),
         disk,
         new NodeIdentity(clusterId, config.nodeId()),
@@ -124,7 +126,7 @@ public final class StoreNode implements AutoCloseable {
   }
 
   public static boolean isFormatted(NodeConfig config, Disk disk) throws IOException {
-    return NodeStorage.isFormatted(config.storage(), disk);
+    return DataDirectory.isUsed(disk, config.storage().dataDirectory());
   }
 
   /**
@@ -214,7 +216,8 @@ public final class StoreNode implements AutoCloseable {
         environment
             .getNetwork()
             .listen(config.listenEndpoint(), clientLoops, _ -> acceptor.createHandler());
-    NodeIdentity identity = NodeStorage.readIdentity(config.storage(), environment.getDisk());
+    NodeIdentity identity =
+        DataDirectory.readIdentity(environment.getDisk(), config.storage().dataDirectory());
     UUID clusterId =
         config.clusterId() == null && identity != null ? identity.clusterId() : config.clusterId();
     if (clusterId != null) {

@@ -13,6 +13,7 @@ import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.OpenSession;
+import io.revmirror.protocol.commit.RetryTiming;
 import io.revmirror.protocol.commit.SessionOpened;
 import io.revmirror.protocol.commit.Write;
 import io.revmirror.protocol.rpc.RpcConnection;
@@ -91,7 +92,10 @@ public final class RawClient implements AutoCloseable {
         List.of(),
         List.of(writes),
         Conflict.NO_GRANT,
-        false);
+        false,
+        RetryTiming.UNKNOWN,
+        "",
+        null);
   }
 
   public long putRow(String key, byte[] value) {

@@ -61,6 +61,7 @@ import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.ReadRange;
+import io.revmirror.protocol.commit.RetryTiming;
 import io.revmirror.protocol.commit.Write;
 import io.revmirror.protocol.propagation.FloorReport;
 import io.revmirror.protocol.read.CountRequest;
@@ -260,12 +261,12 @@ class AccessControlTest {
     TransactionId id = new TransactionId(1, 1);
     List<Message> requests =
         List.of(
-            new Subscribe(1, 0),
+            new Subscribe(1, 0, Subscribe.Mode.REPLICA),
             new Probe(0, "", 0, 0),
             new FloorReport(1, 1),
             new ManifestRequest(0, 0),
             new StatusRequest(),
-            new ScanRequest(1, secretIndexId, KeyRange.ALL, false, 1),
+            new ScanRequest(1, secretIndexId, KeyRange.ALL, false, 1, false),
             new CountRequest(1, secretIndexId, KeyRange.ALL),
             new MultiGetRequest(1, List.of(INVOICES.toRawKey("1"), Keys.fromString("secrets/1"))),
             new CommitRequest(
@@ -278,7 +279,10 @@ class AccessControlTest {
                 List.of(),
                 allowedWrites,
                 Conflict.NO_GRANT,
-                false),
+                false,
+                RetryTiming.UNKNOWN,
+                "",
+                null),
             new CommitRequest(
                 id,
                 0,
@@ -289,7 +293,10 @@ class AccessControlTest {
                 List.of(),
                 allowedWrites,
                 Conflict.NO_GRANT,
-                false),
+                false,
+                RetryTiming.UNKNOWN,
+                "",
+                null),
             new CommitRequest(
                 id,
                 0,
@@ -300,7 +307,10 @@ class AccessControlTest {
                 List.of(),
                 allowedWrites,
                 Conflict.NO_GRANT,
-                false),
+                false,
+                RetryTiming.UNKNOWN,
+                "",
+                null),
             new CommitRequest(
                 id,
                 0,
@@ -311,7 +321,10 @@ class AccessControlTest {
                 List.of(new Guard.IndexCountAtMost(secretIndexId, KeyRange.ALL, 0)),
                 allowedWrites,
                 Conflict.NO_GRANT,
-                false));
+                false,
+                RetryTiming.UNKNOWN,
+                "",
+                null));
     Hello hello = Hello.forClient(null, "");
     requests.forEach(request -> assertDenied(() -> sendRequest(billingTls, hello, request)));
 
@@ -330,7 +343,10 @@ class AccessControlTest {
                     List.of(),
                     allowedWrites,
                     Conflict.NO_GRANT,
-                    false)));
+                    false,
+                    RetryTiming.UNKNOWN,
+                    "",
+                    null)));
     assertDenied(
         () ->
             sendRequest(
@@ -365,7 +381,10 @@ class AccessControlTest {
               List.of(),
               writes,
               Conflict.NO_GRANT,
-              false);
+              false,
+              RetryTiming.UNKNOWN,
+              "",
+              null);
       assertDenied(() -> sendRequest(billingTls, Hello.forClient(null, ""), commit));
       assertDenied(() -> billing.resolveCommit(nextId));
       assertThat(admin.delete(SECRETS, "absent").transactionId()).isEqualTo(nextId);

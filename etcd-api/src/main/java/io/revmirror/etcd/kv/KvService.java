@@ -147,9 +147,8 @@ public final class KvService implements BindableService {
 
   /** A compaction has no revision to wait for, so a read waits until this node has applied it. */
   private CompletableFuture<CompactionResponse> finishCompaction(EncodedTxnResponse reply) {
-    return store
-        .openLinearizableView()
-        .thenAccept(EngineView::close)
+    return revisions
+        .getLinearizableRevision()
         .handle((_, _) -> CompactionResponse.newBuilder().setHeader(reply.getHeader()).build());
   }
 

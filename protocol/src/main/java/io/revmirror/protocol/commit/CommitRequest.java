@@ -39,32 +39,6 @@ public record CommitRequest(
     String reason,
     @Nullable Admission admission)
     implements Message {
-  public CommitRequest(
-      TransactionId transactionId,
-      long acknowledgedSequence,
-      List<Long> unresolvedSequences,
-      long readRevision,
-      List<byte[]> readKeys,
-      List<ReadRange> readRanges,
-      List<Guard> guards,
-      List<Write> writes,
-      long grantToken,
-      boolean allowsDelayedReply) {
-    this(
-        transactionId,
-        acknowledgedSequence,
-        unresolvedSequences,
-        readRevision,
-        readKeys,
-        readRanges,
-        guards,
-        writes,
-        grantToken,
-        allowsDelayedReply,
-        RetryTiming.UNKNOWN,
-        "",
-        null);
-  }
 
   public static CommitRequest readFrom(ByteReader reader) {
     return new CommitRequest(

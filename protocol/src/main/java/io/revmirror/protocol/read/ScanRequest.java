@@ -13,9 +13,6 @@ import io.revmirror.engine.model.KeyRange;
 public record ScanRequest(
     long viewId, int space, KeyRange range, boolean reverse, int limit, boolean keysOnly)
     implements ViewRequest {
-  public ScanRequest(long viewId, int space, KeyRange range, boolean reverse, int limit) {
-    this(viewId, space, range, reverse, limit, false);
-  }
 
   public static ScanRequest readFrom(ByteReader reader) {
     return new ScanRequest(

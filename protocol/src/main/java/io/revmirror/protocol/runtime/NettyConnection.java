@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.SocketChannel;
@@ -54,7 +53,7 @@ final class NettyConnection implements Connection {
 
   private final Endpoint remoteEndpoint;
   private final FrameAssembler assembler;
-  private final OutboundQueue outbound;
+  private final OutboundQueue outbound = new OutboundQueue();
   private final BacklogLimiter.Backlog backlog;
   private final Function<Connection, ConnectionHandler> handlerFactory;
   private final Runnable updateTask = this::updateChannel;
@@ -85,7 +84,7 @@ final class NettyConnection implements Connection {
     this.loop = loop;
     this.assembler = new FrameAssembler(maxFirstBodyBytes, budget);
     this.handlerFactory = handlerFactory;
-    this.outbound = new OutboundQueue(ByteBufAllocator.DEFAULT);
+
     this.backlog =
         backlogs.createBacklog(
             outbound, () -> closeWithCause(new IOException("the client does not read")));

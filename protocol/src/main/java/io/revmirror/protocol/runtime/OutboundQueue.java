@@ -33,7 +33,6 @@ final class OutboundQueue {
         }
       };
 
-  private final ByteBufAllocator allocator;
   private List<ByteBuf> buffers = new ArrayList<>();
 
   private long unsentBytes;
@@ -48,10 +47,6 @@ final class OutboundQueue {
     SCHEDULE_FLUSH,
     SCHEDULE_LAZY_FLUSH,
     CLOSE_CONNECTION
-  }
-
-  OutboundQueue(ByteBufAllocator allocator) {
-    this.allocator = allocator;
   }
 
   AppendResult appendFrame(long requestId, Message message, boolean isLazy) {
@@ -147,7 +142,7 @@ final class OutboundQueue {
     while (offset < length) {
       if (buffers.isEmpty() || buffers.getLast().maxWritableBytes() == 0) {
         int capacity = Math.clamp((long) length - offset, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
-        buffers.add(allocator.directBuffer(capacity, MAX_BUFFER_BYTES));
+        buffers.add(ByteBufAllocator.DEFAULT.directBuffer(capacity, MAX_BUFFER_BYTES));
       }
       int count = Math.min(length - offset, buffers.getLast().maxWritableBytes());
       buffers.getLast().writeBytes(source, offset, count);

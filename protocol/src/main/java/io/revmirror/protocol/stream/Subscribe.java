@@ -22,10 +22,6 @@ public record Subscribe(long revision, long historyHash, Mode mode) implements M
     COMPRESSED_REPLICA
   }
 
-  public Subscribe(long revision, long historyHash) {
-    this(revision, historyHash, Mode.REPLICA);
-  }
-
   public boolean isReplica() {
     return mode != Mode.WATCH;
   }

@@ -31,15 +31,11 @@ public final class FrameCodec {
   private FrameCodec() {}
 
   /**
-   * Appends one frame. If it throws, {@code writer} is unchanged.
+   * Appends one frame, with {@link Message#writeExtensionTo} only if {@code hasExtension}. If it
+   * throws, {@code writer} is unchanged.
    *
    * @throws FrameTooLargeException if the body exceeds {@link #MAX_BODY_BYTES}
    */
-  public static void writeFrame(ByteWriter writer, long requestId, Message message) {
-    writeFrame(writer, requestId, message, true);
-  }
-
-  /** Appends one frame, with {@link Message#writeExtensionTo} only if {@code hasExtension}. */
   public static void writeFrame(
       ByteWriter writer, long requestId, Message message, boolean hasExtension) {
     int frameOffset = writer.getSize();

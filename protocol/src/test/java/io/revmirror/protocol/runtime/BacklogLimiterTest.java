@@ -2,7 +2,6 @@ package io.revmirror.protocol.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.ByteBufAllocator;
 import io.revmirror.protocol.cluster.RaftPayload;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +41,7 @@ class BacklogLimiterTest {
 
   private BacklogLimiter.Backlog addBacklog(long lastInputNanos) {
     int index = queues.size();
-    OutboundQueue queue = new OutboundQueue(ByteBufAllocator.DEFAULT);
+    OutboundQueue queue = new OutboundQueue();
     queues.add(queue);
     BacklogLimiter.Backlog backlog = limiter.createBacklog(queue, () -> closedIndexes.add(index));
     backlog.recordInput(lastInputNanos);

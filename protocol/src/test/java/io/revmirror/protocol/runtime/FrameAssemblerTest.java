@@ -23,7 +23,8 @@ class FrameAssemblerTest {
     List<Frame> expected =
         List.of(new Frame(300, new Failure(ErrorCode.STALE, "text")), new Frame(0, new Success()));
     ByteWriter writer = new ByteWriter();
-    expected.forEach(frame -> FrameCodec.writeFrame(writer, frame.requestId(), frame.message()));
+    expected.forEach(
+        frame -> FrameCodec.writeFrame(writer, frame.requestId(), frame.message(), true));
     FrameAssembler assembler = createAssembler(new Semaphore(Integer.MAX_VALUE));
     List<Frame> actual = new ArrayList<>();
     for (byte next : writer.toByteArray()) {

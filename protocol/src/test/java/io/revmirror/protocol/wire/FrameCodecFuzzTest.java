@@ -128,7 +128,7 @@ class FrameCodecFuzzTest {
 
   private static byte[] encodeBody(Frame frame) {
     ByteWriter writer = new ByteWriter();
-    FrameCodec.writeFrame(writer, frame.requestId(), frame.message());
+    FrameCodec.writeFrame(writer, frame.requestId(), frame.message(), true);
     return Arrays.copyOfRange(writer.getBuffer(), FrameCodec.PREFIX_BYTES, writer.getSize());
   }
 

@@ -28,7 +28,8 @@ class WireFormatTest {
     SampleValues samples = new SampleValues();
     for (MessageType<?> type : MessageRegistry.TYPES) {
       ByteWriter writer = new ByteWriter();
-      FrameCodec.writeFrame(writer, 1, (Message) samples.createValue(type.messageClass(), ""));
+      FrameCodec.writeFrame(
+          writer, 1, (Message) samples.createValue(type.messageClass(), ""), true);
       lines.add(
           type.messageClass().getSimpleName()
               + " "

@@ -30,10 +30,6 @@ public record CommitConfig(
     return new CommitConfig(maxCommitBytes, bytes, minCheckpointIntervalBytes);
   }
 
-  public CommitConfig withMinCheckpointIntervalBytes(long bytes) {
-    return new CommitConfig(maxCommitBytes, conflictWindowBytes, bytes);
-  }
-
   private static void checkRange(String name, long value, long minimum, long maximum) {
     if (value < minimum || value > maximum) {
       throw new IllegalArgumentException(

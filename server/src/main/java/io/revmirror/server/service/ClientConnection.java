@@ -76,7 +76,9 @@ final class ClientConnection {
     probes = new ProbeTracker(store, connection, clientName, this::addStreamDemand);
     dispatcher = store.getCommitDispatcher();
     accessPolicy = new AccessPolicy(connection.getIdentity(), store::getCatalog);
-    views = new ConnectionViews(store, connection, clientId);
+    views =
+        new ConnectionViews(
+            store::openLinearizableView, store.getReadExecutor(clientId), connection);
   }
 
   /** Sends what a client needs after the handshake. */

@@ -12,7 +12,6 @@ import java.util.stream.Stream;
 
 /** The open client connections of a node. Thread-safe. */
 public final class ClientRegistry {
-  private static final int MAX_CONNECTION_COUNT = 16_384;
 
   private final Map<Long, ClientConnection> clientsById = new ConcurrentSkipListMap<>();
   private final Map<Integer, String> peerNamesById = new ConcurrentSkipListMap<>();
@@ -44,10 +43,6 @@ public final class ClientRegistry {
 
   int getConnectionCount() {
     return clientsById.size();
-  }
-
-  boolean isFull() {
-    return getConnectionCount() >= MAX_CONNECTION_COUNT;
   }
 
   ClientConnection registerClient(StoreService store, Connection connection, String clientName) {

@@ -69,10 +69,7 @@ public final class ConnectionAcceptor {
               .formatted(nodeId, store.getClusterId(), hello.clusterId()));
     }
     return switch (hello.kind()) {
-      case CLIENT ->
-          store.getClients().isFull()
-              ? new Failure(ErrorCode.OVERLOADED, "node " + nodeId + " has too many connections")
-              : null;
+      case CLIENT -> null;
       case PEER ->
           hello.nodeId() == 0 || hello.nodeId() == nodeId
               ? new Failure(

@@ -49,10 +49,6 @@ final class ConnectionViews {
 
   private boolean isClosed;
 
-  ConnectionViews(StoreService store, Connection connection, long clientId) {
-    this(store::openLinearizableView, store.getReadExecutor(clientId), connection);
-  }
-
   ConnectionViews(
       Supplier<CompletableFuture<EngineView>> viewOpener,
       Executor scanExecutor,

@@ -22,6 +22,7 @@ import io.revmirror.protocol.read.ScanRequest;
 import io.revmirror.protocol.read.ScannedRow;
 import io.revmirror.protocol.read.ViewRequest;
 import io.revmirror.protocol.security.Identity;
+import io.revmirror.server.validation.RequestSizes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -43,8 +44,8 @@ final class ViewReader {
     return switch (request) {
       case GetRequest get -> get.key().length;
       case MultiGetRequest get -> get.keys().stream().mapToLong(key -> key.length).sum();
-      case ScanRequest scan -> getRangeBytes(scan.range());
-      case CountRequest count -> getRangeBytes(count.range());
+      case ScanRequest scan -> RequestSizes.getRangeBytes(scan.range());
+      case CountRequest count -> RequestSizes.getRangeBytes(count.range());
       case CatalogRequest _ -> 0;
     };
   }
@@ -118,11 +119,6 @@ final class ViewReader {
             .filter(index -> AccessPolicy.canReadIndex(identity, index))
             .toList(),
         catalog.nextIndexId());
-  }
-
-  private static long getRangeBytes(KeyRange range) {
-    byte[] end = range.toExclusive();
-    return range.from().length + (end == null ? 0L : end.length);
   }
 
   private static long countRange(EngineView view, int space, KeyRange range) {

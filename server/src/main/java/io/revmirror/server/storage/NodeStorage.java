@@ -3,7 +3,6 @@ package io.revmirror.server.storage;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.engine.EngineView;
-import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.cluster.Hello;
@@ -15,7 +14,6 @@ import io.revmirror.protocol.snapshot.SnapshotDownload;
 import io.revmirror.raft.model.LogEntry;
 import io.revmirror.raft.model.LogRead;
 import io.revmirror.raft.model.LogWrite;
-import io.revmirror.raft.model.Membership;
 import io.revmirror.raft.model.RecoveredState;
 import io.revmirror.raft.model.SnapshotMetadata;
 import io.revmirror.server.disk.BackgroundIo;
@@ -32,7 +30,6 @@ import io.revmirror.server.stream.ChangeFeed;
 import io.revmirror.server.stream.RetentionHolds;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -132,36 +129,6 @@ public final class NodeStorage {
             budget,
             requestCheckpoint);
     retention = new Retention(config, files, log, feed, holds, background);
-  }
-
-  /** Makes an unused directory a founding member of a new cluster. Blocks. */
-  public static void format(
-      StorageConfig config, Disk disk, NodeIdentity identity, Membership membership)
-      throws IOException {
-    StorageFormat.formatDirectory(config, disk, identity, membership);
-  }
-
-  /** Like {@link #format}, with the content of a backup as the state at {@code newRevision}. */
-  public static void restore(
-      StorageConfig config,
-      Disk disk,
-      NodeIdentity identity,
-      Membership membership,
-      Path backupFile,
-      long newRevision)
-      throws IOException {
-    StorageFormat.restoreDirectory(config, disk, identity, membership, backupFile, newRevision);
-  }
-
-  /** Returns whether a node has ever used the directory. Blocks. */
-  public static boolean isFormatted(StorageConfig config, Disk disk) throws IOException {
-    return DataDirectory.isUsed(disk, config.dataDirectory());
-  }
-
-  /** Returns the owner of the directory, or null if no readable file names one. Blocks. */
-  public static @Nullable NodeIdentity readIdentity(StorageConfig config, Disk disk)
-      throws IOException {
-    return DataDirectory.readIdentity(disk, config.dataDirectory());
   }
 
   /**

@@ -84,16 +84,6 @@ public record StorageConfig(
         snapshotBytesPerSecond);
   }
 
-  public StorageConfig withFeedBufferBytes(long value) {
-    return new StorageConfig(
-        dataDirectory,
-        markerDirectory,
-        segmentBytes,
-        maxHistoryBytes,
-        value,
-        snapshotBytesPerSecond);
-  }
-
   public StorageConfig withSnapshotBytesPerSecond(long value) {
     return new StorageConfig(
         dataDirectory, markerDirectory, segmentBytes, maxHistoryBytes, feedBufferBytes, value);

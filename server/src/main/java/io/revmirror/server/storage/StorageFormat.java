@@ -16,10 +16,10 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** Prepares empty data directories as the founding members of a cluster. Methods block. */
-final class StorageFormat {
+public final class StorageFormat {
   private StorageFormat() {}
 
-  static void formatDirectory(
+  public static void formatDirectory(
       StorageConfig config, Disk disk, NodeIdentity identity, Membership membership)
       throws IOException {
     LogWrite initialWrite = LogWrite.createInitial(membership);
@@ -28,7 +28,11 @@ final class StorageFormat {
     }
   }
 
-  static void restoreDirectory(
+  /**
+   * Like {@link #formatDirectory}, with the content of a backup as the state at {@code
+   * newRevision}.
+   */
+  public static void restoreDirectory(
       StorageConfig config,
       Disk disk,
       NodeIdentity identity,

@@ -5,42 +5,39 @@ import io.revmirror.engine.RowVisitor;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
+import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.server.index.MemberChange;
-import io.revmirror.server.state.RangeSet;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The rows and index ranges that one {@link Evaluation} has read. A write reads its row first. */
 final class Dependencies {
   private final Set<HashedKey> keys = new HashSet<>();
-  private final Map<Integer, List<KeyRange>> unsortedRangesBySpace = new HashMap<>();
-  private final Map<Integer, RangeSet> rangesBySpace = new HashMap<>();
+  private final List<ReadRange> unsortedRanges = new ArrayList<>();
+  private SortedReads ranges = SortedReads.of(List.of(), List.of());
 
   void addRange(int space, KeyRange range) {
-    unsortedRangesBySpace.computeIfAbsent(space, _ -> new ArrayList<>()).add(range);
+    unsortedRanges.add(new ReadRange(space, range));
   }
 
   /** Must follow the last read and precede {@link #isChangedBy}. */
   void sortRanges() {
-    unsortedRangesBySpace.forEach(
-        (space, ranges) -> rangesBySpace.put(space, new RangeSet(ranges)));
+    ranges = SortedReads.of(unsortedRanges, List.of());
   }
 
   /** Every evaluation also depends on the catalog. */
   boolean isChangedBy(ChangeSet commit) {
     for (RowChange change : commit.rowChanges()) {
       if (keys.contains(new HashedKey(change.key()))
-          || containsPosition(Keys.ROW_SPACE, change.key())) {
+          || ranges.containsPosition(Keys.ROW_SPACE, change.key())) {
         return true;
       }
     }
     for (MemberChange change : commit.memberChanges()) {
-      if (containsPosition(change.index().id(), change.buildPosition())) {
+      if (ranges.containsPosition(change.index().id(), change.buildPosition())) {
         return true;
       }
     }
@@ -79,11 +76,6 @@ final class Dependencies {
         return rows.countRows(range);
       }
     };
-  }
-
-  private boolean containsPosition(int space, byte[] position) {
-    RangeSet ranges = rangesBySpace.get(space);
-    return ranges != null && ranges.contains(position, 0, position.length);
   }
 
   /** Notes the key at which a scan stopped, because it does not depend on the rows beyond. */

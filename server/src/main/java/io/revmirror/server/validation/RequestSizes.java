@@ -50,7 +50,7 @@ public final class RequestSizes {
     };
   }
 
-  static int getRangeBytes(KeyRange range) {
+  public static int getRangeBytes(KeyRange range) {
     byte[] end = range.toExclusive();
     return range.from().length + (end == null ? 0 : end.length);
   }

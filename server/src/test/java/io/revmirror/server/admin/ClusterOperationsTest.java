@@ -189,7 +189,10 @@ class ClusterOperationsTest {
         .anyMatch(status -> status.log().revision() >= savedRevision);
     try (RawClient client = new RawClient(cluster.getNode(1).getEndpoint())) {
       assertThat(
-              Stream.<Message>of(new Probe(0, "", 0, 0), new CatalogRequest(1), new Subscribe(1, 0))
+              Stream.<Message>of(
+                      new Probe(0, "", 0, 0),
+                      new CatalogRequest(1),
+                      new Subscribe(1, 0, Subscribe.Mode.REPLICA))
                   .map(client::getErrorCode))
           .containsOnly(ErrorCode.NOT_READY);
     }

@@ -18,7 +18,9 @@ import org.junit.jupiter.api.Test;
 
 class CommitPipelineTest {
   private final TestLeader leader =
-      new TestLeader(TestLeader.CONFIG.withMinCheckpointIntervalBytes(10_000));
+      new TestLeader(
+          new CommitConfig(
+              TestLeader.CONFIG.maxCommitBytes(), TestLeader.CONFIG.conflictWindowBytes(), 10_000));
   private final TestSession session = new TestSession(leader);
 
   @AfterEach

@@ -27,7 +27,7 @@ import io.revmirror.server.NodeConfig;
 import io.revmirror.server.RawClient;
 import io.revmirror.server.StoreNode;
 import io.revmirror.server.disk.NodeIdentity;
-import io.revmirror.server.storage.NodeStorage;
+import io.revmirror.server.storage.StorageFormat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -170,7 +170,7 @@ class PeerLinksTest {
                     new Member(2, peerEndpoint.toString(), true)))
             .withIncarnation(2, LOGGED_INCARNATION)
             .withUpgraded(isUpgraded);
-    NodeStorage.format(
+    StorageFormat.formatDirectory(
         config.storage(), environment.getDisk(), new NodeIdentity(CLUSTER_ID, 1), membership);
     node = StoreNode.start(config, environment);
     node.getService().join();

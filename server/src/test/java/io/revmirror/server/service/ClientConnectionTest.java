@@ -104,7 +104,8 @@ class ClientConnectionTest {
     KeyRange range = KeyRange.ofPrefix(Keys.fromString("page/"));
 
     ScanReply firstPage =
-        (ScanReply) client.sendRequest(new ScanRequest(1, Keys.ROW_SPACE, range, false, 100));
+        (ScanReply)
+            client.sendRequest(new ScanRequest(1, Keys.ROW_SPACE, range, false, 100, false));
     assertThat(firstPage.rows()).hasSize(2);
     assertThat(firstPage.hasMore()).isTrue();
 
@@ -116,7 +117,8 @@ class ClientConnectionTest {
                     Keys.ROW_SPACE,
                     range.getRemainingRange(Keys.fromString("page/1"), false),
                     false,
-                    1));
+                    1,
+                    false));
     assertThat(lastPage.rows()).hasSize(1);
     assertThat(lastPage.hasMore()).isFalse();
   }

@@ -44,7 +44,7 @@ class ConnectionViewsTest {
           new ConnectionViews(
               () -> CompletableFuture.completedFuture(view), worker, new TestConnection(loop));
       List<Message> replies = new ArrayList<>();
-      ScanRequest scan = new ScanRequest(1, Keys.ROW_SPACE, KeyRange.ALL, false, ROW_COUNT);
+      ScanRequest scan = new ScanRequest(1, Keys.ROW_SPACE, KeyRange.ALL, false, ROW_COUNT, false);
 
       views.handleRequest(scan, replies::add);
       views.handleRequest(scan, replies::add);

@@ -84,7 +84,9 @@ class ChangeFeedTest extends StorageTestBase {
     TestNode node = startNode(8);
     TestConnection connection = node.createConnection();
 
-    node.storage.getFeed().subscribe(connection, 1, new Subscribe(revision, 12345));
+    node.storage
+        .getFeed()
+        .subscribe(connection, 1, new Subscribe(revision, 12345, Subscribe.Mode.REPLICA));
     node.commitThrough(12);
 
     assertThat(connection.getSentBatches()).isEmpty();

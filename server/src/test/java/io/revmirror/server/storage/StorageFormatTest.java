@@ -32,7 +32,7 @@ class StorageFormatTest extends StorageTestBase {
 
     assertThatThrownBy(
             () ->
-                NodeStorage.format(
+                StorageFormat.formatDirectory(
                     TestNode.SMALL_CONFIG, node.disk, node.identity, TestNode.MEMBERSHIP))
         .hasMessageContaining("already holds");
   }
@@ -54,7 +54,7 @@ class StorageFormatTest extends StorageTestBase {
   void restoresABackupAtAHigherRevision() throws IOException {
     TestNode node = createNodeWithOnlyABackup();
 
-    NodeStorage.restore(
+    StorageFormat.restoreDirectory(
         TestNode.SMALL_CONFIG, node.disk, node.identity, TestNode.MEMBERSHIP, BACKUP_FILE, 1000);
     node.start();
 
@@ -71,7 +71,7 @@ class StorageFormatTest extends StorageTestBase {
 
     assertThatThrownBy(
             () ->
-                NodeStorage.restore(
+                StorageFormat.restoreDirectory(
                     TestNode.SMALL_CONFIG,
                     node.disk,
                     node.identity,
@@ -79,7 +79,7 @@ class StorageFormatTest extends StorageTestBase {
                     BACKUP_FILE,
                     1000))
         .isInstanceOf(MalformedDataException.class);
-    assertThat(NodeStorage.isFormatted(TestNode.SMALL_CONFIG, node.disk)).isFalse();
+    assertThat(DataDirectory.isUsed(node.disk, TestNode.SMALL_CONFIG.dataDirectory())).isFalse();
   }
 
   private TestNode createNodeWithOnlyABackup() throws IOException {

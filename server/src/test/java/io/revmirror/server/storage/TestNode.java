@@ -41,11 +41,15 @@ final class TestNode implements StorageListener, AutoCloseable {
   static final long ROUND_TRIP_NANOS = 1000;
   static final UUID CLUSTER_ID = new UUID(1, 2);
   static final Membership MEMBERSHIP = Membership.of(List.of(new Member(1, "store1:7400", true)));
+  private static final StorageConfig DEFAULT_CONFIG = StorageConfig.createDefault(Path.of("/data"));
   static final StorageConfig SMALL_CONFIG =
-      StorageConfig.createDefault(Path.of("/data"))
-          .withSegmentBytes(4096)
-          .withMaxHistoryBytes(16_384)
-          .withFeedBufferBytes(1024);
+      new StorageConfig(
+          DEFAULT_CONFIG.dataDirectory(),
+          DEFAULT_CONFIG.markerDirectory(),
+          /* segmentBytes= */ 4096,
+          /* maxHistoryBytes= */ 16_384,
+          /* feedBufferBytes= */ 1024,
+          DEFAULT_CONFIG.snapshotBytesPerSecond());
 
   final SimulatedDisk disk;
   final NodeIdentity identity;
@@ -81,7 +85,7 @@ final class TestNode implements StorageListener, AutoCloseable {
     disk = machine.getDisk();
     identity = new NodeIdentity(CLUSTER_ID, nodeId);
     endpoint = new Endpoint(machine.getHost(), 7400);
-    NodeStorage.format(config, disk, identity, MEMBERSHIP);
+    StorageFormat.formatDirectory(config, disk, identity, MEMBERSHIP);
     start();
   }
 
@@ -178,7 +182,10 @@ final class TestNode implements StorageListener, AutoCloseable {
     Subscription subscription =
         storage
             .getFeed()
-            .subscribe(connection, 1, new Subscribe(revision, history.getHistoryHash(revision)));
+            .subscribe(
+                connection,
+                1,
+                new Subscribe(revision, history.getHistoryHash(revision), Subscribe.Mode.REPLICA));
     scheduler.runForMillis(100);
     return subscription;
   }

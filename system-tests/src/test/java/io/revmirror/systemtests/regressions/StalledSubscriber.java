@@ -45,7 +45,10 @@ final class StalledSubscriber implements RpcListener, AutoCloseable {
   RpcConnection subscribe() {
     RpcConnection opened = openConnection(this);
     opened
-        .call(new Subscribe(start.revision(), start.historyHash()), Subscribed.class, TIMEOUT_NANOS)
+        .call(
+            new Subscribe(start.revision(), start.historyHash(), Subscribe.Mode.REPLICA),
+            Subscribed.class,
+            TIMEOUT_NANOS)
         .join();
     return opened;
   }

@@ -42,16 +42,21 @@ final class SimulatedCluster {
     this.network = network;
     founderCount = scheduler.drawElement(List.of(1, 3, 3, 3, 3, 5, 5, 5, 5, 5));
     voterCount = founderCount;
+    StorageConfig defaults = StorageConfig.createDefault(DATA_DIRECTORY);
     storageConfig =
-        StorageConfig.createDefault(DATA_DIRECTORY)
-            .withSegmentBytes(scheduler.drawElement(List.of(8 << 10, 64 << 10)))
-            .withMaxHistoryBytes(scheduler.drawElement(List.of(16 << 10, 128 << 10, 8 << 20)))
-            .withFeedBufferBytes(scheduler.drawElement(List.of(1 << 10, 1 << 20)));
+        new StorageConfig(
+            DATA_DIRECTORY,
+            defaults.markerDirectory(),
+            /* segmentBytes= */ scheduler.drawElement(List.of(8 << 10, 64 << 10)),
+            /* maxHistoryBytes= */ scheduler.drawElement(List.of(16 << 10, 128 << 10, 8 << 20)),
+            /* feedBufferBytes= */ scheduler.drawElement(List.of(1 << 10, 1 << 20)),
+            defaults.snapshotBytesPerSecond());
     commitConfig =
-        CommitConfig.DEFAULT
-            .withConflictWindowBytes(1 << 17)
-            .withMinCheckpointIntervalBytes(
-                scheduler.drawElement(List.of(8 << 10, 32 << 10, 8 << 20)));
+        new CommitConfig(
+            CommitConfig.DEFAULT.maxCommitBytes(),
+            /* conflictWindowBytes= */ 1 << 17,
+            /* minCheckpointIntervalBytes= */ scheduler.drawElement(
+                List.of(8 << 10, 32 << 10, 8 << 20)));
     maxAppendBytes = scheduler.drawElement(List.of(1 << 10, 1 << 20));
   }
 
@@ -151,18 +156,22 @@ final class SimulatedCluster {
     endpoints.put(nodeId, allNodes.get(nodeId - 1).getEndpoint());
     NodeConfig config = NodeConfig.createDefault(nodeId, endpoints, DATA_DIRECTORY);
     RaftConfig raft = config.raft();
-    return config
-        .withStorage(storageConfig)
-        .withCommit(commitConfig)
-        .withClientLoopCount(2)
-        .withRaft(
-            new RaftConfig(
-                nodeId,
-                raft.configuredIds(),
-                raft.heartbeatIntervalNanos(),
-                raft.electionTimeoutNanos(),
-                maxAppendBytes,
-                4L * maxAppendBytes,
-                8L * maxAppendBytes));
+    return new NodeConfig(
+        nodeId,
+        config.listenEndpoint(),
+        config.members(),
+        storageConfig,
+        commitConfig,
+        new RaftConfig(
+            nodeId,
+            raft.configuredIds(),
+            raft.heartbeatIntervalNanos(),
+            raft.electionTimeoutNanos(),
+            maxAppendBytes,
+            4L * maxAppendBytes,
+            8L * maxAppendBytes),
+        /* clientLoopCount= */ 2,
+        config.clusterId(),
+        config.quotaSource());
   }
 }
