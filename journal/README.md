@@ -129,3 +129,4 @@ the [performance targets](../docs/performance.md).
 - [local-latency](local-latency.md): Where a transaction's time goes on one machine, and what shortens it.
 - [measurements-0.3.0](measurements-0.3.0.md): The runs of 0.3.0 on separate machines, for which the VMs with the least steal time were chosen.
 - [test-failures-0.3.0](test-failures-0.3.0.md): Tests that failed during 0.3.0, and their causes.
+- [simplification](simplification.md): What was removed to make the product smaller, and what was tried and kept.
