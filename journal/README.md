@@ -73,6 +73,7 @@ the [performance targets](../docs/performance.md).
 - [revocation-barrier](revocation-barrier.md): The leader lists the processes that may have answered a probe, and mirrors confirm by raising their revision floor.
 - [read-guarantees](read-guarantees.md): Refuse unvalidated reads in a transaction, stale direct reads and foreign cursors; a failed listener gets `onReload`.
 - [slow-followers](slow-followers.md): A mirror both leaves a slow source and fetches overdue batches from a second node.
+- [delay-measurement](delay-measurement.md): One window of percentiles serves source choice, leader placement and snapshot pacing; rules without a gain are deleted.
 - [reload-storm](reload-storm.md): Followers refer loading mirrors to earlier ones, so that a fleet costs the store about one snapshot.
 - [snapshot-congestion-control](snapshot-congestion-control.md): Snapshots take the bandwidth that commits leave, judged by the delay of pings.
 - [mirror-cache](mirror-cache.md): Keep periodic snapshots and a log of batches, so that the cache survives a crash.

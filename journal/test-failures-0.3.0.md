@@ -1,7 +1,7 @@
 # Test failures during 0.3.0
 
 These are the failures that no design entry records. [audit.md](audit.md) has fault seed 3004 and simulation seed 3003230,
-[identity.md](identity.md) seed 513, and [slow-followers.md](slow-followers.md) seed 57, which still fails.
+[identity.md](identity.md) seed 513, and [slow-followers.md](slow-followers.md) seed 57, which [delay-measurement.md](delay-measurement.md) explains.
 
 | Failure | Cause | Fix |
 |---|---|---|

@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
  * <p>When a {@link QueueMonitor} reports more than 1 ms and half a chunk's transfer time, the
  * sender pauses until the queue has drained, and continues at a lower rate. A lower rate tolerates
  * more delay, so competing senders converge and foreign delay starves none. The rate grows slowly
- * after a decrease, and then faster. See journal/snapshot-congestion-control.md.
+ * after a decrease, and then faster. See journal/delay-measurement.md.
  */
 public final class BandwidthBudget {
   /** The unused budget that carries over, so that timer delays do not reduce the rate. */
