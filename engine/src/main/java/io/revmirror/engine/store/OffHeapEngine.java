@@ -65,7 +65,7 @@ public final class OffHeapEngine implements Engine {
     publish();
   }
 
-  /** See {@link OffHeapEngine#createEmpty}. */
+  /** Returns an engine without rows or indexes, published at {@code revision}. */
   public static Engine createEmpty(long revision, long historyHash) {
     EngineMemory memory = EngineMemory.create(0);
     var rows = new StateWriter.InitialRows(memory.nodes().createEmptyTree(), 0, 0);
