@@ -67,12 +67,8 @@ final class ArchitectureTest {
   }
 
   @Test
-  void clientPackagesAreAcyclic() {
-    slices()
-        .matching("io.revmirror.(**)")
-        .should()
-        .beFreeOfCycles()
-        .check(CLASSES.that(resideInAPackage("io.revmirror.client..")));
+  void packagesAreAcyclic() {
+    slices().matching("io.revmirror.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

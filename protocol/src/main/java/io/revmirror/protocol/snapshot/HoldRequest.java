@@ -13,7 +13,7 @@ import java.util.List;
  */
 public record HoldRequest(long snapshotRevision, List<Endpoint> failedPeers)
     implements SnapshotRequest {
-  static final int MAX_FAILED_PEER_COUNT = 8;
+  public static final int MAX_FAILED_PEER_COUNT = 8;
 
   public static HoldRequest readFrom(ByteReader reader) {
     return new HoldRequest(

@@ -1,2 +1,2 @@
-/** Snapshot transfer to mirrors, nodes and backups. */
+/** The messages of a snapshot transfer. */
 package io.revmirror.protocol.snapshot;

@@ -1,7 +1,7 @@
 package io.revmirror.server.consensus;
 
 import io.revmirror.protocol.cluster.PeerPing;
-import io.revmirror.protocol.snapshot.QueueMonitor;
+import io.revmirror.protocol.transfer.QueueMonitor;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.raft.model.Member;
 import io.revmirror.server.placement.DelayMatrix;

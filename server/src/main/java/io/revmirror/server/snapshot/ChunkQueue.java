@@ -7,7 +7,7 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
-import io.revmirror.protocol.snapshot.BandwidthBudget;
+import io.revmirror.protocol.transfer.BandwidthBudget;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;

@@ -3,7 +3,7 @@ package io.revmirror.server.snapshot;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.snapshot.SnapshotLoader;
 import io.revmirror.engine.snapshot.SnapshotManifest;
-import io.revmirror.protocol.snapshot.SnapshotSink;
+import io.revmirror.protocol.transfer.SnapshotSink;
 import java.io.IOException;
 
 /** Turns another node's checkpoint into a durable local one and a loaded engine, in one pass. */

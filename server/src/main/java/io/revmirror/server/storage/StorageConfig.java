@@ -1,6 +1,6 @@
 package io.revmirror.server.storage;
 
-import io.revmirror.protocol.snapshot.BandwidthBudget;
+import io.revmirror.protocol.transfer.BandwidthBudget;
 import java.nio.file.Path;
 import java.util.function.LongSupplier;
 

@@ -5,9 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.runtime.EventLoop;
-import io.revmirror.protocol.snapshot.DownloadOptions;
-import io.revmirror.protocol.snapshot.SnapshotDownload;
-import io.revmirror.protocol.snapshot.SnapshotSink;
+import io.revmirror.protocol.transfer.DownloadOptions;
+import io.revmirror.protocol.transfer.SnapshotDownload;
+import io.revmirror.protocol.transfer.SnapshotSink;
 import io.revmirror.testkit.Machine;
 import io.revmirror.testkit.SimulatedProcess;
 import java.util.Arrays;

@@ -1,9 +1,12 @@
-package io.revmirror.protocol.snapshot;
+package io.revmirror.protocol.transfer;
 
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.snapshot.ChunkRedirect;
+import io.revmirror.protocol.snapshot.ChunkReply;
+import io.revmirror.protocol.snapshot.ChunkRequest;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Queue;

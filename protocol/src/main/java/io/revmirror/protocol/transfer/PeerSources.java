@@ -1,4 +1,4 @@
-package io.revmirror.protocol.snapshot;
+package io.revmirror.protocol.transfer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -10,6 +10,9 @@ import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.runtime.Cancellable;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.runtime.Network;
+import io.revmirror.protocol.snapshot.ChunkReply;
+import io.revmirror.protocol.snapshot.ChunkRequest;
+import io.revmirror.protocol.snapshot.HoldRequest;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;

@@ -1,4 +1,4 @@
-package io.revmirror.protocol.snapshot;
+package io.revmirror.protocol.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.revmirror.protocol.snapshot;
+package io.revmirror.protocol.transfer;
 
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.disk.Disk;

@@ -1,4 +1,4 @@
-package io.revmirror.protocol.snapshot;
+package io.revmirror.protocol.transfer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -10,6 +10,8 @@ import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.snapshot.ManifestReply;
+import io.revmirror.protocol.snapshot.ManifestRequest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

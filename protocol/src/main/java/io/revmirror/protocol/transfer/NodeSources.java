@@ -1,4 +1,4 @@
-package io.revmirror.protocol.snapshot;
+package io.revmirror.protocol.transfer;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -6,6 +6,9 @@ import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.snapshot.ChunkRequest;
+import io.revmirror.protocol.snapshot.HoldReply;
+import io.revmirror.protocol.snapshot.HoldRequest;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;

@@ -1,7 +1,8 @@
-package io.revmirror.protocol.snapshot;
+package io.revmirror.protocol.transfer;
 
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.snapshot.ManifestRequest;
 import java.util.Comparator;
 import java.util.List;
 

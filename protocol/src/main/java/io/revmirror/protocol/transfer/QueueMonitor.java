@@ -1,4 +1,4 @@
-package io.revmirror.protocol.snapshot;
+package io.revmirror.protocol.transfer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;

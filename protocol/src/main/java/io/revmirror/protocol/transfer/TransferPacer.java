@@ -1,4 +1,4 @@
-package io.revmirror.protocol.snapshot;
+package io.revmirror.protocol.transfer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -6,6 +6,8 @@ import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.snapshot.HoldReply;
+import io.revmirror.protocol.snapshot.HoldRequest;
 import java.util.List;
 
 /**

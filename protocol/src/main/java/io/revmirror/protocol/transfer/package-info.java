@@ -1,0 +1,2 @@
+/** Snapshot transfer to mirrors, nodes and backups. */
+package io.revmirror.protocol.transfer;
