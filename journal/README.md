@@ -43,8 +43,9 @@ the [performance targets](../docs/performance.md).
 - [large-reads](large-reads.md): A `find` sends its range instead of every key, and the leader records the writes within index entries.
 - [commit-outcomes](commit-outcomes.md): Replicated sessions and fences give each transaction id a final outcome.
 - [abandoned-commits](abandoned-commits.md): Imports, bulk writers and commands validate their written keys, so that a delayed commit cannot overwrite a later change.
+- [current-transactions](current-transactions.md): A body that writes nothing is confirmed against a fresh revision, and requests carry a deadline on the leader's clock.
 - [hot-entries](hot-entries.md): The leader grants retries in order and defers other writes, instead of leaving clients to back off.
-- [slow-lease-holders](slow-lease-holders.md): Slow mirrors get retry leases only within a budget, which protects the healthy ones.
+- [slow-lease-holders](slow-lease-holders.md): Slow mirrors get few retry leases, which protects the healthy ones.
 
 ## Write path
 
@@ -61,6 +62,8 @@ the [performance targets](../docs/performance.md).
 
 ## Overload and bulk jobs
 
+- [client-window](client-window.md): Transactions wait before their body for a window, whose fixed total the leader divides among its busy clients.
+- [background-rate](background-rate.md): One rate paces bulk traffic by the delay that it adds to ordinary commits.
 - [flow-control](flow-control.md): Schedule requests by counted cost, and evaluate expensive ones off the consensus thread.
 - [heavy-clients](heavy-clients.md): Validate large read sets off the consensus thread, and let clients send fewer commits to an overloaded leader.
 - [overload](overload.md): Granted retries overtake the queue, and a lasting backlog is refused. Flow control replaced the mechanism.

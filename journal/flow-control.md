@@ -8,7 +8,8 @@ request, so it ran on the consensus thread, unpaced. Large requests filled their
 This replaces the mechanisms of [bulk-pacing.md](bulk-pacing.md) and [overload.md](overload.md): two admission queues with their own byte limits,
 the overload detector, the bulk pacer and window, the backfill's credit, the preparation worker and the limit on deferred bytes.
 
-[heavy-clients.md](heavy-clients.md) repeats the measurements below on separate machines.
+[heavy-clients.md](heavy-clients.md) repeats the measurements below on separate machines. [client-window.md](client-window.md) and
+[background-rate.md](background-rate.md) have since replaced the load shedder and the pause.
 
 ## Where expensive work runs
 

@@ -48,6 +48,14 @@ Two first versions were wrong. `SlowHolderTest` has both cases.
   which the model's 60 s had averaged away. Hence one lease at a time.
 - Bodies of 10 ms counted as slow too, and waited for the cooldowns of 300 ms bodies. A cooldown now parks only retries of a comparable length.
 
+## The budget is removed
+
+In a burst, 10 to 29% of the leases expired, and the late retries then counted as slow clients: up to 1,060 a second lost their turn. Slowness now comes
+only from the client's median of 16 commits. A late retry just gets a longer lease.
+
+The model above shows the budget to be no better than "never", so it is gone. Plain "one lease a second" **failed** `equallySlowWritersAreNotLimited`: until the median has
+risen, as after a leader change, all clients are slow, and only harmless leases let them commit. So the pause of a second follows only a lease that has delayed someone.
+
 ## The wait between two commits
 
 The lease was sent once the leader had applied the previous commit, and the mirror then waited for that commit in its stream. Both paths have the same number of
