@@ -42,6 +42,9 @@ new reading, and it is sent again under the same id.
 
 The check is in the one step that accepts a commit, so it also covers the leader's queue and a wait for a lease. Clients of 0.3.0 send no deadline.
 
+A late `identity reinstate` is the same fault, as it could undo a later revocation. Administrative requests carry no deadline, so a node accepts that
+one only within 2 s of its connection's handshake, which the request must follow. A caller that still waits reconnects.
+
 ## A replaced store
 
 A request without reads now carries the highest revision that its process has seen as its read revision, and the leader refuses it if it is ahead.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.revmirror.client.admin.AdminClient;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
@@ -13,6 +14,7 @@ import io.revmirror.protocol.Message;
 import io.revmirror.protocol.admin.AddMemberRequest;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.admin.RemoveMemberRequest;
+import io.revmirror.protocol.admin.RevocationRequest;
 import io.revmirror.protocol.admin.StatusRequest;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.Member;
@@ -83,6 +85,21 @@ class ClientConnectionTest {
         .isEqualTo(ErrorCode.INVALID_REQUEST);
     assertThat(client.getErrorCode(new RemoveMemberRequest(0)))
         .isEqualTo(ErrorCode.PRECONDITION_FAILED);
+  }
+
+  @Test
+  void lateReinstatementIsRefusedAndALiveCallerRepeatsIt() throws InterruptedException {
+    try (AdminClient admin = AdminClient.create(cluster.getEndpoints(), null)) {
+      admin.revokeIdentity("app", Duration.ofSeconds(60)).join();
+      Thread.sleep(2100);
+
+      assertThat(client.getErrorCode(new RevocationRequest("app", false)))
+          .isEqualTo(ErrorCode.UNAVAILABLE);
+      assertThat(listRevokedNames()).containsExactly("app");
+
+      admin.reinstateIdentity("app", Duration.ofSeconds(60)).join();
+      assertThat(listRevokedNames()).isEmpty();
+    }
   }
 
   @Test
@@ -158,5 +175,9 @@ class ClientConnectionTest {
     assertThatThrownBy(() -> new RawClient(cluster.getEndpoints().getFirst(), null, hello))
         .isInstanceOfSatisfying(
             RpcException.class, e -> assertThat(e.getCode()).isEqualTo(expectedCode));
+  }
+
+  private static List<String> listRevokedNames() {
+    return cluster.getNode(1).getService().join().getRaft().getRevokedNames();
   }
 }
