@@ -1,8 +1,8 @@
 # Design journal
 
 Each entry has a problem, the options tried, their numbers and the decision. Entries describe the code when they were written;
-[docs/](../docs/architecture.md) describes it today. P1 to P11 are the [guarantees](../docs/guarantees.md), and T1, T2 and so on
-the [performance targets](../docs/performance.md).
+[docs/](../docs/architecture.md) describes it today. P1 to P11 are the [guarantees](../docs/guarantees.md), and T1 to T12
+the performance targets, which are [under Measurements](#measurements).
 
 ## Consensus and nodes
 
@@ -57,6 +57,9 @@ the [performance targets](../docs/performance.md).
 - [core-loop](core-loop.md): Prepare writes on client loops and apply batches on a worker, which frees the leader's core loop.
 - [commit-cost](commit-cost.md): Scan JSON without Jackson where possible, reuse buffers, and keep batches short-lived.
 - [garbage-collector](garbage-collector.md): Nodes use G1 without pretouching.
+- [synchronized-stalls](synchronized-stalls.md): Replicas stagger their periodic work, and nodes compile untaken branches; a warm-up in mirrors did not pay.
+- [local-latency](local-latency.md): Where a transaction's time goes on one machine, and what shortens it.
+- [jit-warm-up](jit-warm-up.md): Repeated inlining and compile thresholds make warm-up slow; only the application can set the options that help.
 - [transport](transport.md): Put threads, time and message-level connections behind `Environment`, with Netty in production.
 - [stream-compression](stream-compression.md): Compress each batch once for a client loop, and only if its copies are large in total.
 
@@ -117,20 +120,12 @@ the [performance targets](../docs/performance.md).
 - [dependency-review](dependency-review.md): Check assumptions about the JDK, Netty and the kernel against their sources and contracts.
 - [review](review.md): Use the product from its documents alone; a change of the wire format must raise the protocol version.
 - [second-review](second-review.md): Split the classes that had gained a second job, and upgrade nodes before applications.
+- [simplification](simplification.md): What was removed to make the product smaller, and what was tried and kept.
 
 ## Measurements
 
+- [targets](targets.md): Judge each release against twelve targets for one job, and publish the misses.
 - [benchmark-method](benchmark-method.md): Run direct writers in their own process, cap the hottest key, and check answers against a model after each phase.
 - [benchmark-harness](benchmark-harness.md): One harness measures both versions with default JVM options, and reports its own CPU time.
 - [baseline](baseline.md): Compare later versions with the first commit that ran end to end.
-- [local-capacity](local-capacity.md): 0.1.0 on one machine beside etcd: the mirrors' CPU time is the limit.
-- [failure-measurements](failure-measurements.md): 0.1.0 under failovers, reloads, hot entries and bulk jobs, and which runs do not count.
-- [synchronized-stalls](synchronized-stalls.md): Replicas stagger their periodic work, and nodes compile untaken branches; a warm-up in mirrors did not pay.
-- [jit-warm-up](jit-warm-up.md): Repeated inlining and compile thresholds make warm-up slow; only the application can set the options that help.
-- [local-capacity-2](local-capacity-2.md): 0.2.0 on one machine: 14 times etcd's capacity, with the latency target still missed.
-- [final-measurements](final-measurements.md): The single runs of 0.2.0 at full size, and which do not count.
-- [results-0.2.0](results-0.2.0.md): The figures published for 0.2.0.
-- [local-latency](local-latency.md): Where a transaction's time goes on one machine, and what shortens it.
-- [measurements-0.3.0](measurements-0.3.0.md): The runs of 0.3.0 on separate machines, for which the VMs with the least steal time were chosen.
-- [test-failures-0.3.0](test-failures-0.3.0.md): Tests that failed during 0.3.0, and their causes.
-- [simplification](simplification.md): What was removed to make the product smaller, and what was tried and kept.
+- [etcd-comparison](etcd-comparison.md): Run etcd under the same workload and checks, with a mirror and index keys of its own.

@@ -38,3 +38,79 @@ second, so the choice of the moved row is thinned too. `TransactionPlannerTest` 
   loops of 5 million, on a machine with other load), about 1.4 cores at 9 million reads a second. In a
   profile of the reader thread, over half of the samples were the engine's first loads of a hash
   slot, a row or a tree node.
+
+## Runs that measured something else
+
+With 0.1.0:
+
+- `bench hot` with 60 mirrors on separate machines derives its rates from a phase at 50 a second. That already saturated the
+  entry (p50 3 s), so the later phases offered 1 and 4 a second. Only its guarded case is usable.
+- `bench bulk` there was stopped after its delete case, so it has no figure for a load.
+- `bench reads` at 2 million rows with a default heap took 3.3 µs a read, three times as long as at 50 million. A pretouched
+  heap on another VM gave 0.92 µs, so first-touch page faults are the likely cause.
+- `bench failover` with several faults lets one phase's restarted node disturb the next phase's "before" interval.
+
+With 0.2.0, `bench hot` calibrates at 50 a second, which already queues on this network. It took 19.5 ms as the uncontended latency, so its
+"saturated" phases offered half of the entry's capacity, and its overload was five times, not ten. [benchmark-harness.md](benchmark-harness.md#decisions) has the correction.
+
+## Details of the method
+
+[The manual](../docs/benchmarks.md) has the outline.
+
+### `fleet`
+
+A transaction reads a device, a route, a permission and one index entry. 1/9 transfer a device, 1/18 move a route, and 1/6 insert or delete a permission. Half of the
+entries that direct writes race for start empty. The load rises linearly over the first two thirds of a warm-up, and later phases have one of 3 s. Workers get `-Xms256m`, whatever the target.
+Mirrors look for a propagated commit every 2 ms.
+
+| Field | Method |
+|---|---|
+| `mirror_harness_cpu_cores`, `mirror_product_cpu_cores`, `mirror_jvm_cpu_cores` | The parts of that CPU use: the load threads outside calls of the product (wake-ups, inputs, the echo); those calls and all other Java threads; the compiler and the collector. `mirror_read_cpu_cores` is the product's part in read calls, estimated from one batch of reads in 17. Transaction bodies and the recording of results run inside the product's calls and count there. |
+| `floor_ms`, `p99_floors` | The floor of a commit, 2.5 `round_trip_ms` plus `sync_ms`, and the p99 as a multiple of it. |
+| `round_trip_ms`, `sync_ms` | The median idle round trip from the workers to the echo servers, taken after the phase, and the median time to overwrite and sync 4 KiB on those servers' disks, taken at their start. |
+| `echo_p50_ms`, `echo_p99_ms`, `echo_p999_ms` | A bare TCP echo of 512 bytes from the mirrors' processes during the load: 500 a second in the fleet, at most 25 in a mirror. It includes their collector pauses. The server is the coordinator, or each of `--echo-endpoints`. |
+| `bound_p50_ms`, `bound_p99_ms`, `bound_p999_ms` | For `fleet`, the latency of five nodes and mirrors that take no time: a simulation of the workload's row conflicts over the echo's round trips and `sync_ms`. It omits index conflicts and direct writers. |
+| `clock_error_ms` | The largest possible error of a worker's clock offset, drift included. Only propagation and commit gaps depend on it. |
+
+### `failover` and `degraded`
+
+The top-level fields are those of the phase with the longest commit gap, and with the highest `during_p99_ms`. With `--burst`, the `onset_` fields cover the whole burst.
+
+| Field | Method |
+|---|---|
+| `resume_ms`, `all_mirrors_resume_ms` | From the fault until a transaction that started at least 10 ms after it has committed: in any mirror, and in each. |
+| `longest_commit_gap_ms`, `commit_gaps_over_100_ms` | Intervals in which no transaction of the fleet committed. |
+| `unmoved_p99_before_ms`, `unmoved_p99_during_ms` | The p99 of the first and the second third, on mirrors that kept their source node. |
+| `p99_ratio`, `during_worst_second_p99_ms` | `during_p99_ms` over `before_p99_ms`, and the worst single second of the former. |
+
+### `reload`
+
+A mirror serves once a default read is answered. The reads of loading mirrors are checked too, but `refused_reads` and propagation cover only the others. In the mode `cache`, mirrors start cold in
+a first phase, then close and start again in the same JVM; `restart_seconds` includes `close_seconds`, the longest `close()`. A cold mirror loads the latest checkpoint, if there is one, and streams the history
+after it, which `snapshot_bytes` does not count.
+
+### `hot`, `heavy`, `bulk` and `memory`
+
+With `find` the hot entry stays at its size; with `count` it grows. Excess load is refused by design, so `hot_attempts_per_commit` and `hot_committed_p99_ms` cover the transactions that committed, and
+`hot_attempts_per_commit_with_failures` also the rest. `hot_min_mirror_share` is the commit count of the least successful mirror over the mean.
+
+The heavy client's answers are checked, and so are its counter and the sizes of its indexes after each phase. An expected rejection counts as completed.
+After a bulk job, every mirror's row count, index count and 10,000 sampled values are checked. `memory` has rows of 50 to 250 bytes, and checks each after the churn, the deletion and the reload.
+
+### `reads`
+
+The contenders alternate. A time is the mean for one call on one thread, so equal times at all thread counts mean linear scaling.
+`--jvm-option=-XX:+UseTransparentHugePages` gives the peers' heaps the huge pages that the mirror requests by itself.
+
+| Metric | Operation | Check of every answer |
+|---|---|---|
+| `get_uniform`, `get_zipf`, `get_absent` | A raw point read | The hash of the whole value |
+| `find_10` | Up to 10 rows of a uniformly chosen owner | The row count and each row's owner |
+| `get_typed`, `find_10_typed` | The same, decoded into a record; mirror only | Each record's owner |
+| `permission_check` | Three typed point reads and one typed lookup, in one view; mirror only | Each record's owner and the row count |
+| `permission_check_prefetched` | The same after `prefetch` of the three keys; not with 0.2.0 | The same |
+| `get_all_16` | `getAll` of 16 raw keys; mirror only, not with 0.2.0 | The hash of each value |
+| `transaction_find_10000` | 10,000 raw rows of an index range, in a read-only transaction; mirror only | The row count and the first rows' owner |
+| `count`, `scan_100` | An entry's size; 100 rows in key order; mirror only | The size; the first value and the order |
+| `live_bytes_per_row` | The heap in use after a collection, plus reserved off-heap memory | |
+| `resident_bytes_per_row` | The process's resident memory then, which includes free heap | |

@@ -142,3 +142,13 @@ One phase each of the other jobs, at 55%:
 
 **T10's rate is still missed.** Every replica applies a bulk row in 4.5 µs (an overwrite) to 8 µs (a random insert) on one thread, and
 200,000 rows a second in half of a mirror's loop needs 2.5 µs. The next step is to edit the row tree and the index trees on separate threads.
+
+## On separate machines
+
+| Version | Case | Commit | Runs or phases |
+|---|---|---|---|
+| 0.1.0 | T10, rows a second | 118706f | 34,682 / 40,549 / 34,789, before the minimum rate for large operations |
+| 0.1.0 | Import, index build, export | 2e3ceee | 93, 135 and 42 s, before backfill steps were pipelined |
+| 0.2.0 | T10, rows a second | 547f780 | 37,907 / 38,416 / 26,702, with 60 mirrors on 12 VMs, while fault tests ran on other VMs |
+
+The import was of 20 million JSON lines (2.9 GB, no index) into three nodes on one 8-vCPU VM; the index build and the export covered those rows.

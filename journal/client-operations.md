@@ -54,3 +54,17 @@ The cost is a second page in memory.
 
 An index query or count guard on a `StoreClient` takes one extra round trip, for the catalog. A cached catalog would save
 it, but needs a retry path for a dropped and recreated index in both reads and commits.
+
+## The survey of 0.1.0
+
+One run each on an 8-vCPU VM, at aa9aca4 like T4, and with a pretouched heap at 2e3ceee. `operations` times every public call on nine data shapes; these are some of its results, in µs.
+
+| Shape | Mirror get | Lookup of 10 | Fresh get | Put | `StoreClient` get | Bulk rows/s |
+|---|---|---|---|---|---|---|
+| Ascending keys | 1.3 | 4.4 | 1,690 | 4,330 | 1,178 | 55,400 |
+| Long common prefixes | 1.5 | 16.1 | 1,409 | 3,345 | 855 | 13,800 |
+| Random binary keys | 1.1 | 4.5 | 1,202 | 3,395 | 1,420 | 52,100 |
+| One entry of a million rows | 0.8 | 2.3 | 1,059 | 3,416 | 796 | 71,600 |
+| 1 MiB values | 6,004 | 42,527 | 4,770 | 45,024 | 2,150 | 17 |
+
+The gets of 1 MiB are mostly page faults of a growing heap; with a pretouched heap one takes 127 µs.

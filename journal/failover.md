@@ -62,3 +62,27 @@ The first of three pairs is omitted: its host was short of CPU, one run timed ou
 
 So the backlog at this rate still causes 2 to 3 s of refusals, as does `--burst` at 6,000 a second (22,115). Which limit refuses
 them has not been traced. The client loops and the reply path are still cold.
+
+## At fleet scale
+
+The single runs behind the [verdicts](targets.md) on T6:
+
+| Version | Case | Commit | Runs or phases |
+|---|---|---|---|
+| 0.1.0 | T6, resumption (ms) | 2e3ceee | Killed 484 / 622 / 311; paused 844 / 685 / 767; cut off 1,104 / 1,188 / 1,008 |
+| 0.1.0 | T6, rolling restart, longest gap (ms) | 2e3ceee | 206 / 1,707 / 196. The second run committed only 4,844 a second. |
+| 0.2.0 | T6, resumption (ms) | 547f780 | Killed 275 / 409 / 362; paused 657 / 615 / 576; cut off 804 / 637 / 623 |
+| 0.2.0 | T6, follower killed, p99 before and during | 547f780 | 11.6 and 6.5 / 14.7 and 15.7 / 27.0 and 12.7 |
+| 0.2.0 | T6, power loss at 25,000, longest gap (ms) | 926eec4, 547f780 | 596 / 648. The first had 60 mirrors on 15 VMs, and [three elections without a fault](garbage-collector.md#pretouching-was-a-mistake) in its warm-up. |
+
+Version 0.3.0 ran at 0fc571da on separate machines, with 60 mirrors, 1 million records, 6,000 transactions a second.
+
+| Leader | Longest gap between commits (ms) |
+|---|---|
+| Killed | 118, and twice below 100 |
+| Paused | 470, 426, 448 |
+| Cut off | 363, 363 |
+
+No mirror reloaded or refused a read. The p99 took 2 to 6 s to recover. After one cut-off the hot keys stayed saturated for about 20 s, and 8,646
+transactions got `OVERLOADED`. The cause is not established. A new leader's compiler takes up to three cores for 2 s, so we tried
+`-XX:PerMethodTrapLimit=0` against deoptimization. Recovery took 3 and 3 s with it, and 3 and 7 s without: no clear gain.

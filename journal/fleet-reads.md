@@ -2,7 +2,7 @@
 
 ## Problem
 
-Reader threads took 15.7 of 32 cores under T1 ([local capacity](local-capacity.md)): 260 ms of CPU a second in each mirror,
+Reader threads took 15.7 of 32 cores under T1 ([the runs](#the-fleet-of-010-on-one-machine)): 260 ms of CPU a second in each mirror,
 or 1.75 µs a read. The aim was half. **It was missed**: the threads now take about a tenth less, mostly in the generator.
 
 Other work loaded the machine throughout, and separate runs differed by 15%. So variants ran side by side in one
@@ -83,3 +83,46 @@ three of the mirrors.
 A get of a 1 MiB value had been timed at 6 ms. That is the heap's page faults. With `-Xms2g -XX:+AlwaysPreTouch`, one run of
 `bench operations` took 127 µs for a get and 1.2 ms for a lookup of 10, against 414 µs and 48 ms with a default heap.
 With keys that share 1,000 bytes, a lookup of 10 takes 6.7 µs under both settings, for seven times the usual bytes.
+
+## The fleet of 0.1.0 on one machine
+
+These runs showed the problem. They used the Local [set-up](targets.md#set-ups) on an otherwise idle VM, with a floor of 0.7-0.8 ms: a pilot at 2f8ac80, and three runs
+at 5e6efc8. None had a wrong answer, a refused read or a reload.
+
+```sh
+bin/revmirror bench fleet --mirrors 60 --seconds 20 --warm-up-seconds 120
+```
+
+| | Pilot: 60 s warm-up, 30 s | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| Committed a second | 5,852 | 6,072 | 5,975 | 5,975 |
+| p50 (ms) | 31.2 | 15.7 | 8.0 | 6.2 |
+| p99 (ms); target 5 | infinite | 2,387 | 32.2 | 23.8 |
+| Propagation p99 (ms); target 20 | 179 | 33.9 | 30.1 | 26.3 |
+| Attempts for each commit | 1.33 | 1.22 | 1.12 | 1.10 |
+| Failed transactions | 6,088 | 0 | 0 | 0 |
+| Reads a second (millions) | 8.9 | 9.0 | 9.0 | 9.0 |
+| Point read p99 (µs) | 1.8 | 2.2 | 2.2 | 2.2 |
+| Cores: reader threads | 14.7 | 15.7 | 15.8 | 15.7 |
+| Cores: mirrors' event loops | 5.4 | 5.8 | 5.8 | 5.6 |
+| Cores: mirrors' C2 compilers | 3.7 | 0.3 | 0.3 | 0.3 |
+| Cores: store | 2.7 | 2.9 | 3.3 | 3.6 |
+
+Only the pilot has the warm-up of [the baseline](baseline.md), which committed 3,675 a second. It showed
+that the guess of 60 s for 60 JVMs to finish compiling was wrong, so the main runs waited twice as
+long. They differ from the pilot in both commit and warm-up; the two effects were not separated. In
+run 1 and the sweep after it, the vCPUs waited 54 s for their host, against 2-4 s in the others.
+
+About 27 of the 32 vCPUs are busy, and reads take over half of that. The likely cause of the tail is
+that each thread hand-off of a commit waits for a core; run-queue delay was not measured. A profile of
+the reader thread is dominated by the first loads of hash slots, rows and tree nodes.
+
+## Single runs of the releases
+
+| Version | Case | Commit | Runs or phases |
+|---|---|---|---|
+| 0.1.0 | T5, cores to follow | 2e3ceee | 0.128 / 0.113 / 0.133 |
+| 0.2.0 | T4, point read against the map | 547f780 | 1.19 / 0.97 / 1.22; lookups against CQEngine 1.64 / 1.99 / 2.38 |
+| 0.2.0 | T5, cores to follow | 926eec4 | 0.093 / 0.087 / 0.093; 0.20 at 25,000 |
+
+The passive mirrors of 0.2.0 grew from 4,555 to 4,651 MB. Packed tree nodes that split after the load are a plausible cause; it was not checked.

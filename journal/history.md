@@ -90,7 +90,21 @@ so is the leader during the second.
 | The fleet | 170,156 commits and 30,081 reads checked, no wrong answer, no refused read |
 
 The fleet also had 185 refused or timed-out transactions and a p99 of 575 ms. The run does not separate the killed leader, the
-overloaded machine, the import and the revert as their causes, so a revert's cost in latency is still unmeasured.
+overloaded machine, the import and the revert as their causes, so a revert's cost in latency needed [another run](#the-cost-to-a-fleet).
 
 Three earlier runs failed in the driver: the benchmark refused a store that already had rows, then reported the other programs' revisions as
 wrong answers (hence `--other-writers`), and then its 150 s of load ended before the revert.
+
+## The cost to a fleet
+
+At 505ba9b3, on separate machines: `fleet --other-writers` with 60 mirrors, 1 million records and 14 phases of 15 s. No transaction failed.
+
+| Phases | Meanwhile | p50 (ms) | p99 (ms) | Echo p99 (ms) |
+|---|---|---|---|---|
+| 1, 3, 5 | Nothing; the first had a leader change | 9.9, 7.8, 9.2 | 43, 28, 38 | 13, 11, 20 |
+| 2, 4, 6 | `backup --continuous` | 7.5, 9.0, 9.0 | 35, 42, 37 | 16, 20, 16 |
+| 7, 8 | Also imports of 1.5 million rows, and the revert | 10.0, 8.8 | 53, 39 | 12, 11 |
+| 9 to 14 | Nothing | 7.0 to 8.7 | 23 to 30 | 9 to 11 |
+
+`history` named the wrong import's identity and its 1,000,000 changes. `revert` restored 999,000 rows in 17 s and skipped the 1,000 that had been
+changed since. An export then equalled the expected rows. The rows were about 45 bytes and had no index; the import of a million took 8 s.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-After 60 s, the C2 compilers of 60 mirrors still took 3.7 cores ([local capacity](local-capacity.md)). The guess was the
+After 60 s, the C2 compilers of 60 mirrors still took 3.7 cores ([the pilot run](fleet-reads.md#the-fleet-of-010-on-one-machine)). The guess was the
 foreign memory API, whose every access inlines a chain of method handles.
 
 That guess was wrong. With `Unsafe` in its place, C2 had used 8.8 and 11.2 s after 45 s of load, against 8.8 and 10.8 s. A

@@ -72,3 +72,30 @@ cut replication from 2.5 to 0.65 ms and the median from 6.8 to 4.1 ms.
 The kernel of that VM packs threads onto few vCPUs (`sched_vcpu_pack`): about 100 threads were runnable while a fifth of the vCPUs were idle, and each wake-up
 waited 250 to 600 µs. Pinning nodes and mirrors to separate vCPUs gave a p99 of 14, 11 and 18 ms against 27, 112 and 38. Finer pinning was hit by
 stalls of a second, whose cause was not found. The benchmark does not pin, because the set-up is defined without it.
+
+## The fleet of 0.2.0 on one machine
+
+This repeats [the measurement of 0.1.0](fleet-reads.md#the-fleet-of-010-on-one-machine) at commit 926eec4. The median p99 is 21 ms against a target of 5, and propagation takes 39 ms against 20.
+No run had a wrong answer, a refused read or a reload; [etcd-comparison.md](etcd-comparison.md#020-14-times) has the state of the host in each.
+
+Times are in milliseconds, except point reads in microseconds. "First" covers the transactions
+that committed on their first attempt. Cores are sums over the 60 mirrors and over the five nodes.
+
+```sh
+bin/revmirror bench fleet --mirrors 60 --seconds 40
+```
+
+| Rate | Run | Committed/s | Failed | p50 | p99 | Worst 10 s | First p50 | First p99 | Propagation p99 | Attempts | Reads/s | Point read p99 | Mirror cores | Store cores | Round trip |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 6,000 | 1 | 6,007 | 0 | 3.5 | 21.2 | 27.0 | 3.4 | 17.2 | 38.7 | 1.07 | 9,000,075 | 1.7 | 20.6 | 6.7 | 0.23 |
+| | 2 | 6,009 | 0 | 3.5 | 25.0 | 42.0 | 3.4 | 19.0 | 41.5 | 1.08 | 8,999,910 | 1.6 | 20.4 | 6.7 | 0.22 |
+| | 3 | 6,007 | 0 | 2.9 | 13.7 | 17.0 | 2.8 | 11.9 | 30.9 | 1.06 | 8,999,700 | 1.7 | 19.6 | 7.1 | 0.22 |
+
+The floor of a commit was 0.7-0.8 ms. The largest mirror had 459 MB resident and the largest node 2,483 MB.
+
+By the medians, p50 fell from 8.0 to 3.5 ms since the first measurement and p99 from 32 to 21 ms. Two
+figures got worse: propagation p99 rose from 30 to 39 ms, and the store's CPU from 3.3 to 6.7 cores. These
+runs were not profiled. The two versions had the same 120 s warm-up, but did not run alternately, and
+the earlier phases lasted 20 s.
+
+The tail is no single pause. The best of the 120 measured seconds had a p99 of 8 ms, and the worst 74 ms.

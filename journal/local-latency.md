@@ -89,7 +89,7 @@ waited 922 s for their host during it and the next run. It had 3 leader changes,
   --warm-up-seconds 45 --seconds 8 --rate 10000,6000,14000,18000,25000 --stop-at-overload --json
 ```
 
-I shortened the warm-up from the [earlier 60 s](local-capacity-2.md) to save time, which was a mistake. Compilers and collectors still
+I shortened the warm-up from the [earlier 60 s](etcd-comparison.md#020-14-times) to save time, which was a mistake. Compilers and collectors still
 took 10 to 19 cores in the first phase, and `--stop-at-overload` ended five of the six runs there. The host also starved the first round.
 
 | Version, run | Host wait (s) | Rate | Committed/s | Failed | p50 | p99 | Propagation p99 | Mirrors' JVM cores | Leader changes |

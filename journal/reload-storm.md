@@ -129,3 +129,24 @@ the chunks, 0.4 s to finish and 4.8 s to replay. Touching 4,400 MB on those 8 vC
 
 Two runs of `--mode paused --pause-seconds 5` measured nothing: the mirror resumed without a reload, presumably from its socket
 buffers. That case and `--compact-first` have no figure for this commit.
+
+## The runs of each release
+
+| Version | Case | Commit | Runs or phases |
+|---|---|---|---|
+| 0.1.0 | T7 | 2f8ac80; the long pause at 756997f | See above |
+| 0.1.0 | T8 with peers | 2e3ceee | First, median and last mirror after 16, 49 and 57 s; 0.72 GB from the store; 7,812 failed transactions |
+| 0.1.0 | T8 without peers | 2e3ceee | 26, 82 and 147 s; 43.2 GB from the store; 4,611 failed transactions |
+| 0.2.0 | T7, cold (s) | 547f780 | 11.6 / 10.5 / 11.5. A 5 s pause fitted in the socket buffers, so the paused case gave no figure. |
+| 0.2.0 | T8 with peers, last mirror (s) | 926eec4, 547f780 | 49.9 with 5 loaded mirrors / 41.5 with 10 |
+
+In 0.1.0, peers finish 2.6 times sooner, but on these VMs they disturbed commits more. We had expected the opposite, since the store
+sends 60 times less. The VMs shared hosts, which may be the cause; that was not checked.
+
+With 0.3.0, at eb925f7a, 60 cold mirrors loaded 20 million records without peers, beside 20 that carried the transactions. All served after 91 s. The transaction p99 was 69 ms
+meanwhile, against about 33. There was no election, and the leader sent no snapshot bytes. The largest mirror had 4,958 MB resident.
+
+With `--peers 8000`, at 505ba9b3, the first served after 27 s and all after 50 s. The store sent 856 MB of 40,979, and the leader none. The p99 was 86 ms
+meanwhile and about 22 afterward. Three mirrors loaded on each VM, beside one that carried transactions, whose start delay had a p99 of 10 ms.
+
+Writing the 20 million records into an idle store took 102 to 121 s.

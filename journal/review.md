@@ -14,7 +14,7 @@ All of it ran on one heavily loaded machine.
 | `install` from a clone in a path with a space, into an empty Maven repository, then the README's code in a new project, and the example servers | Worked |
 | `bin/revmirror demo` in a fresh clone with an empty Maven repository, pinned to 2 shared cores | Passed in 2 min 48 s, mostly the build |
 | Installing Maven, with the download replaced by a local copy of the archive | Worked |
-| Installing a JDK with micromamba | It installs and runs Maven. It did not trust the certificate of the Maven repository mirror, so the build used the system's JDK. The download from Adoptium was not tested. |
+| Installing a JDK with micromamba | It installs and runs Maven. The build itself used the system's JDK. The download from Adoptium was not tested. |
 
 ## Findings
 

@@ -47,3 +47,14 @@ The counts are from the first version; later changes alter what each seed does.
 
 Without them, 150 seeds with 2,661 barriers passed. So did `bin/fault-test --faults 30 --rate 400 --seed 3 --mirrors 3 --operations`,
 with 290 barriers and 98,464 checks of P10.
+
+## On separate machines
+
+At 0d4eb6a2:
+
+| Mirrors | Barrier p99 (ms) | Propagation p99 (ms) | Note |
+|---|---|---|---|
+| 60 | 41 | 25 | |
+| 300 | 69 | 57 | The leader changed and the hot keys saturated, so the transaction p99 was 3 s |
+
+With `--suspend-mirror` and 60 mirrors, at 507a9bd5, the slowest barrier took 1,913 ms, and none failed.

@@ -87,3 +87,15 @@ Seeds 0 to 100,799 ran at commit `756997f` on twelve 8-core virtual machines. No
 `TestNetwork` and `TestScheduler` in the server's tests resemble the simulator's classes, and were not merged with them. Those
 tests need what the simulator lacks: one thread paused by name, an uplink with a byte rate, corrupted chunks, and no random
 latency. Sharing would add those to the simulator and move its 1,200 lines into a test library below `server`, to save about 350.
+
+## Failures during 0.3.0
+
+[audit.md](audit.md) has fault seed 3004 and simulation seed 3003230, [identity.md](identity.md) seed 513, and [slow-followers.md](slow-followers.md) seed 57, which
+[delay-measurement.md](delay-measurement.md) explains. The others, with two of tests outside the simulation:
+
+| Failure | Cause | Fix |
+|---|---|---|
+| The simulation reported `DIGEST_MISMATCH` after 6e95d77 | The digests of `applyBatches` still included a dropped or failed index, so replicas that grouped batches differently disagreed. | 938375c0 |
+| Seed 1368, and a cold start that hung in seed 20099 | `PeerLink.isUnused` ignored pending connections, so a node never answered a leader that its log did not list yet. | 403f34b4 |
+| `TransactionTraceTest` found no time in the stream queue, once | A client loop sent a batch before the core loop had recorded its apply time. | 465b72f1 |
+| The `former-founder` reproduction ended with a set-up error, once | **Unknown.** Later runs passed, which does not explain it. | None |

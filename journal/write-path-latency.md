@@ -105,3 +105,77 @@ Native epoll was tried on two such VMs with eight mirrors at 15,000 a second. On
 - Staggered checkpoints. All nodes write one at once, and the two worst intervals at 20 million records ended near a checkpoint's end.
 - Refusing transactions by the mirror's own stream lag, which is closer to the cause than queue delay.
 - Stream compression and relays. At 60 mirrors a follower's threads used about half a core, so fan-out was not the limit.
+
+## The runs of 0.1.0 and 0.2.0
+
+On the Full size and Wide [set-ups](targets.md#set-ups):
+
+| Version | Case | Commit | Runs or phases |
+|---|---|---|---|
+| 0.1.0 | T3, 300 mirrors | e2f66f0 | p50 21 ms at 1,000 a second and 20 ms at 3,000. At 6,000: 4,906 / 4,887 / 4,904 committed. |
+| 0.2.0 | T1 at full size, p99 (ms) | 926eec4 | 40.8 / 39.7 / 47.4; p50 10.4 / 9.8 / 10.6; propagation 26.7 / 95.2 / 19.3 |
+| 0.2.0 | T10, rows a second | 547f780 | 37,907 / 38,416 / 26,702, with 60 mirrors on 12 VMs, while fault tests ran on other VMs |
+| 0.2.0 | The same, 30 minutes later | 547f780 | 789 / 104 / 410; p50 12.5 / 12.9 / 15.9; propagation 24.0 / 22.0 / 20.8 |
+| 0.2.0 | T2 at full size, p99 (ms) | 926eec4 | 22 at 1,000; 24 at 3,000; 51 at 12,000; 177 at 18,000; 879 at 25,000 |
+| 0.2.0 | T3, p99 (ms) | 6c1f47e | 343 / 615 / 393; 51 at 3,000; 30 at 1,000. Calm seconds at 6,000 had 33 to 60. |
+
+**The two full-size runs differ tenfold.** In the second, round trips from an idle VM took 5.1 ms to the leader and 8.3 ms to one follower, against 2 to 3 ms to the others. The leader was
+on another VM. We read that as busy hosts, but the JVM options differed too, and the two were not run alternately. On one machine they gave
+a p99 of 21 and 25 ms.
+
+## The runs of 0.3.0
+
+These ran on the Separate [set-up](targets.md#set-ups), after the changes of [tracing.md](tracing.md) and [packets.md](packets.md). No check found a wrong answer.
+
+### T1 for ten minutes, at 7974d064
+
+`fleet --mirrors 60 --records 20000000 --seconds 600 --warm-up-seconds 75 --seed 31`. The round trip was 2.06 ms and a sync 0.47, so the floor was 5.6 ms.
+
+| ms | p50 | p99 | p99.9 | Maximum |
+|---|---|---|---|---|
+| Transactions | 8.1 | 31.7 | 117 | 746 |
+| First attempts | 7.7 | 19.2 | | |
+| Bound: a store without cost, on the echo's round trips | 5.1 | 16.3 | 27.0 | 78 |
+| Bare echo | 2.4 | 9.9 | 17.3 | 64 |
+| Propagation | 18.1 | 28.9 | | 118 |
+
+No transaction failed. The median second had a p99 of 24 ms, and twelve seconds exceeded 60 ms; the worst three had 244, 298 and 471.
+**Leadership moved twice without an injected fault**, which T11 forbids. The first was a transfer from a leader that judged itself slow. The moves were
+362 s apart, as were the seconds with 244 and 471 ms. Whether their hosts were really slow was not examined. Propagation compares clocks, whose
+error bound had grown to 23 ms in this run; short runs had a p99 of 17.5 to 19.6 ms.
+
+A point read took 1.2 µs at the median and 3.1 µs at p99. A mirror used 0.52 core, 0.31 of it for reads, and the largest had 5,193 MB resident.
+
+### T3, at 0d4eb6a2
+
+300 mirrors on 30 VMs, 1 million records, 70 s of warm-up and three phases of 30 s. Times in ms.
+
+| Phase | p50 | p99 | Bound of the p99 | Echo p99 | Propagation p99 |
+|---|---|---|---|---|---|
+| 1 | 13.4 | 76 | 27 | 13 | 43 |
+| 2 | 14.4 | 95 | 40 | 18 | 88 |
+| 3 | 14.4 | 191 | 37 | 17 | 102 |
+
+No transaction failed, but the leader changed once. The bound is that of a store without any cost, on the round trips of the bare echo. It already
+misses the 20 ms, but the measured p99 is 2.4 to 5.2 times the bound, so the network does not explain the miss.
+
+### 25,000 transactions a second
+
+With 1 million records, a first run had a p50 of 13 ms and a steady p99 near 50 ms, until leadership moved and 26,597 transactions were refused.
+A second, at eb925f7a, committed 22,399 a second, with four leadership transfers and an echo of 4.3 ms at the median and 20 ms at p99. Its nodes
+had different JVM options, left from [an experiment](failover.md#at-fleet-scale).
+
+### Against 0.2.0, at 505ba9b3
+
+`fleet --mirrors 60 --seconds 30 --warm-up-seconds 60`, with one harness, alternately. The first three pairs ran on 16 other, unselected VMs with six mirrors on each of ten. Times in ms.
+
+| Pair | 0.2.0: p50 | p99 | Echo p99 | 0.3.0: p50 | p99 | Echo p99 | Leader changes |
+|---|---|---|---|---|---|---|---|
+| 1 | 8.5 | 35 | 12 | 6.9 | 24 | 24 | 1 |
+| 2 | 9.1 | 59 | 22 | 9.9 | 35 | 9 | 0 |
+| 3 | 12.4 | 126 | 26 | 8.7 | 61 | 23 | 0 |
+| The usual VMs | 15.2 | 1,521 | 15 | 6.9 | 28 | 11 | 1 |
+
+The new version had the lower p99 in each pair, but the network differed within pairs. Only the first pair is known to have completed its final comparison with the
+model; the others were stopped once they had printed their latencies. One more run of 0.3.0 was stopped before that. In the first pair the bound, 39 ms, exceeded the
+measured p99, so it is an estimate: the echo also goes to nodes that the product avoids.

@@ -13,6 +13,16 @@
       <directory>../docs</directory>
       <outputDirectory>docs</outputDirectory>
     </fileSet>
+    <!-- The manual links to the journal and to the sources of the examples. -->
+    <fileSet>
+      <directory>..</directory>
+      <outputDirectory/>
+      <includes>
+        <include>journal/**</include>
+        <include>examples/README.md</include>
+        <include>examples/**/src/main/**</include>
+      </includes>
+    </fileSet>
   </fileSets>
   <files>
     <file>

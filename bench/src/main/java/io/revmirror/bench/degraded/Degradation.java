@@ -4,8 +4,15 @@ import java.util.Locale;
 
 /** How a machine is slow. */
 enum Degradation {
+  /** All that the machine sends arrives later. TCP handshakes are not delayed. */
   DELAY,
+  /**
+   * A lost segment holds its connection until the sender's next write, or for 200 ms, as TCP's
+   * retransmission does. The congestion window does not shrink, so bulk transfers suffer less than
+   * under real loss.
+   */
   LOSS,
+  /** The machine's connections share one rate in each direction. */
   NARROW_LINK,
   /** The process is suspended for 40 of every 50 ms. */
   SUSPENSION,

@@ -4,7 +4,9 @@ import java.util.Locale;
 
 /** What happens to the store during a phase. */
 enum Fault {
+  /** SIGKILL, then a restart. */
   KILL_LEADER,
+  /** SIGSTOP, then SIGCONT. */
   PAUSE_LEADER,
   /** The leader keeps running, but no byte passes between it and the other nodes. */
   CUT_OFF_LEADER,

@@ -1,14 +1,62 @@
-# T1 and T2 on one machine, after the speed work
+# Comparing with etcd
 
-This repeats [the first measurement](local-capacity.md) at commit 926eec4: five nodes, 60 mirrors and
-1 million records with default settings, on an otherwise idle VM with 32 vCPUs (AMD EPYC).
+## Problem
 
-- T1 is still missed. The median p99 is 21 ms against a target of 5, and propagation takes 39 ms against 20.
-- T2 is half met. Capacity is 14,000 a second, 14 times etcd's 1,000, where the target is ten times and 25,000.
-- No phase of any run had a wrong answer, a refused read or a reload.
+A capacity means little without a peer, and etcd has no mirror, no indexes and no transaction that reruns. The peer needs the same workload and the same
+answer check, on a client that a careful team would write.
 
-Each of three rounds ran the etcd sweep, T1 and the T2 sweep, in that order. No run was discarded. etcd is
-Debian 13's 3.5.16, run by the same harness built from the parent commit, fd61712.
+## The etcd client
+
+| Part | Choice |
+|---|---|
+| Mirror | One connection to a random node, one watch of the whole key space, and the rows and indexes on the heap. It uses jetcd's gRPC stubs, has no staleness bound and refuses no read. |
+| Transaction | It reads its mirror and sends one Txn that compares mod revisions. After a conflict it waits for a random time below a bound that doubles from 2 to 128 ms. |
+| Index entry | One index key for each entry. A Txn that changes the entry writes that key, and a Txn that read the entry compares it. The direct writer has to read a row before it replaces it. [benchmark-method.md](benchmark-method.md) has the rejected option. |
+| Check | A commit may have read an absent key that was then created and deleted again. etcd cannot detect that, and the history is still serializable. |
+| Faults | `slow-disk` does not apply, and `narrow-link` does not limit the Raft streams that a node receives. |
+
+## Capacity on one machine
+
+Both versions ran on the Local [set-up](targets.md#set-ups) with a tenth of the reads, on an otherwise idle VM, alternating with Debian 13's etcd 3.5.16. No run had a wrong answer,
+a refused read or a reload. The target was ten times etcd's capacity, and 25,000 a second.
+
+### 0.1.0: six times
+
+A pilot ran once at commit 2f8ac80, and the three main runs at 5e6efc8.
+
+```sh
+OPTIONS="--mirrors 60 --read-rate 15000 --seconds 10 --warm-up-seconds 30"
+bin/revmirror bench fleet $OPTIONS --rate 3000,4000,6000,7000,8000
+bin/revmirror bench fleet $OPTIONS --rate 1000,500,750,1000 --target etcd
+```
+
+| System | Rate | p99 of the three runs (ms) | Pilot's p99 (ms) |
+|---|---|---|---|
+| Revmirror | first phase: 3,000 (pilot 2,000) | 31.0 / 24.1 / 25.1 | 23.9 |
+| | 4,000 | 8.1 / 7.8 / 7.6 | |
+| | 6,000 | 16.0 / 16.0 / 21.1 | 11.1 |
+| | 7,000 | 169 / 40.3 / 39.3 | |
+| | 8,000 | 11.9 / 29.2 / 84.1 | |
+| | 10,000 | | infinite; 7,848 committed a second |
+| etcd | first phase: 1,000 (pilot 250) | 315 / 306 / 318 | 224 |
+| | 500 | 14.1 / 13.3 / 12.3 | 15.3 |
+| | 750 | 18.5 / 16.5 / 16.9 | |
+| | 1,000 | 22.4 / 18.5 / 19.4 | 23.9 |
+| | 2,000 | | 258 |
+| | 4,000 | | infinite; 1,508 committed a second |
+
+Neither system's mirrors had warmed up in the first phases.
+
+Capacity was 8,000 / 6,000 / 4,000 against etcd's 750 / 1,000 / 1,000: six times by the medians, where
+the target is ten times and 25,000. The ratio is rough. Phases lasted 10 s, no rate between 1,000 and
+2,000 was tried for etcd, and only one tuning of etcd was run. The phase at 7,000 cost the mirrors more
+CPU than the one at 8,000 in every run; JIT compilation is the suspect, but that was not checked. At
+10,000 the mirrors used 24 cores and the store 3.2, so the limit on one machine is the mirrors' CPU.
+
+### 0.2.0: 14 times
+
+At commit 926eec4, each of three rounds ran the etcd sweep, [T1](latency-breakdown.md#the-fleet-of-020-on-one-machine) and the T2 sweep, in that order. No run was discarded. etcd was
+run by the same harness built from the parent commit, fd61712.
 
 | | Run 1 | Run 2 | Run 3 |
 |---|---|---|---|
@@ -18,31 +66,8 @@ Debian 13's 3.5.16, run by the same harness built from the parent commit, fd6171
 | Initial load (s): T1, T2, etcd | 6.7, 6.8, 26.7 | 6.6, 6.5, 15.7 | 6.5, 6.3, 16.0 |
 | Start of all mirrors (s): T1, T2, etcd | 15.7, 14.7, 45.3 | 14.2, 14.0, 32.5 | 13.7, 13.9, 34.6 |
 
-Below, times are in milliseconds, except point reads in microseconds. "First" covers the transactions
+Times are in milliseconds, except point reads in microseconds. "First" covers the transactions
 that committed on their first attempt. Cores are sums over the 60 mirrors and over the five nodes.
-
-## T1
-
-```sh
-bin/revmirror bench fleet --mirrors 60 --seconds 40
-```
-
-| Rate | Run | Committed/s | Failed | p50 | p99 | Worst 10 s | First p50 | First p99 | Propagation p99 | Attempts | Reads/s | Point read p99 | Mirror cores | Store cores | Round trip |
-|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
-| 6,000 | 1 | 6,007 | 0 | 3.5 | 21.2 | 27.0 | 3.4 | 17.2 | 38.7 | 1.07 | 9,000,075 | 1.7 | 20.6 | 6.7 | 0.23 |
-| | 2 | 6,009 | 0 | 3.5 | 25.0 | 42.0 | 3.4 | 19.0 | 41.5 | 1.08 | 8,999,910 | 1.6 | 20.4 | 6.7 | 0.22 |
-| | 3 | 6,007 | 0 | 2.9 | 13.7 | 17.0 | 2.8 | 11.9 | 30.9 | 1.06 | 8,999,700 | 1.7 | 19.6 | 7.1 | 0.22 |
-
-The floor of a commit was 0.7-0.8 ms. The largest mirror had 459 MB resident and the largest node 2,483 MB.
-
-By the medians, p50 fell from 8.0 to 3.5 ms since the first measurement and p99 from 32 to 21 ms. Two
-figures got worse: propagation p99 rose from 30 to 39 ms, and the store's CPU from 3.3 to 6.7 cores. These
-runs were not profiled. The two versions had the same 120 s warm-up, but did not run alternately, and
-the earlier phases lasted 20 s.
-
-The tail is no single pause. The best of the 120 measured seconds had a p99 of 8 ms, and the worst 74 ms.
-
-## T2, with a tenth of the reads
 
 ```sh
 OPTIONS="--mirrors 60 --read-rate 15000 --seconds 10 --warm-up-seconds 60"
@@ -62,7 +87,7 @@ found 6,000, but with half the warm-up, so not all of the gain need come from th
 Offered 25,000 a second, Revmirror commits about 22,900 and fails 2-6% of the transactions. Offered 6,000,
 etcd commits about 2,260.
 
-### Revmirror
+#### Revmirror
 
 | Rate | Run | Committed/s | Failed | p50 | p99 | Worst 10 s | First p50 | First p99 | Propagation p99 | Attempts | Reads/s | Point read p99 | Mirror cores | Store cores | Round trip |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
@@ -85,7 +110,7 @@ etcd commits about 2,260.
 | | 2 | 22,281 | 14,396 | 77.1 | infinite | infinite | 36.5 | 401 | 97.5 | 1.46 | 899,997 | 5.8 | 19.8 | 6.5 | 0.14 |
 | | 3 | 23,022 | 4,891 | 72.7 | infinite | infinite | 38.2 | 215 | 105 | 1.41 | 899,952 | 6.3 | 19.7 | 6.5 | 0.12 |
 
-### etcd
+#### etcd
 
 | Rate | Run | Committed/s | Failed | p50 | p99 | Worst 10 s | First p50 | First p99 | Propagation p99 | Attempts | Reads/s | Point read p99 | Mirror cores | Store cores | Round trip |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
@@ -111,39 +136,14 @@ etcd commits about 2,260.
 | | 2 | 2,261 | 36,349 | infinite | infinite | infinite | 259 | 555 | 34.5 | 6.87 | 900,024 | 14.1 | 17.8 | 9.1 | 0.11 |
 | | 3 | 2,328 | 35,193 | infinite | infinite | infinite | 189 | 675 | 243 | 7.37 | 899,976 | 35.7 | 17.5 | 9.4 | 0.11 |
 
-## Against the baseline
+## The etcd API
 
-[The baseline](baseline.md) and the later commit 547f780, which has other JVM options for the server than 926eec4,
-ran alternately on another VM of the same kind. Each used its own version of the harness.
+Version 0.1.0. The [etcd API](../docs/etcd-api.md) beside etcd 3.5.16, five nodes each, one run on each of three Small machines, with
+`fleet --target etcd --mirrors 2 --records 50000 --read-rate 1000 --rate 1000,3000 --seconds 6 --warm-up-seconds 35`:
 
-```sh
-bin/revmirror bench fleet --mirrors 60 --records 1000000 --rate 6000 --warm-up-seconds 60 --seconds 25
-```
+| | p50 at 1,000/s | p99 at 1,000/s | Committed of 3,000/s |
+|---|---|---|---|
+| Revmirror | 4.7 (4.7) ms | 20 (25) ms | 2,159 (1,937) |
+| etcd | 9.7 (11.9) ms | 51 (93) ms | 1,222 (877) |
 
-| Runs 1 / 2 / 3 | Baseline | 547f780 |
-|---|---|---|
-| Committed a second | 3,934 / 4,803 / 5,362 | 5,995 / 5,996 / 5,995 |
-| Failed transactions | 41,045 / 24,210 / 13,627 | 0 |
-| p50 (ms) | 1,002 / 352 / 93.9 | 4.1 / 3.4 / 2.8 |
-| p99 (ms) | infinite | 25.1 / 27.1 / 13.9 |
-| p99 of the worst 10 s (ms) | infinite | 32.0 / 42.6 / 19.1 |
-| First-attempt p50 (ms) | not reported | 3.9 / 3.3 / 2.7 |
-| First-attempt p99 (ms) | not reported | 19.6 / 20.0 / 11.9 |
-| Propagation p99 (ms) | 134 / 106 / 79.8 | 43.3 / 43.5 / 30.0 |
-| Attempts for each commit | 8.2 / 11.1 / 11.3 | 1.08 / 1.08 / 1.06 |
-| Reads a second (millions) | 8.81 / 8.87 / 8.98 | 9.00 / 9.00 / 9.00 |
-| Point read p99 (µs) | 1.8 / 1.9 / 1.8 | 1.8 / 1.7 / 1.9 |
-| Index lookup p99 (µs) | 10.3 / 10.5 / 10.7 | 12.0 / 13.5 / 13.6 |
-| Cores: mirrors | 25.6 / 25.8 / 25.4 | 20.8 / 20.4 / 19.5 |
-| Cores: store | 2.8 / 2.7 / 2.7 | 6.4 / 6.8 / 7.0 |
-| Resident MB: largest mirror | 525 / 489 / 491 | 455 / 452 / 453 |
-| Resident MB: largest node | 4,248 / 4,705 / 4,692 | 1,369 / 1,356 / 1,386 |
-| Initial load (s) | 31.7 / 12.9 / 12.6 | 7.0 / 6.6 / 6.5 |
-| Round trip (ms) | 0.21 / 0.23 / 0.21 | 0.23 / 0.21 / 0.22 |
-| Sync (ms) | 0.23 / 0.24 / 0.16 | 0.16 / 0.15 / 0.16 |
-| Wrong answers, refused reads, reloads | 0 | 0 |
-| vCPUs' wait for their host (s) | 323 / 12.8 / 0.9 | 16.3 / 0.9 / 0.7 |
-
-The baseline fails at this load and 547f780 sustains it. The store takes 2.5 times the CPU, and the p99 of an
-index lookup is over a quarter higher. The host disturbed the first round, and both versions were fastest in the
-third, so that pair is the fairest. The baseline's median is higher than the 3,675 of its first measurement.
+At 118706f, the single runs committed 2,982 / 1,937 / 2,159 of 3,000, against etcd's 2,522 / 1,222 / 877.
