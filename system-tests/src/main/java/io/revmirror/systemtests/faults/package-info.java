@@ -1,2 +1,2 @@
-/** The fault test on real processes; docs/guarantees.md describes it. */
+/** The fault test on real processes; docs/fault-test.md describes it. */
 package io.revmirror.systemtests.faults;
