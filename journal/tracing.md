@@ -17,6 +17,13 @@ Each stage is a difference on one clock, and the network is the remainder. A col
 therefore counts as network; the pause is reported beside it. The overhead of tracing was not timed by itself: every benchmark of this
 version has it on, and 0.2.0 has none.
 
+## Slow and failed transactions
+
+In one trial only 81 of 1,108 slow transactions were in the sample. A listener may therefore name a latency, and the mirror then times every
+transaction and decides at its end. Adding the slow ones to the sample was rejected, because it would bias the stage histogram; so was a
+threshold derived from the median, which an operator could not predict. A stall makes everything slow, so at most four such traces query the nodes at a time,
+and the rest have only the mirror's stages. The cost of timing every transaction was not measured.
+
 ## Result
 
 Five 8-vCPU nodes and 60 mirrors on fifteen 8-vCPU VMs, with TLS, one million records and 6,000 transactions a second, at ee0b39f.

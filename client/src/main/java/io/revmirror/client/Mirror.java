@@ -40,6 +40,12 @@ public interface Mirror extends Client {
    */
   ListenerRegistration addTraceListener(Consumer<TransactionTrace> listener);
 
+  /**
+   * Like {@link #addTraceListener(Consumer)}, for every transaction that takes at least {@code
+   * minLatency} or fails with a {@link RevmirrorException}, instead of a sample.
+   */
+  ListenerRegistration addTraceListener(Duration minLatency, Consumer<TransactionTrace> listener);
+
   /** Returns the current state and counters. */
   MirrorStatistics getStatistics();
 }

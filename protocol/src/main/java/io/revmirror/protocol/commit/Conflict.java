@@ -2,6 +2,7 @@ package io.revmirror.protocol.commit;
 
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.Message;
 
 /**
@@ -19,6 +20,12 @@ public record Conflict(int space, byte[] key, long revision, long grantToken) im
   public static Conflict readFrom(ByteReader reader) {
     return new Conflict(
         reader.readVarInt(), reader.readBytes(), reader.readVarLong(), reader.readVarLong());
+  }
+
+  /** Returns {@code key} as text, with its space. */
+  public String describeKey() {
+    return (space == Keys.ROW_SPACE ? "key " : "index " + space + " at position ")
+        + Keys.toDisplayString(key);
   }
 
   @Override

@@ -28,5 +28,7 @@ public enum TraceStage {
   /** After a conflict, the leader withholds its reply until the transaction may retry. */
   LEASE_WAIT,
   /** After that reply, the mirror waits for the revision that the retry must read. */
-  CATCH_UP
+  CATCH_UP,
+  /** Before its body runs, the transaction waits for room in its client's window. */
+  ADMISSION_WAIT
 }

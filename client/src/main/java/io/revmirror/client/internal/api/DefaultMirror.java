@@ -13,6 +13,7 @@ import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.support.Timeouts;
 import io.revmirror.client.internal.sync.MirrorSync;
 import io.revmirror.client.internal.sync.RetainedState;
+import io.revmirror.client.internal.trace.TraceListener;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -46,13 +47,25 @@ final class DefaultMirror extends AbstractClient implements Mirror {
 
   @Override
   public ListenerRegistration addTraceListener(Consumer<TransactionTrace> listener) {
-    state.getTraceListeners().add(requireNonNull(listener, "listener"));
-    return () -> state.getTraceListeners().remove(listener);
+    return registerTraceListener(new TraceListener(null, listener));
+  }
+
+  @Override
+  public ListenerRegistration addTraceListener(
+      Duration minLatency, Consumer<TransactionTrace> listener) {
+    return registerTraceListener(
+        new TraceListener(requireNonNull(minLatency, "minLatency"), listener));
   }
 
   @Override
   public MirrorStatistics getStatistics() {
     return getSync().getStatistics();
+  }
+
+  private ListenerRegistration registerTraceListener(TraceListener listener) {
+    requireNonNull(listener.consumer(), "listener");
+    state.getTraceListeners().add(listener);
+    return () -> state.getTraceListeners().remove(listener);
   }
 
   private MirrorSync getSync() {

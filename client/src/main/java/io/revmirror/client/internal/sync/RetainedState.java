@@ -1,19 +1,18 @@
 package io.revmirror.client.internal.sync;
 
-import io.revmirror.client.TransactionTrace;
+import io.revmirror.client.internal.trace.TraceListener;
 import io.revmirror.engine.Engine;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a mirror that outlives a restart of its event loop. */
 public final class RetainedState {
   final LoadOptions options;
   final List<BatchSubscriber> subscribers = new CopyOnWriteArrayList<>();
-  final List<Consumer<TransactionTrace>> traceListeners = new CopyOnWriteArrayList<>();
+  final List<TraceListener> traceListeners = new CopyOnWriteArrayList<>();
   final AtomicLong reloadCount = new AtomicLong();
   final AtomicLong digestMismatchCount = new AtomicLong();
   final AtomicLong finishedDownloadBytes = new AtomicLong();
@@ -37,7 +36,7 @@ public final class RetainedState {
   }
 
   /** Returns a thread-safe, modifiable list. */
-  public List<Consumer<TransactionTrace>> getTraceListeners() {
+  public List<TraceListener> getTraceListeners() {
     return traceListeners;
   }
 }

@@ -1,21 +1,29 @@
 package io.revmirror.client.internal.trace;
 
+import io.revmirror.client.RevmirrorException;
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.trace.TraceStage;
+import org.jspecify.annotations.Nullable;
 
-/** Receives the steps of one transaction, in order. */
+/** Receives the steps of one transaction, in order. Only a failure may overlap another step. */
 public interface TraceRecorder {
-  /** The recorder of a transaction that is not sampled. */
+  /** The recorder of a transaction that no listener can get. */
   TraceRecorder NONE = new TraceRecorder() {};
 
-  /** Adds the time since the previous step to {@code stage}. */
-  default void endStage(TraceStage stage) {}
+  /** Ends the stage that is in progress. */
+  default void beginStage(TraceStage stage) {}
 
-  /** Ends the body, just before its attempt is handed to the event loop. */
-  default void endBody() {}
+  default void beginBody() {}
+
+  /** Called just before an attempt is handed to the event loop. */
+  default void beginAttempt() {}
 
   /** Ends the wait for the store. */
-  default void endAttempt(TransactionId transactionId) {}
+  default void endAttempt(TransactionId transactionId, @Nullable Conflict conflict) {}
 
+  /** {@code revision} is that of the commit, or 0 if the transaction wrote nothing. */
   default void endTransaction(long revision) {}
+
+  default void failTransaction(RevmirrorException failure) {}
 }

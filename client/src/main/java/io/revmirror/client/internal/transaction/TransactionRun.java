@@ -17,7 +17,6 @@ import io.revmirror.client.internal.commit.TransactionSlots;
 import io.revmirror.client.internal.read.SourceView;
 import io.revmirror.client.internal.read.StalenessBound;
 import io.revmirror.client.internal.trace.TraceRecorder;
-import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.commit.Conflict;
@@ -119,6 +118,7 @@ final class TransactionRun<T extends @Nullable Object> {
   }
 
   private void waitForAdmission() {
+    trace.beginStage(TraceStage.ADMISSION_WAIT);
     Futures.addCallback(
         slots.getAdmission(),
         (_, refusal) -> {
@@ -132,6 +132,7 @@ final class TransactionRun<T extends @Nullable Object> {
 
   private void scheduleAttempt() {
     long floor = Math.max(minRevision, runner.backend.getRevisionFloor());
+    trace.beginStage(TraceStage.CALLER_WAKE_UP);
     runAfter(limitToDeadline(runner.backend.waitForRevision(floor)), () -> runAttempt(floor));
   }
 
@@ -154,7 +155,7 @@ final class TransactionRun<T extends @Nullable Object> {
       return;
     }
     attemptCount++;
-    trace.endStage(TraceStage.CALLER_WAKE_UP);
+    trace.beginBody();
     unconfirmedRevision = 0;
     Runnable nextStep;
     boolean needsFreshView;
@@ -181,6 +182,7 @@ final class TransactionRun<T extends @Nullable Object> {
   /** Runs {@code nextStep} if the store is still at the view's revision, and else the body. */
   private void confirmView(Runnable nextStep) {
     slots.releaseSlots();
+    trace.beginStage(TraceStage.NETWORK);
     CompletableFuture<?> freshness = runner.backend.waitUntilFresh();
     Futures.addCallback(
         limitToDeadline(freshness),
@@ -216,6 +218,7 @@ final class TransactionRun<T extends @Nullable Object> {
       buffer.checkStaleness();
       return () -> {
         slots.releaseSlots();
+        trace.endTransaction(0);
         result.complete(new CommitResult<>(value, revision, TransactionId.NONE, attemptCount));
       };
     }
@@ -238,12 +241,12 @@ final class TransactionRun<T extends @Nullable Object> {
             action == null
                 ? null
                 : id -> CompletableFuture.runAsync(() -> action.accept(id), executor));
-    trace.endBody();
     return () -> submitAttempt(value, submission);
   }
 
   private void submitAttempt(T value, CommitSubmission submission) {
     if (slots.tryMarkSent(submission.payload())) {
+      trace.beginAttempt();
       Futures.addCallback(
           runner.sender.submitAttempt(submission),
           (outcome, failure) -> onAttemptEnded(value, outcome, failure));
@@ -282,7 +285,7 @@ final class TransactionRun<T extends @Nullable Object> {
                 .thenRun(
                     () -> {
                       slots.releaseSlots();
-                      trace.endAttempt(saved.transactionId());
+                      trace.endAttempt(saved.transactionId(), null);
                     }),
             () -> {
               trace.endTransaction(saved.revision());
@@ -290,21 +293,18 @@ final class TransactionRun<T extends @Nullable Object> {
             });
       }
       case AttemptResult.Aborted aborted -> {
-        trace.endAttempt(TransactionId.NONE); // No node has its stages, so the trace is dropped.
+        trace.endAttempt(TransactionId.NONE, null); // No node has its stages.
         rerunUnlessExpired(aborted::cause);
       }
       case AttemptResult.Conflicted(TransactionId transactionId, Conflict conflict) -> {
-        trace.endAttempt(transactionId);
+        trace.endAttempt(transactionId, conflict);
         runner.conflictCount.increment();
         grantToken = conflict.grantToken();
         // There is no back-off, because the leader paces contending clients by delaying its
         // replies.
         Futures.addCallback(
             limitToDeadline(runner.backend.waitForPendingRevision(conflict.revision())),
-            (_, _) -> {
-              trace.endStage(TraceStage.CATCH_UP);
-              rerunUnlessExpired(() -> createConflictFailure(conflict));
-            });
+            (_, _) -> rerunUnlessExpired(() -> createConflictFailure(conflict)));
       }
     }
   }
@@ -362,18 +362,16 @@ final class TransactionRun<T extends @Nullable Object> {
 
   private void failTransaction(Throwable failure) {
     slots.releaseSlots();
-    if (failure instanceof RevmirrorException && !isCounted.getAndSet(true)) {
+    if (failure instanceof RevmirrorException cause && !isCounted.getAndSet(true)) {
+      trace.failTransaction(cause);
       runner.failureCount.increment();
     }
     result.abortWith(failure);
   }
 
   private ConflictException createConflictFailure(Conflict conflict) {
-    String subject =
-        conflict.space() == Keys.ROW_SPACE ? "key" : "index " + conflict.space() + " at position";
     return new ConflictException(
-        "the transaction still conflicts after %d attempts: %s %s changed at revision %d"
-            .formatted(
-                attemptCount, subject, Keys.toDisplayString(conflict.key()), conflict.revision()));
+        "the transaction still conflicts after %d attempts: %s changed at revision %d"
+            .formatted(attemptCount, conflict.describeKey(), conflict.revision()));
   }
 }
