@@ -18,7 +18,7 @@ the performance targets, which are [under Measurements](#measurements).
 ## Storage
 
 - [log](log.md): Append checksummed groups to prewritten segments, so that recovery can tell a torn write from damage.
-- [checkpoints](checkpoints.md): Pace checkpoints and sync them in small steps; downloads lease the history that follows them.
+- [checkpoints](checkpoints.md): Pace checkpoints and sync them in small steps; downloads retain the history that follows them.
 - [snapshot-format](snapshot-format.md): Use independent zstd chunks that load in parallel, and store each index member as its row's rank.
 - [background-priority](background-priority.md): Threads that write or load chunks yield often, instead of running at a lower priority.
 - [quotas](quotas.md): Each node reports its memory and disk limits, and the leader refuses growing writes before they are exhausted.
@@ -52,7 +52,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [write-path-latency](write-path-latency.md): The p99 is the queueing delay of hot keys, so a retry's turn covers all of its entries.
 - [latency-breakdown](latency-breakdown.md): Space batches evenly and poll on the core loop.
 - [tracing](tracing.md): Nodes keep recent timestamps, which a mirror fetches after its transaction; a three-trip commit would gain too little.
-- [packets](packets.md): Small messages share a batch's packet, each subscriber has its own coalescing, and polling needs spare processors.
+- [packets](packets.md): Small messages share a batch's packet, each subscriber has its own coalescing, and a busy consensus thread polls.
 - [wake-ups](wake-ups.md): A mirror completes its commit from the stream, so the leader can batch its replies.
 - [core-loop](core-loop.md): Prepare writes on client loops and apply batches on a worker, which frees the leader's core loop.
 - [commit-cost](commit-cost.md): Scan JSON without Jackson where possible, reuse buffers, and keep batches short-lived.
@@ -115,11 +115,11 @@ the performance targets, which are [under Measurements](#measurements).
 - [audit](audit.md): Record what clients send and receive under faults, and check that record against each promise with separate code.
 - [audit-rate](audit-rate.md): The fault test reports the rate that it saves, which exposed the cost of validating key ranges.
 - [planted-faults](planted-faults.md): Plant faults in the product to show that the checks fail, and add a fault type where they do not.
-- [regression-tests](regression-tests.md): Correct the first full run's failures, and run command-line and benchmark tests without the optimizing compiler.
+- [test-duration](test-duration.md): Run command-line and benchmark tests without the optimizing compiler, but not the fault tests.
 - [caveats](caveats.md): Fix each documented caveat that hid a defect; sessions are bound to a role and its key prefixes.
 - [dependency-review](dependency-review.md): Check assumptions about the JDK, Netty and the kernel against their sources and contracts.
 - [review](review.md): Use the product from its documents alone; a change of the wire format must raise the protocol version.
-- [second-review](second-review.md): Split the classes that had gained a second job, and upgrade nodes before applications.
+- [manual](manual.md): Users' pages say what to do, the archive ships what they link to, and tests check every link.
 - [simplification](simplification.md): What was removed to make the product smaller, and what was tried and kept.
 
 ## Measurements

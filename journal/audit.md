@@ -489,7 +489,7 @@ The audit also has no run with 20 million rows, 60 mirrors or physical disks.
 | `ChangeFeedTest` | Lets 10 ms of simulated time pass | The same frames are required. It no longer requires delivery without delay, which stream coalescing gave up on purpose. |
 | `RetentionTest` | Passes a new constructor argument | No assertion changed in any commit. The present ones match the documented retention rules. |
 | `SimulationTest` | The first four corrections in [simulation.md](simulation.md) | Agreed, from their descriptions. |
-| `ReportedBugTest` | The three corrections in [regression-tests.md](regression-tests.md) | Two are as strict. The memory bound is looser, and neither version could see a leaked old copy. The test now also requires that a reload expires an abandoned snapshot. It does not measure the process's memory. |
+| `ReportedBugTest` | The three corrections in [the first full test run](#failures-of-the-first-full-test-run) | Two are as strict. The memory bound is looser, and neither version could see a leaked old copy. The test now also requires that a reload expires an abandoned snapshot. It does not measure the process's memory. |
 | `CommitModelTest` | Ranks a failed guard before a unique violation | Agreed, from its description: the model still predicts one exact reply. |
 | `CommitModelTest` | Lets each grant expire before the next request | The assertions are unchanged, but the workload is narrower: no write is deferred by a grant. The simulation and the fault test check that path for missed conflicts, but not for false ones. |
 | `RetryGrantTest` | Does not advance the clock during a retry | As strict: one grant at a time, and each retry must commit. |
@@ -515,3 +515,12 @@ A third reading, for the final audit of 0.2.0:
 |---|---|---|
 | `ProxiedCluster` | A hosts file for each node leads to its proxies | As strict: each ordered pair of nodes still has its own proxy. If name resolution ever ignored that file, nodes would bypass the proxies, and no check asserts otherwise directly. In seed 1001, `ss` showed that every outbound connection of the four running nodes went to that node's own proxy address. |
 | `ForbiddenRequests` | Expects `INDEX_NOT_FOUND` for an unreadable index | As strict: the index exists throughout, and a result or another rejection fails the run. The client raises that code itself, so this shows only that the node hides the index. `AccessControlTest` sends the scan and the count with the index's id, and requires a denial. |
+
+## Failures of the first full test run
+
+| Test | Cause | Correction |
+|---|---|---|
+| `nodeQueuesBoundedBytesForStalledSubscriber` received all 64 MiB | It took compaction for deletion, but leases keep history on disk for 10 s and the node serves it from there. | It waits until the segments are deleted. The limit is unchanged and holds. |
+| `lateCommitReplyDoesNotReviveDeletedRow` found the commit done early | A mirror now [ends its commit from the stream](wake-ups.md). | It shows that the reply is held, and later delivered, through a second request on the same connection. |
+| `indexHandleStaysCurrentAndMemoryStaysFlatOverReloads` saw 512, 640, 512 and 384 KiB | Each loader thread that takes part reserves its own 128 KiB region, so equality depended on scheduling. | The spread must be below 1 MiB, eight such regions. This is looser than equality. |
+| `replicatedLogicReadsNoSystemClock` | `EmbeddedCluster` read `System.nanoTime()`. | The class counts its polls; the test is unchanged. |

@@ -21,7 +21,7 @@ at the same time, three times. Each line adds one change.
 | Change | Thousand rows/s | Core loop, µs a row |
 |---|---|---|
 | Before | 92, 89, 69 | 7.9, 8.3, 7.9 |
-| Extract a large commit's index keys on its client loop | 97, 92, (lost to a port collision) | 6.7, 7.2 |
+| Extract a large commit's index keys on its client loop | 97, 92, (one run did not start) | 6.7, 7.2 |
 | 24 commits in flight instead of 8 | 107, 106, 78 | 6.8, 7.2, 6.9 |
 | Checkpoint 8 times less often (not kept) | 106, 107, 78 | 6.9, 7.0, 6.9 |
 

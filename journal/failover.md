@@ -38,7 +38,7 @@ little. The loss is the first execution of the commit pipeline: class loading, l
 | Killed, 1,500 a second, both changes | 714 / 688 / 557 | 648 / 423 / 299 |
 | Cut off, 1,000 a second, the warm-up alone | 790 / 856 / 781 | 586 / 616 / 586 |
 
-Another program disturbed the first pair of kills. A new leader still loads about 45 classes, of Raft's leader role and of the
+The machine had other load during the first pair of kills. A new leader still loads about 45 classes, of Raft's leader role and of the
 reply path; the election took 116 ms in the last run. Warming those up would need a second cluster inside the process.
 
 ## The remaining cold code

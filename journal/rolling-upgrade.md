@@ -66,3 +66,18 @@ The extensions of 0.3.0 became ordinary fields, and the branches for 0.2.0 progr
 
 The driver now also runs a continuous backup of the previous version, which the new one continues. `CompatibilityTest` also starts a mirror
 from a cache of each release.
+
+## From 0.1.0 to 0.2.0
+
+That upgrade could not be a rolling one. Three nodes with TLS were formatted and filled by 0.1.0, stopped, and started with the new build.
+
+| Check | Result |
+|---|---|
+| Rows, the index, `verify`, and resolving an id from before the upgrade | Correct |
+| A 0.1.0 mirror that ran throughout; a 0.1.0 writer | Both read or committed afterward |
+| 0.1.0 on an upgraded data directory | Refused: `unsupported membership format version 2` |
+| 0.1.0 `restore` of a new backup | Accepted; that cluster was not started |
+| A new mirror against 0.1.0 nodes | **It stays `NOT_READY`.** The nodes log `boolean must be 0 or 1, but is 2`. |
+
+The subscription gained a third mode while the client protocol kept version 1. Raising the version would name that error, but
+would also lock out every running 0.1.0 mirror during the upgrade. The changelog therefore says to upgrade the nodes first.

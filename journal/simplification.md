@@ -46,3 +46,20 @@ against 0.3.0 on a busy machine, a new JVM took 78-159 ms instead of 3-10 for it
 
 The interfaces with one implementation (`FloorChannel`, `QuotaSource`, `CommitObserver`, `SegmentSource`, `Procedure`) cross a package or module boundary, or also have lambdas.
 The index upgrade and the first session format serve stored data. `PemDecoder` stays because the JDK's decoder is a preview API.
+
+## Splitting classes before 0.2.0
+
+A model that had written none of the changes since 0.1.0 read the paths of one commit and one read. No change was meant to alter behaviour, and none was timed. The tests of the affected classes and 64 simulation seeds passed.
+
+| Finding | Action |
+|---|---|
+| The hand-off from a client loop to the commit pipeline was spread over `ClientConnection` and `StoreService`, which is the interface for adapters | `CommitDispatcher` |
+| `RetryScheduler` kept the queues, and also the tokens, timers and durations of grants | `GrantTable` |
+| A node's `Replica` also kept a queue of callbacks with timeouts | `RevisionWaiters` |
+| `AdminClient` mixed its operations with conditions on the status | `StatusChecks` |
+| The initial revision, the SHA-256 call and a connection's close timer were each written twice | Merged |
+| `MirrorLagMonitor` named commit times `proposalNanos` after a reverted change; `ReadBarrier` named the published index `appliedIndex`; `ChangeFeed.publish` took batches that were not published | Renamed |
+| Only a test called `ChangeCursor.copyIndexKey` | Removed |
+
+`NettyConnection`, at about 415 lines, is the longest class of the product. Its handler and its senders share the state of a move
+between loops, so a split would separate that safety argument from half of its code.
