@@ -47,7 +47,7 @@ Two of the 6.5 are the reserve, spread over the 10 s of the run.
 
 | Rule disabled | Result | Verdict |
 |---|---|---|
-| The surge detector, the second back-off, a balance for each voter, and two grades of disk lag, all at once | 0 of 660 cases of `SlowLeaderTest` fail; `SlowLeaderTable 5 10 12` is as before | Deleted. The utilization now follows within a third of a second, to cover a surge. |
+| The surge detector, the second back-off, a balance for each voter, and two grades of disk lag, all at once | 0 of 660 cases of `SlowLeaderTest` fail; `SlowLeaderTable 5 10 12` is as before | Deleted. The utilization now follows within a third of a second, to cover a surge; that was not tested on real processes. |
 | A raised peak counts as a loss among followers | 0 of 120 seeds with loss on all links | Deleted |
 | Loss among followers suspends the delay rule | 8 of 120 move the leader | Kept |
 | The leader acts only over a fast link | After 200 ms on all links, 9 of 10 seeds move the leader, against none | Kept |
