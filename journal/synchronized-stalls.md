@@ -72,13 +72,30 @@ in each start, the two mirrors discarded 14.3 s against 16.5, and their compiler
 
 That only some runs are slow suggests false sharing between the buffers of two threads after a collection; it was not confirmed.
 
+## A hot entry
+
+`bench hot --mirrors 60 --reads count --entry-rows 1 --cases overload,overload,overload --seconds 15` ran once at bff45ab, with a flight recording, while the
+host withheld 76 s. It refused 1,630 hot transactions a second, and no other. The unrelated p99 was 137, 74 and 78 ms in the three phases, and 78 and 127 in the controls;
+0.3.0 had 4,849 ms or failed. So cold code still costs the first phase about 60 ms at most. The client's window, the nodes' options and the harness all
+changed in between, and were not measured separately.
+
+Two call sites that had seen one class each discarded about 1 s in every mirror: `ClientContext.callOnLoop` at its first other caller, and `StreamedOutcomes` at the first
+delete. They were left, because the next such site would take their place.
+
 ## Local
 
-`bench fleet --mirrors 60 --rate 6000 --seconds 120`, with `--installation` for 0.2.0. Times are in ms.
+`bench fleet --mirrors 60 --rate 6000 --seconds 120`, with `--installation` for 0.2.0. These are all the runs; times are in ms, and the last two columns are p99s.
 
-| Version | Host withheld, s | p50 | p99 | Failed | Point-read p99, µs |
-|---|---|---|---|---|---|
-| 0.2.0 | 463 | 9.2 | 2,081 | 1,169 | 1.76 |
-| 0.3.0 with the staggering and the clock, and a flight recording | 201 | 4.1 | 945 | 983 | 1.59 |
+| Machine | Version | Host withheld, s | p50 | p99 | Median and worst second | Failed | Propagation | Point read, µs |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 0.2.0 | 463 | 9.2 | 2,081 | | 1,169 | 61 | 1.76 |
+| 1 | The staggering and the clock, with a flight recording | 201 | 4.1 | 945 | | 983 | 63 | 1.59 |
+| 2 | bff45ab | 2 | 3.7 | 23.8 | 18, 99 | 0 | 50 | 1.50 |
+| 3 | 0.2.0 | 257 | 5.9 | 271 | | 0 | 46 | 1.80 |
+| 3 | b943f44 | 2 | 4.0 | 30.5 | 22, 121 | 0 | 53 | 1.93 |
 
-That host was starved, so the pair compares nothing.
+**Neither aim is shown to be met.** Both runs of 0.2.0 were starved and compare nothing; on quiet hosts it once had 15 to 17 ms, in runs of 42 s. The bursts of 400 to 1,800 ms are
+gone from the quiet runs, but the worst second is 5.5 times the median one. On each new machine the first run lost the most time, so discard that one.
+
+The slowest 1% of the quiet runs spent 17 and 21 ms in the network stage, 8 and 11 in the mirror's queue, and 7 and 13 waiting for leases; the leader's queue and the sync took under 3 ms.
+Their mirrors had finished 11 ms of compilation meanwhile, against none at the 99th percentile of all traces. With 28 of 32 cores busy, we read that as mirrors' threads waiting for a core. The nodes take 7.0 cores, against 5.7 in 0.2.0.
