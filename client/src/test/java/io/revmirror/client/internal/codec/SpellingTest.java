@@ -27,6 +27,7 @@ import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -172,6 +173,29 @@ class SpellingTest {
         assertThat(decodeRow(TestCodecs.createCodec(version, Bean.class), json, pointer))
             .isNotNull();
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "AQI=", "null", "0123"})
+  void base64IsNotReadAsANumber(String text) throws IOException {
+    @SuppressWarnings("ArrayRecordComponent") // Applications declare such records.
+    record Token(byte[] digest) {}
+    for (JacksonVersion version : JacksonVersion.values()) {
+      JsonCodec<Token> codec = TestCodecs.createCodec(version, Token.class);
+      assertThat(decodeRow(codec, "{'digest':'" + text + "'}", "/digest").digest())
+          .isEqualTo(Base64.getDecoder().decode(text));
+    }
+  }
+
+  @Test
+  void unsignedByteDoesNotDecodeToANegativeValue() throws IOException {
+    record Level(byte level) {}
+    for (JacksonVersion version : JacksonVersion.values()) {
+      JsonCodec<Level> codec = TestCodecs.createCodec(version, Level.class);
+      assertFails(codec, "{'level':128}", null, "/level");
+      assertFails(codec, "{'level':'200'}", null, "/level");
+      assertThat(decodeRow(codec, "{'level':127}", "/level").level()).isEqualTo(Byte.MAX_VALUE);
     }
   }
 

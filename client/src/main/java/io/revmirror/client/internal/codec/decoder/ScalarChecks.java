@@ -26,7 +26,7 @@ final class ScalarChecks {
   private static final Pattern ORDINAL = Pattern.compile("\\s*[+-]?\\d+\\s*");
   private static final Pattern UUID_DIGITS = Pattern.compile("\\p{XDigit}{32}");
   private static final Set<Class<?>> INTEGER_CLASSES =
-      Set.of(Byte.class, Short.class, Integer.class, Long.class, BigInteger.class);
+      Set.of(Short.class, Integer.class, Long.class, BigInteger.class);
 
   private ScalarChecks() {}
 
@@ -34,6 +34,9 @@ final class ScalarChecks {
   static SpellingCheck createCoercionCheck(Class<?> boxedClass) {
     if (boxedClass == Boolean.class) {
       return ScalarChecks::checkBoolean;
+    }
+    if (boxedClass == Byte.class) {
+      return ScalarChecks::checkByte;
     }
     if (INTEGER_CLASSES.contains(boxedClass)) {
       return ScalarChecks::checkInteger;
@@ -132,6 +135,17 @@ final class ScalarChecks {
       scan.reject("is '" + text + "', expected an integer");
     } else if (isString && !CANONICAL_INTEGER.matcher(text).matches()) {
       scan.rejectIfIndexed(text);
+    }
+  }
+
+  /** Jackson reads 128 to 255 as negative bytes. */
+  private static void checkByte(SpellingScan scan) throws IOException {
+    int start = scan.input.getPosition();
+    checkInteger(scan);
+    scan.input.setPosition(start);
+    String text = scan.readText().trim();
+    if (isWholeNumber(text) && new BigDecimal(text).intValue() > Byte.MAX_VALUE) {
+      scan.reject("is '" + text + "', expected a byte of at most " + Byte.MAX_VALUE);
     }
   }
 

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 record Jackson2Types(DeserializationConfig config) {
   TypeDescription describeType(JavaType type) {
     Class<?> rawClass = type.getRawClass();
-    if (type.getContentType() != null) {
+    if (type.getContentType() != null && rawClass != byte[].class) {
       return type.isMapLikeType()
           ? new TypeDescription.MapType(type.getKeyType(), type.getContentType())
           : new TypeDescription.WrapperType(type.getContentType());

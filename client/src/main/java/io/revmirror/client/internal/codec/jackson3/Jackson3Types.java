@@ -23,7 +23,7 @@ import tools.jackson.databind.jsontype.NamedType;
 record Jackson3Types(DeserializationConfig config) {
   TypeDescription describeType(JavaType type) {
     Class<?> rawClass = type.getRawClass();
-    if (type.getContentType() != null) {
+    if (type.getContentType() != null && rawClass != byte[].class) {
       return type.isMapLikeType()
           ? new TypeDescription.MapType(type.getKeyType(), type.getContentType())
           : new TypeDescription.WrapperType(type.getContentType());
