@@ -114,6 +114,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [simulation](simulation.md): Run the production server and client, blocking calls included, on one seeded thread.
 - [audit](audit.md): Record what clients send and receive under faults, and check that record against each promise with separate code.
 - [audit-rate](audit-rate.md): The fault test reports the rate that it saves, which exposed the cost of validating key ranges.
+- [revocation-check](revocation-check.md): The documented revocation withstood a second model's attempts; shorter ones, and late etcd writes, can still be undone.
 - [planted-faults](planted-faults.md): Plant faults in the product to show that the checks fail, and add a fault type where they do not.
 - [test-duration](test-duration.md): Run command-line and benchmark tests without the optimizing compiler, but not the fault tests.
 - [caveats](caveats.md): Fix each documented caveat that hid a defect; sessions are bound to a role and its key prefixes.
