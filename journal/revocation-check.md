@@ -25,7 +25,7 @@ The scripts were not kept in the repository; the steps are below.
 | Fault | Fix |
 |---|---|
 | A killed `identity reinstate` arrived 12 s late and undid a later `identity revoke`. | [A limit on the connection's age](current-transactions.md#deadlines-p9), written meanwhile; the same trial then passed. A deadline on the leader's clock was also built, and dropped because it changed two messages for the same effect. |
-| A row that the library had written was unreadable if a `byte[]` member was empty or indexed. The spelling check took Base64 for an integer. | A `byte[]` is a scalar. Values of 24 other classes were then written and read back, with and without an index. |
+| A row that the library had written was unreadable if a `byte[]` member was empty or indexed. The spelling check took Base64 for an integer. | A `byte[]` is a scalar. Of 24 other classes, every value that could be written, with or without an index, was then read back. |
 | A stored 200 decoded to the `byte` -56, for which a query missed the row. | It is refused. |
 
 ## What remains
