@@ -86,3 +86,33 @@ Version 0.3.0 ran at 0fc571da on separate machines, with 60 mirrors, 1 million r
 No mirror reloaded or refused a read. The p99 took 2 to 6 s to recover. After one cut-off the hot keys stayed saturated for about 20 s, and 8,646
 transactions got `OVERLOADED`. The cause is not established. A new leader's compiler takes up to three cores for 2 s, so we tried
 `-XX:PerMethodTrapLimit=0` against deoptimization. Recovery took 3 and 3 s with it, and 3 and 7 s without: no clear gain.
+
+## The warm-up was being discarded
+
+Transferring the leadership through all five nodes twice, at 12,000 transactions a second, showed that the move itself is free. A node's first term
+had a p99 of 161 to 511 ms for up to four seconds, and its second 30 to 72. A recording of one new leader listed the same methods that the warm-up
+had compiled being compiled again, with almost no deoptimization event.
+
+We guessed at a class of the leader's own, and then at the flushing of cold code. `-Xlog:dependencies=debug` gave three causes, all classes whose first use
+breaks an assumption about the class hierarchy:
+
+| Class | First used by | Discards |
+|---|---|---|
+| `ConfinedSession` | A checkpoint or a trace | All code that reads off-heap memory or the clock |
+| `HeapMemorySegmentImpl.OfByte` | About 20 s into the first load | The same |
+| The second `ReplyReceiver` | The first real commit | The commit handler |
+
+The warm-up now loads the first two and links every class of the four server jars before it starts. Five nodes and ten machines of six mirrors, 8 vCPUs each,
+`bench degraded --faults external --mirrors 60 --records 500000 --read-rate 15000 --rate 12000`, with `transfer-leadership` every 6 to 10 s. One run for each row, on the
+same machines. Cells are the worst second's p99 in ms after each node's first election; a healthy second has 20 to 30.
+
+| Variant | Worst second |
+|---|---|
+| Before | 511, 300, 372, 161 |
+| Linking the jars, and no type speculation | 611, 1,620, 322, 346 |
+| Also `ConfinedSession`; for the last two, no flushing of cold code | 279, 816, 253, 133 |
+| Both JDK classes, without linking the jars (the other nodes of the next row's run) | 218, 75 |
+| **Both JDK classes and the jars** | 54, 57 |
+
+Flushing was not a cause. `-XX:-UseTypeSpeculation` removed 13 of the 19 deoptimizations in a new leader's first 1.5 s, and was not timed by itself.
+A warm-up on a private cluster with real sockets was rejected on paper: it needs ports, files and a second log in every node's process.

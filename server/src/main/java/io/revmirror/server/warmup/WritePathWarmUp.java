@@ -15,6 +15,7 @@ import io.revmirror.protocol.commit.OpenSession;
 import io.revmirror.protocol.commit.SessionOpened;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.security.Identity;
+import io.revmirror.raft.RaftNode;
 import io.revmirror.server.commit.CommitConfig;
 import io.revmirror.server.commit.CommitPipeline;
 import io.revmirror.server.commit.Requester;
@@ -22,6 +23,9 @@ import io.revmirror.server.consensus.CoreLoop;
 import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.validation.PreparedWrites;
 import io.revmirror.server.validation.WritePreparer;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -86,9 +90,20 @@ public final class WritePathWarmUp {
   static CompletableFuture<Long> start(Environment environment, int maxRoundCount) {
     WritePathWarmUp warmUp = new WritePathWarmUp(environment, maxRoundCount);
     CompletableFuture<Long> closed = warmUp.result.whenComplete((_, _) -> warmUp.close());
+    warmUp.loop.execute(WritePathWarmUp::linkLateClasses);
     warmUp.loop.execute(() -> new ElectionWarmUp().runTerms());
     warmUp.loop.execute(() -> warmUp.submitRequest(new OpenSession(), warmUp::createIndex));
     return closed;
+  }
+
+  /** A class that is first linked after the warm-up can discard the code that was compiled. */
+  private static void linkLateClasses() {
+    // A checkpoint brings these two, and all code that reads off-heap memory or the clock depends
+    // on them.
+    Arena.ofConfined().close();
+    var _ = MemorySegment.ofArray(new byte[0]);
+    List.of(Engine.class, RaftNode.class, Message.class, WritePathWarmUp.class)
+        .forEach(ClassLinker::linkClasses);
   }
 
   private void createIndex(Message sessionReply) {

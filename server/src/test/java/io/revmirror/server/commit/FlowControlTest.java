@@ -10,6 +10,7 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Conflict;
+import io.revmirror.protocol.commit.RetryTiming;
 import io.revmirror.protocol.commit.Write;
 import io.revmirror.server.validation.CommitException;
 import java.time.Duration;
@@ -133,6 +134,22 @@ class FlowControlTest {
 
     assertThat(retry.resultNow()).isInstanceOf(Committed.class);
     assertThat(paced).isNotDone();
+  }
+
+  @Test
+  void expensiveWorkYieldsWhileOrdinaryCommitsAreDelayed() {
+    for (int millis = -1500; millis < 1000; millis++) {
+      RetryTiming timing = new RetryTiming(0, millis < 0 ? 5000 : 10_000, 9000, false);
+      var _ = light.beginTransaction().putRow("light", "").reportTiming(timing).submit();
+      if (millis >= 0 && millis % 2 == 0) {
+        var _ = heavy.beginTransaction().putRow("heavy", "v".repeat(100_000)).submit();
+      }
+      leader.advanceTime(Duration.ofMillis(1));
+      leader.commitNext();
+    }
+
+    // Each costs 1.2 ms, so the lowest rate admits 42 a second, and the initial one 167.
+    assertThat(leader.getEvaluationCount()).isBetween(42, 110);
   }
 
   @Test
