@@ -19,7 +19,9 @@ import io.revmirror.protocol.security.TlsReloader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,8 +29,8 @@ import org.slf4j.LoggerFactory;
  * The HTTP/2 stream of a gRPC call. Thread-safe; operations run in order on the loop of the
  * channel.
  *
- * <p>It has two operations that grpc-java lacks. That library copies each message for each call, so
- * the same event costs its size once for every client that does not read. And it closes a call only
+ * <p>It has operations that grpc-java lacks. That library copies each message for each call, so the
+ * same event costs its size once for every client that does not read. And it closes a call only
  * behind the unread messages, so a server cannot free them.
  */
 public final class Http2Call {
@@ -62,6 +64,11 @@ public final class Http2Call {
   /** Returns the call of the service method that is running on this thread. */
   public static Http2Call getCurrent() {
     return CONTEXT_KEY.get();
+  }
+
+  /** See {@link WriteGate#admitWrite}. Call it from the service method. */
+  public CompletableFuture<@Nullable Void> admitWrite() {
+    return WriteGate.getOrInstall(context, handler).admitWrite(Context.current());
   }
 
   /** Call it from the service method, if the responses are sent with {@link #sendMessages}. */

@@ -1,12 +1,14 @@
 package io.revmirror.etcd.kv;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.grpc.Context;
 import io.revmirror.engine.batch.CommitAuthor;
 import io.revmirror.etcd.api.EncodedTxnResponse;
 import io.revmirror.etcd.api.LeaderRequest;
 import io.revmirror.etcd.api.ResponseHeader;
 import io.revmirror.etcd.api.TxnRequest;
 import io.revmirror.etcd.call.EtcdMessages;
+import io.revmirror.etcd.call.Http2Call;
 import io.revmirror.server.commit.Procedure;
 import io.revmirror.server.commit.ProcedureResult;
 import io.revmirror.server.service.StoreService;
@@ -31,9 +33,15 @@ final class LeaderWrites {
     this.store = store;
   }
 
+  /** Call it from the service method. */
   CompletableFuture<EncodedTxnResponse> submitRequest(LeaderRequest request) {
-    return store
-        .callLeader(request.getClientId(), request.toByteArray())
+    Context context = Context.current();
+    return Http2Call.getCurrent()
+        .admitWrite()
+        .thenCompose(
+            _ ->
+                store.callLeader(
+                    request.getClientId(), request.toByteArray(), context::isCancelled))
         .thenCompose(this::completeReply);
   }
 

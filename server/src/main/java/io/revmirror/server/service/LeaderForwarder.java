@@ -22,6 +22,7 @@ import io.revmirror.server.consensus.RaftHandle;
 import io.revmirror.server.scheduler.MemoryBudget;
 import io.revmirror.server.validation.CommitException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -79,9 +80,9 @@ final class LeaderForwarder {
     this.handler = handler;
   }
 
-  CompletableFuture<byte[]> callLeader(long clientId, byte[] request) {
+  CompletableFuture<byte[]> callLeader(long clientId, byte[] request, BooleanSupplier isCanceled) {
     long chargedBytes = request.length + CALL_OVERHEAD_BYTES;
-    ForwardedCall call = new ForwardedCall(request);
+    ForwardedCall call = new ForwardedCall(request, isCanceled);
     var _ = call.result.whenComplete((_, _) -> connectionWindow.addBytes(clientId, -chargedBytes));
     if (connectionWindow.addBytes(clientId, chargedBytes) > SMALL_CLIENT_BYTES
         && !connectionWindow.tryMakeRoom(clientId, 0)) {
@@ -115,17 +116,21 @@ final class LeaderForwarder {
 
   private final class ForwardedCall {
     final byte[] request;
+    final BooleanSupplier isCanceled;
     final CompletableFuture<byte[]> result = new CompletableFuture<>();
     final long startNanos = context.getNanoTime();
 
-    ForwardedCall(byte[] request) {
+    ForwardedCall(byte[] request, BooleanSupplier isCanceled) {
       this.request = request;
+      this.isCanceled = isCanceled;
     }
 
     void sendRequest() {
       Topology topology = raft.getTopology();
       Member leader = topology.findMember(topology.leaderId());
-      if (leader == null) {
+      if (isCanceled.getAsBoolean()) {
+        failCall(ErrorCode.TIMEOUT, "the caller canceled the request before a leader accepted it");
+      } else if (leader == null) {
         scheduleRetry("no leader is known");
       } else if (leader.id() == context.getNodeId()) {
         Token token = new Token(topology.term(), context.getNanoTime());

@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -235,7 +236,13 @@ public final class StoreService {
    * was lost.
    */
   public CompletableFuture<byte[]> callLeader(long clientId, byte[] request) {
-    return forwarder.callLeader(clientId, request);
+    return callLeader(clientId, request, () -> false);
+  }
+
+  /** Like {@link #callLeader(long, byte[])}, but sends nothing once {@code isCanceled} holds. */
+  public CompletableFuture<byte[]> callLeader(
+      long clientId, byte[] request, BooleanSupplier isCanceled) {
+    return forwarder.callLeader(clientId, request, isCanceled);
   }
 
   /** Sets who measures commits, and where the status gets the resulting latency. */

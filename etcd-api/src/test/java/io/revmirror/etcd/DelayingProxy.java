@@ -1,0 +1,69 @@
+package io.revmirror.etcd;
+
+import com.google.common.net.HostAndPort;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+
+/** Forwards one TCP connection, and can buffer what its client sends. */
+final class DelayingProxy implements AutoCloseable {
+  private final ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+  private final Socket server;
+  private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+  private boolean isPaused;
+
+  DelayingProxy(String serverAddress) throws IOException {
+    HostAndPort address = HostAndPort.fromString(serverAddress);
+    server = new Socket(address.getHost(), address.getPort());
+    Thread.ofVirtual().start(this::forwardRequests);
+  }
+
+  String getAddress() {
+    return "127.0.0.1:" + listener.getLocalPort();
+  }
+
+  synchronized void setPaused(boolean isPaused) throws IOException {
+    flushBuffer();
+    this.isPaused = isPaused;
+  }
+
+  synchronized void flushBuffer() throws IOException {
+    buffer.writeTo(server.getOutputStream());
+    buffer.reset();
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+    server.close();
+  }
+
+  private void forwardRequests() {
+    try (Socket client = listener.accept()) {
+      Thread.ofVirtual().start(() -> forwardResponses(client));
+      byte[] bytes = new byte[4096];
+      for (int byteCount; (byteCount = client.getInputStream().read(bytes)) > 0; ) {
+        appendBytes(bytes, byteCount);
+      }
+    } catch (IOException _) {
+      // The test has closed the proxy.
+    }
+  }
+
+  private void forwardResponses(Socket client) {
+    try {
+      server.getInputStream().transferTo(client.getOutputStream());
+    } catch (IOException _) {
+      // The test has closed the proxy.
+    }
+  }
+
+  private synchronized void appendBytes(byte[] bytes, int byteCount) throws IOException {
+    buffer.write(bytes, 0, byteCount);
+    if (!isPaused) {
+      flushBuffer();
+    }
+  }
+}
