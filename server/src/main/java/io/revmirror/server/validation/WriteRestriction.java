@@ -10,7 +10,7 @@ import io.revmirror.server.index.MemberChange;
  * @param maxGrowthBytes the most that a commit may add to the rows and index entries
  * @param maxRowBytes the longest key and value that a row may grow to
  * @param hasHeadroom whether small updates may exceed {@code maxGrowthBytes}, so that a permission
- *     can still be revoked by changing its row
+ *     can still be revoked by changing or replacing its row
  */
 public record WriteRestriction(
     String cause, long maxGrowthBytes, int maxRowBytes, boolean hasHeadroom) {
@@ -22,7 +22,10 @@ public record WriteRestriction(
 
   private static final int MEMBER_OVERHEAD_BYTES = 8;
 
-  /** A small update creates no row, and adds at most this for each row, with its index entries. */
+  /**
+   * A small update adds at most this for each key, with its index entries. It creates one row at
+   * most, and only if it also deletes a key, present or not. So inserts cannot use up the headroom.
+   */
   private static final int MAX_SMALL_UPDATE_BYTES = 256;
 
   public boolean allowsGrowth() {
@@ -41,7 +44,8 @@ public record WriteRestriction(
       return allowsGrowth() || commit.catalogChange().stored() == null;
     }
     long growthBytes = 0;
-    boolean createsRow = false;
+    int createdRowCount = 0;
+    boolean hasDelete = false;
     for (RowChange change : commit.rowChanges()) {
       int dataBytes = RowChange.getDataBytes(change.row());
       if (change.growthBytes() > 0 && dataBytes > maxRowBytes) {
@@ -49,7 +53,8 @@ public record WriteRestriction(
       }
       int addedRowCount =
           Integer.signum(dataBytes) - Integer.signum(dataBytes - change.growthBytes());
-      createsRow |= addedRowCount > 0;
+      createdRowCount += Math.max(0, addedRowCount);
+      hasDelete |= change.row() == null;
       growthBytes += change.growthBytes() + (long) addedRowCount * ROW_OVERHEAD_BYTES;
     }
     for (MemberChange change : commit.memberChanges()) {
@@ -57,7 +62,7 @@ public record WriteRestriction(
     }
     return growthBytes <= maxGrowthBytes
         || (hasHeadroom
-            && !createsRow
+            && createdRowCount <= (hasDelete ? 1 : 0)
             && growthBytes <= (long) MAX_SMALL_UPDATE_BYTES * commit.rowChanges().size());
   }
 }

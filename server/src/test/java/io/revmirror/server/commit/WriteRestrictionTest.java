@@ -73,6 +73,29 @@ class WriteRestrictionTest {
   }
 
   @Test
+  void headroomAdmitsOneSmallRowTogetherWithADelete() {
+    leader
+        .getPipeline()
+        .setWriteRestriction(new WriteRestriction("full", 0, Integer.MAX_VALUE, true));
+    session.beginTransaction().putRow("revoked/ann", "{}").expectFailure(QUOTA_EXCEEDED);
+    session.beginTransaction().deleteRow("grants/ann/").putRow("revoked/ann", "{}").expectCommit();
+
+    session
+        .beginTransaction()
+        .deleteRow("x")
+        .putRow("a", "")
+        .putRow("b", "")
+        .expectFailure(QUOTA_EXCEEDED);
+    session
+        .beginTransaction()
+        .deleteRow("x")
+        .putRow("a", "x".repeat(512))
+        .expectFailure(QUOTA_EXCEEDED);
+    leader.getPipeline().setWriteRestriction(NO_GROWTH);
+    session.beginTransaction().deleteRow("x").putRow("a", "").expectFailure(QUOTA_EXCEEDED);
+  }
+
+  @Test
   void refusalIsFinalForItsTransactionId() {
     leader.getPipeline().setWriteRestriction(NO_GROWTH);
     TestTransaction refused = session.beginTransaction().putRow("a", "1");
