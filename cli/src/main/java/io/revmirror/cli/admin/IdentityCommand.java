@@ -2,6 +2,7 @@ package io.revmirror.cli.admin;
 
 import io.revmirror.cli.command.TerminalText;
 import io.revmirror.client.admin.AdminClient;
+import io.revmirror.client.internal.admin.DefaultNodeReport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -12,6 +13,8 @@ import picocli.CommandLine.Parameters;
     subcommands = {IdentityCommand.RevokeCommand.class, IdentityCommand.ReinstateCommand.class})
 final class IdentityCommand {
   record Result(String identity, boolean revoked) {}
+
+  record RevocationResult(String identity, boolean revoked, boolean seen) {}
 
   private IdentityCommand() {}
 
@@ -30,7 +33,17 @@ final class IdentityCommand {
     @Override
     void runWithClient(AdminClient admin) {
       admin.revokeIdentity(name, toTimeout(timeoutSeconds)).join();
-      printResult(new Result(name, true), "revoked " + TerminalText.escapeControlCharacters(name));
+      boolean isSeen =
+          admin.getStatus().join().nodes().stream()
+              .map(DefaultNodeReport::getStatus)
+              .anyMatch(status -> status != null && status.seenNames().contains(name));
+      String text =
+          isSeen
+              ? "revoked %s"
+              : "UNKNOWN IDENTITY: revoked '%s', but no reachable node has seen it since its start; check the name";
+      printResult(
+          new RevocationResult(name, true, isSeen),
+          text.formatted(TerminalText.escapeControlCharacters(name)));
     }
   }
 

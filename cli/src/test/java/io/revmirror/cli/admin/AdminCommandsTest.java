@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.revmirror.cli.CommandRun;
 import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.security.Identity;
+import io.revmirror.protocol.security.Role;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,6 +53,19 @@ class AdminCommandsTest {
 
     cluster.close();
     assertThat(runForError("status")).isEqualTo("UNAVAILABLE");
+  }
+
+  @Test
+  void revokeReportsAnIdentityThatNoNodeHasSeen() throws IOException {
+    Identity billing = new Identity("billing", Role.WRITER, List.of());
+    int followerId = cluster.waitUntilReady() % 3 + 1;
+    assertThat(cluster.getNode(followerId).getService().join().checkRevocation(billing)).isNull();
+
+    assertThat(
+            CommandRun.start(cluster.getEndpoints(), "identity", "revoke", "biling")
+                .waitForOutput())
+        .startsWith("UNKNOWN IDENTITY: revoked 'biling'");
+    assertThat(runForJson("identity revoke billing").get("seen").asBoolean()).isTrue();
   }
 
   @Test

@@ -21,6 +21,7 @@ import java.util.UUID;
  * @param checkpointFailureCount the checkpoints that failed since the last one was written
  * @param certificateExpiryMillis the wall-clock expiry of the node's certificate, or 0 if unknown
  * @param revokedNames the identities that the node refuses
+ * @param seenNames the identities that have connected since the node started
  */
 public record NodeStatus(
     UUID clusterId,
@@ -41,7 +42,8 @@ public record NodeStatus(
     boolean writesRestricted,
     int checkpointFailureCount,
     long certificateExpiryMillis,
-    List<String> revokedNames)
+    List<String> revokedNames,
+    List<String> seenNames)
     implements Message {
   public static NodeStatus readFrom(ByteReader reader) {
     UUID clusterId = reader.readUuid();
@@ -70,6 +72,8 @@ public record NodeStatus(
     if (reader.hasRemaining()) {
       indexes.replaceAll(index -> index.withEntryCount(reader.readLong()));
     }
+    List<String> seenNames =
+        reader.hasRemaining() ? reader.readList(ByteReader::readString) : List.of();
     return new NodeStatus(
         clusterId,
         nodeId,
@@ -89,7 +93,8 @@ public record NodeStatus(
         writesRestricted,
         checkpointFailureCount,
         certificateExpiryMillis,
-        revokedNames);
+        revokedNames,
+        seenNames);
   }
 
   /** Returns whether the node leads and a majority has confirmed its log. */
@@ -125,5 +130,6 @@ public record NodeStatus(
   public void writeExtensionTo(ByteWriter writer) {
     writer.writeEnum(upgrade);
     indexes.forEach(index -> writer.writeLong(index.entryCount()));
+    writer.writeList(seenNames, (name, output) -> output.writeString(name));
   }
 }

@@ -55,6 +55,11 @@ public final class AdminService {
     verifier = new ReplicaVerifier(driver, worker);
   }
 
+  /** Adds {@code name} to {@link NodeStatus#seenNames}. Thread-safe. */
+  public void recordIdentity(String name) {
+    statusReporter.recordIdentity(name);
+  }
+
   public CompletableFuture<NodeStatus> getStatus() {
     CompletableFuture<NodeStatus> status = new CompletableFuture<>();
     coreLoop.execute(() -> reportStatus(status::complete));

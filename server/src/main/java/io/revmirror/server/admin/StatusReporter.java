@@ -21,14 +21,22 @@ import io.revmirror.server.log.LogIndex;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
-/** Describes a node to operators, including what it waits for. Confined to the core loop. */
+/**
+ * Describes a node to operators, including what it waits for. Confined to the core loop, except for
+ * {@link #recordIdentity}.
+ */
 final class StatusReporter {
   private static final String DAMAGED_MAJORITY_ADVICE =
       "If most voters have lost their disks, restore a backup, or accept a loss of commits with `revmirror vouch`";
 
+  private static final int MAX_SEEN_NAME_COUNT = 10_000;
+
+  private final Set<String> seenNames = ConcurrentHashMap.newKeySet();
   private final RaftDriver driver;
   private final Supplier<List<MirrorStatus>> mirrorSupplier;
 
@@ -39,6 +47,12 @@ final class StatusReporter {
 
   static String describeDivergence(List<Integer> divergentNodeIds) {
     return "the digest differs from that of nodes " + divergentNodeIds;
+  }
+
+  void recordIdentity(String name) {
+    if (!seenNames.contains(name) && seenNames.size() < MAX_SEEN_NAME_COUNT) {
+      seenNames.add(name);
+    }
   }
 
   NodeStatus createStatus(CommitLatency commitLatency) {
@@ -102,7 +116,8 @@ final class StatusReporter {
         !refusalCause.isEmpty(),
         driver.getStorage().getCheckpointFailureCount(),
         certificate.map(status -> status.expiry().toEpochMilli()).orElse(0L),
-        driver.getHandle().getRevokedNames());
+        driver.getHandle().getRevokedNames(),
+        List.copyOf(seenNames));
   }
 
   private void addResourceWarnings(QuotaStatus quota, String refusalCause, List<String> details) {

@@ -96,8 +96,12 @@ public final class StoreService {
     return admin.getStatus();
   }
 
-  /** Returns the refusal if an administrator has revoked {@code identity}, and otherwise null. */
+  /**
+   * Records {@code identity} as seen. Returns the refusal if an administrator has revoked it, and
+   * otherwise null.
+   */
   public @Nullable Failure checkRevocation(Identity identity) {
+    admin.recordIdentity(identity.name());
     return raft.isRevoked(identity) ? RevokedIdentities.createRefusal(identity) : null;
   }
 

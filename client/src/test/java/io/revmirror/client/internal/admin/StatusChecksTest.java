@@ -98,6 +98,7 @@ class StatusChecksTest {
             false,
             0,
             0,
+            List.of(),
             List.of());
     return new DefaultNodeReport(member.id(), member.endpoint(), role, "", status);
   }
