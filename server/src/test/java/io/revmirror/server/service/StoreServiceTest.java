@@ -101,6 +101,11 @@ class StoreServiceTest {
   }
 
   @Test
+  void canceledRequestIsNotForwarded() {
+    assertFails(follower.callLeader(-1, new byte[1], () -> true), ErrorCode.TIMEOUT);
+  }
+
+  @Test
   void forwardedRejectionKeepsItsCode() {
     assertFails(
         follower.callLeader(-1, new byte[Limits.MAX_VALUE_BYTES + 1]), ErrorCode.VALUE_TOO_LARGE);
