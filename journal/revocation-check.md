@@ -30,6 +30,7 @@ The scripts were not kept in the repository; the steps are below.
 | A delayed etcd transaction deleted `revoked/bob` and put a grant after `etcdctl` had failed or been killed. Access returned, 3 of 3 times. | A write needs a recently acknowledged HTTP/2 ping (`WriteGate`), and a canceled one is not forwarded again. A ping before each write would cost a round trip each. Trusting a new connection was rejected, as its request may have waited in the listen backlog. So was any acknowledgment within 1 s: with a short timeout, it can precede the cancellation in one delayed burst. The leader's queue still uses its own 4 s. |
 | At the memory quota the documented revocation was refused, because its first command creates a row. | A small update may create one row if it also deletes a key, and the recipe does so. Inserts would use up headroom for any small row, for one with a reason, or for one with an empty value. |
 | `identity revoke` with a mistyped name reported plain success. | It prints `UNKNOWN IDENTITY` unless a node has seen the name since its start. Open connections alone would miss a job between two runs. |
+| A stored `{}` or `{"b":null}` decoded to a `boolean b` of false, for which a query missed the row. So did a field's initial value, and a `Locale` or `URI` in another spelling. | [Refused if an index reads the member](typed-spellings.md#defaults-and-other-classes) |
 
 ## What remains
 
@@ -37,7 +38,6 @@ The scripts were not kept in the repository; the steps are below.
 |---|---|---|
 | Kill a client whose put is delayed; delete the prefix and wait for the barrier; deliver it within its timeout | The grant exists. A killed import wrote 1,560 rows this way. The row `revoked/USER` still denies access. | The write is concurrent with the deletion. Bulk commits could validate prefix deletions as a revert does, but every prefix deletion would then rerun them. |
 | A job deletes a grant; revoke through an index, or with etcd's delete; `revert --yes` | The grant returns. The preview lists it with the entry that it joins. | An empty query leaves no record. Refusing `--yes` whenever a row joins an entry would refuse most reverts. |
-| Store `{}` or `{"b":null}`; read a record with a `boolean b`; query `false` | The query misses the row. So it does for a field's initial value, and for a `Locale` or `URI` in another spelling. | See [typed-spellings.md](typed-spellings.md). The record decoder would also have to decline every row that lacks a primitive. |
 | During an upgrade, write `+0200` under a new leader; make a 0.3.0 node the leader | The row cannot be changed or deleted, and `verify` fails. With all nodes upgraded, `verify` passes. | Nothing reports a false success. |
 | On a lagging mirror, return `txn.getRevision()` from a body that writes | The number is below a commit saved before the call. | It is the read revision. `CommitResult.revision()` is current. |
 

@@ -6,7 +6,9 @@ import io.revmirror.client.internal.codec.decoder.SpellingVerifier;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** JSON values bound to a class. An update stores only what the application changed. */
@@ -53,8 +55,24 @@ public final class JsonCodec<T> implements ValueCodec<T> {
 
   private T readVerifiedValue(byte[] key, byte[] bytes, CatalogSource indexes) throws IOException {
     T value = readValue(bytes);
-    verifier.verifyDocument(bytes, path -> IndexedPaths.isIndexed(indexes.getCatalog(), key, path));
+    Set<List<String>> deferredPaths =
+        verifier.verifyDocument(
+            bytes, path -> IndexedPaths.isIndexed(indexes.getCatalog(), key, path));
+    byte[] encoded = deferredPaths.isEmpty() ? null : tryEncode(value);
+    // Comparing the bytes first saves a direct client the request for the catalog.
+    if (encoded != null && !Arrays.equals(encoded, bytes)) {
+      new IndexKeyCheck(key, bytes, encoded).checkMembers(indexes.getCatalog(), deferredPaths);
+    }
     return value;
+  }
+
+  /** Returns null if the mapper cannot write {@code value}, as for a class that is only read. */
+  private byte @Nullable [] tryEncode(T value) {
+    try {
+      return encode(value);
+    } catch (IOException _) {
+      return null;
+    }
   }
 
   private T readValue(byte[] bytes) throws IOException {

@@ -2,6 +2,7 @@ package io.revmirror.client.internal.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonCreator;
@@ -21,11 +22,13 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import io.revmirror.client.internal.codec.jackson2.Jackson2Binding;
 import io.revmirror.client.internal.codec.jackson3.Jackson3Binding;
+import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
@@ -277,6 +280,125 @@ class SpellingTest {
         .isEqualTo("2030-05-06T12:00:00Z");
   }
 
+  /** The record decoder reads this class. */
+  record Account(String user, boolean locked, long level, Long quota, Role role) {
+    Account {
+      role = role == null ? Role.VIEWER : role;
+    }
+  }
+
+  static final class Profile {
+    public String plan = "free";
+    public Account account = new Account("ann", false, 0, null, null);
+    public List<Account> members;
+    public int[] levels;
+    public Locale locale;
+    public URI home;
+    public Map<Locale, String> titles;
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "{'level':1,'role':'VIEWER'} | /locked | BOOLEAN",
+        "{'locked':null,'level':1,'role':'VIEWER'} | /locked | BOOLEAN",
+        "{'locked':true,'role':'VIEWER'} | /level | INTEGER",
+        "{'locked':true,'level':null,'role':'VIEWER'} | /level | INTEGER",
+        "{'locked':true,'level':1} | /role | STRING",
+        "{'locked':true,'level':1,'role':null} | /role | STRING"
+      })
+  void defaultOfRecordFailsOnlyIfItIsIndexed(String json, String pointer, FieldType type)
+      throws IOException {
+    assertFailsOnlyIfIndexed(Account.class, json, IndexField.ofJson(pointer, type));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "{} | /plan | STRING",
+        "{'plan':'a'} | /account/user | STRING",
+        "{'account':{'user':'a'}} | /account/locked | BOOLEAN",
+        "{'members':[{'level':1},{}]} | /members/level | INTEGER",
+        "{'levels':[1,null]} | /levels | INTEGER",
+        "{'locale':'en-us'} | /locale | STRING",
+        "{'locale':'EN'} | /locale | STRING",
+        "{'home':' urn:a'} | /home | STRING",
+        "{'titles':{'EN':'a'}} | /titles/en | STRING"
+      })
+  void valueThatIsNotStoredFailsOnlyIfItIsIndexed(String json, String pointer, FieldType type)
+      throws IOException {
+    assertFailsOnlyIfIndexed(Profile.class, json, IndexField.ofJson(pointer, type));
+  }
+
+  @Test
+  void defaultFailsInEachElementOfACompositeIndex() throws IOException {
+    assertFailsOnlyIfIndexed(
+        Profile.class,
+        "{'members':[{'user':'a','locked':false},{'user':'b'}]}",
+        IndexField.ofJson("/members/user"),
+        IndexField.ofJson("/members/locked", FieldType.BOOLEAN));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "{'account':{}} | /account/quota | INTEGER",
+        "{'account':null} | /account/locked | BOOLEAN",
+        "{'plan':null} | /plan | STRING",
+        "{'account':{'level':0}} | /account/level | INTEGER",
+        "{'locale':'en'} | /locale | STRING",
+        "{'home':'urn:a'} | /home | STRING",
+        "{'unknown':'a'} | /unknown | STRING"
+      })
+  void nullOrStoredValueDecodesUnderItsIndex(String json, String pointer, FieldType type)
+      throws IOException {
+    for (JacksonVersion version : JacksonVersion.values()) {
+      JsonCodec<Profile> codec = TestCodecs.createCodec(version, Profile.class);
+      assertThat(decodeIndexedRow(codec, json, IndexField.ofJson(pointer, type))).isNotNull();
+    }
+  }
+
+  @Test
+  void checkedMemberDoesNotFailAnotherFieldOfItsIndex() throws IOException {
+    record Lease(Instant end, Locale locale) {}
+    JsonCodec<Lease> codec = new JsonCodec<>(Lease.class, new Jackson2Binding<>(Lease.class));
+    String json = "{'end':'2030-05-06T12:00Z','locale':'en'}";
+    assertThat(
+            decodeIndexedRow(codec, json, IndexField.ofJson("/end"), IndexField.ofJson("/locale"))
+                .locale())
+        .isEqualTo(Locale.ENGLISH);
+  }
+
+  @Test
+  void rowThatTheMapperWroteNeedsNoCatalog() throws IOException {
+    for (JacksonVersion version : JacksonVersion.values()) {
+      JsonCodec<Profile> codec = TestCodecs.createCodec(version, Profile.class);
+      byte[] json = codec.encode(new Profile());
+      assertThat(codec.decodeRow(new byte[] {'k'}, json, () -> fail("read the catalog")).plan)
+          .isEqualTo("free");
+    }
+  }
+
+  /** The last of {@code fields} must be named in the failure. */
+  private static void assertFailsOnlyIfIndexed(Class<?> type, String json, IndexField... fields)
+      throws IOException {
+    String pointer = ((IndexField.Json) fields[fields.length - 1]).pointer();
+    for (JacksonVersion version : JacksonVersion.values()) {
+      JsonCodec<?> codec = TestCodecs.createCodec(version, type);
+      assertThat(decodeRow(codec, json, "/user")).isNotNull();
+      assertThatThrownBy(() -> decodeIndexedRow(codec, json, fields), "%s: %s", version, json)
+          .isInstanceOf(IOException.class)
+          .hasMessageStartingWith("member " + pointer + " ")
+          .hasMessageContaining("boxed type");
+    }
+  }
+
   private static void assertFails(JsonCodec<?> codec, String json, String pointer, String member)
       throws IOException {
     assertThat(codec.decode(TestCodecs.toJson(json))).isNotNull();
@@ -288,11 +410,18 @@ class SpellingTest {
   /** Decodes {@code json} under an index on {@code pointer}, or under none if that is null. */
   private static <T> T decodeRow(JsonCodec<T> codec, String json, String pointer)
       throws IOException {
+    return pointer == null
+        ? decodeIndexedRow(codec, json)
+        : decodeIndexedRow(codec, json, IndexField.ofJson(pointer));
+  }
+
+  private static <T> T decodeIndexedRow(JsonCodec<T> codec, String json, IndexField... fields)
+      throws IOException {
     IndexCatalog catalog =
-        pointer == null
+        fields.length == 0
             ? IndexCatalog.EMPTY
             : IndexCatalog.EMPTY.withIndex(
-                IndexDefinition.ofReady(1, IndexSpec.of("index", "k", IndexField.ofJson(pointer))));
+                IndexDefinition.ofReady(1, IndexSpec.of("index", "k", fields)));
     return codec.decodeRow(new byte[] {'k'}, TestCodecs.toJson(json), () -> catalog);
   }
 }

@@ -37,9 +37,6 @@ public interface MapperInspector {
 
   ParserLimits getParserLimits();
 
-  /** Returns whether an absent member leaves a primitive component at zero. */
-  boolean allowsAbsentPrimitives();
-
   /** Returns whether {@code type} has a mix-in or a configuration override. */
   boolean hasOverride(Class<?> type);
 

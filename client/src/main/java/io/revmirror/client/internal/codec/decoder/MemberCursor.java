@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.codec.decoder;
 
+import java.lang.invoke.MethodHandle;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,14 @@ final class MemberCursor {
       input.setPosition(positions[names.length]);
     }
     return !input.isDeclined();
+  }
+
+  /** Declines a record whose constructor has replaced the null {@code argument} by a default. */
+  void declineDefault(MethodHandle accessor, Object record, @Nullable Object argument)
+      throws Throwable {
+    if (argument == null) {
+      input.declineUnless((Object) accessor.invokeExact(record) == null);
+    }
   }
 
   private boolean seekByPosition(Component component) {

@@ -4,7 +4,9 @@ import static io.revmirror.client.internal.codec.decoder.UnsupportedBindingExcep
 import static java.lang.invoke.MethodHandles.dropArguments;
 import static java.lang.invoke.MethodHandles.empty;
 import static java.lang.invoke.MethodHandles.filterArguments;
+import static java.lang.invoke.MethodHandles.foldArguments;
 import static java.lang.invoke.MethodHandles.guardWithTest;
+import static java.lang.invoke.MethodHandles.identity;
 import static java.lang.invoke.MethodHandles.insertArguments;
 import static java.lang.invoke.MethodHandles.permuteArguments;
 import static java.lang.invoke.MethodType.methodType;
@@ -14,6 +16,7 @@ import java.io.IOException;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -184,7 +187,10 @@ final class ReaderCompiler {
       readers[index] = compileComponentReader(components[index], index, nameBytes);
     }
     MethodHandle create =
-        dropArguments(LOOKUP.unreflectConstructor(constructor), readers.length, MemberCursor.class);
+        declineDefaults(
+            dropArguments(
+                LOOKUP.unreflectConstructor(constructor), readers.length, MemberCursor.class),
+            components);
     MethodHandle finish =
         insertArguments(findMethod(MemberCursor.class, "finishObject"), 1, (Object) nameBytes);
     MethodHandle createIfValid =
@@ -200,12 +206,39 @@ final class ReaderCompiler {
         LOOKUP.findConstructor(MemberCursor.class, methodType(void.class, JsonInput.class)));
   }
 
+  /** Follows {@code create} by {@link MemberCursor#declineDefault} for each nullable component. */
+  private static MethodHandle declineDefaults(MethodHandle create, RecordComponent[] components)
+      throws IllegalAccessException {
+    Class<?> type = create.type().returnType();
+    MethodHandle result = dropArguments(identity(type), 1, create.type().parameterList());
+    for (int index = 0; index < components.length; index++) {
+      Class<?> componentType = components[index].getType();
+      if (!componentType.isPrimitive()) {
+        Method accessor = components[index].getAccessor();
+        accessor.setAccessible(true);
+        MethodHandle check =
+            insertArguments(
+                    findMethod(MemberCursor.class, "declineDefault"),
+                    1,
+                    LOOKUP.unreflect(accessor).asType(methodType(Object.class, Object.class)))
+                .asType(methodType(void.class, MemberCursor.class, type, componentType));
+        int cursorIndex = components.length + 1;
+        result =
+            foldArguments(
+                result,
+                permuteArguments(
+                    check, result.type().changeReturnType(void.class), cursorIndex, 0, index + 1));
+      }
+    }
+    return foldArguments(result, create);
+  }
+
   private MethodHandle compileComponentReader(RecordComponent component, int index, byte[][] names)
       throws IOException, ReflectiveOperationException {
     String quotedName = '"' + new String(names[index], UTF_8) + '"';
     requireSupported(PLAIN_STRING.matcher(quotedName).matches(), "member name " + quotedName);
     JsonInput.Literal prefix = JsonInput.Literal.of((index == 0 ? "{" : ",") + quotedName + ":");
-    boolean isRequired = component.getType().isPrimitive() && !mapper.allowsAbsentPrimitives();
+    boolean isRequired = component.getType().isPrimitive();
     MethodHandle seek =
         insertArguments(
             findMethod(MemberCursor.class, "seekComponent"),

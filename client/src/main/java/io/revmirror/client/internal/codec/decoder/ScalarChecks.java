@@ -3,6 +3,7 @@ package io.revmirror.client.internal.codec.decoder;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -28,9 +29,13 @@ final class ScalarChecks {
   private static final Set<Class<?>> INTEGER_CLASSES =
       Set.of(Short.class, Integer.class, Long.class, BigInteger.class);
 
+  /** These keep the stored text, except an {@code Instant}, which is never queried by its text. */
+  private static final Set<Class<?>> UNCHECKED_CLASSES =
+      Set.of(String.class, Object.class, Instant.class);
+
   private ScalarChecks() {}
 
-  /** Returns the check of a number or boolean, or none for any other {@code boxedClass}. */
+  /** Returns the check of a scalar other than a UUID or an enum. */
   static SpellingCheck createCoercionCheck(Class<?> boxedClass) {
     if (boxedClass == Boolean.class) {
       return ScalarChecks::checkBoolean;
@@ -41,9 +46,12 @@ final class ScalarChecks {
     if (INTEGER_CLASSES.contains(boxedClass)) {
       return ScalarChecks::checkInteger;
     }
-    return Number.class.isAssignableFrom(boxedClass)
-        ? ScalarChecks::checkDecimal
-        : SpellingCheck.NONE;
+    if (Number.class.isAssignableFrom(boxedClass)) {
+      return ScalarChecks::checkDecimal;
+    }
+    return UNCHECKED_CLASSES.contains(boxedClass) || StandardBindings.isJacksonClass(boxedClass)
+        ? SpellingCheck.NONE
+        : SpellingCheck.DEFERRED;
   }
 
   /** A UUID also appears in keys, so another spelling fails even without an index. */

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -71,12 +72,16 @@ public final class SpellingVerifier {
    * Verifies {@code json}, which the mapper has accepted.
    *
    * @param isIndexed tells whether an index reads the value at a path of member names
+   * @return the paths of the members that are absent, null, or of a type with unknown spellings
    * @throws IOException naming the member
    */
-  public void verifyDocument(byte[] json, Predicate<List<String>> isIndexed) throws IOException {
+  public Set<List<String>> verifyDocument(byte[] json, Predicate<List<String>> isIndexed)
+      throws IOException {
     JsonInput input = new JsonInput(json, /* declinesUnusualText= */ false);
     input.skipWhitespace();
-    new SpellingScan(input, isIndexed).checkValue(rootCheck);
+    SpellingScan scan = new SpellingScan(input, isIndexed);
+    scan.checkValue(rootCheck);
+    return scan.getDeferredPaths();
   }
 
   /** Only the application knows what its own deserializer reads, but queries use its serializer. */
@@ -100,9 +105,13 @@ public final class SpellingVerifier {
 
   private SpellingCheck createMapCheck(MapType map, TextWriter writer) throws IOException {
     SpellingCheck keyCheck =
-        mapper.describeType(map.keyType()) instanceof ScalarType(Class<?> key) && key.isEnum()
-            ? ScalarChecks.createEnumCheck(key, this::writeText, mapper)
-            : SpellingCheck.NONE;
+        switch (mapper.describeType(map.keyType())) {
+          case ScalarType(Class<?> key) when key.isEnum() ->
+              ScalarChecks.createEnumCheck(key, this::writeText, mapper);
+          case ScalarType(Class<?> key) when key != String.class && key != Object.class ->
+              SpellingCheck.DEFERRED;
+          default -> SpellingCheck.NONE;
+        };
     SpellingCheck valueCheck = new LazyCheck(map.valueType(), false, writer);
     return scan -> {
       JsonInput input = scan.input;
@@ -137,7 +146,8 @@ public final class SpellingVerifier {
       for (Member member : owner.members()) {
         boolean isAmbiguous =
             !types.computeIfAbsent(member.name(), _ -> member.type()).equals(member.type());
-        SpellingCheck check = isAmbiguous ? SpellingCheck.NONE : createMemberCheck(owner, member);
+        SpellingCheck check =
+            isAmbiguous ? SpellingCheck.DEFERRED : createMemberCheck(owner, member);
         if (isAmbiguous || !checks.containsKey(member.name())) {
           checks.put(member.name(), new MemberCheck(member.name(), member.aliases(), check));
         }
@@ -146,7 +156,7 @@ public final class SpellingVerifier {
     JsonTypeInfo.Value typeInfo = bean.typeInfo();
     if (typeInfo != null && typeInfo.getIdType() != JsonTypeInfo.Id.NONE) {
       if (typeInfo.getInclusionType() == JsonTypeInfo.As.WRAPPER_OBJECT) {
-        return SpellingCheck.NONE;
+        return SpellingCheck.DEFERRED;
       }
       String name =
           Objects.requireNonNullElse(typeInfo.getPropertyName(), "").isEmpty()

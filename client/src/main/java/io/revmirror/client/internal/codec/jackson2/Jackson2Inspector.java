@@ -89,11 +89,6 @@ record Jackson2Inspector(ObjectMapper mapper, DeserializationConfig config)
   }
 
   @Override
-  public boolean allowsAbsentPrimitives() {
-    return !config.isEnabled(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES);
-  }
-
-  @Override
   public boolean hasOverride(Class<?> type) {
     return config.findMixInClassFor(type) != null || config.findConfigOverride(type) != null;
   }
