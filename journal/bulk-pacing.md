@@ -143,7 +143,7 @@ One phase each of the other jobs, at 55%:
 **T10's rate is still missed.** Every replica applies a bulk row in 4.5 µs (an overwrite) to 8 µs (a random insert) on one thread, and
 200,000 rows a second in half of a mirror's loop needs 2.5 µs. The next step is to edit the row tree and the index trees on separate threads.
 
-## On separate machines
+## The runs of 0.1.0 and 0.2.0
 
 | Version | Case | Commit | Runs or phases |
 |---|---|---|---|
