@@ -58,7 +58,6 @@ the performance targets, which are [under Measurements](#measurements).
 - [commit-cost](commit-cost.md): Scan JSON without Jackson where possible, reuse buffers, and keep batches short-lived.
 - [garbage-collector](garbage-collector.md): Nodes use G1 without pretouching.
 - [synchronized-stalls](synchronized-stalls.md): Replicas stagger their periodic work, and nodes compile untaken branches; a warm-up in mirrors did not pay.
-- [local-latency](local-latency.md): Where a transaction's time goes on one machine, and what shortens it.
 - [jit-warm-up](jit-warm-up.md): Repeated inlining and compile thresholds make warm-up slow; only the application can set the options that help.
 - [transport](transport.md): Put threads, time and message-level connections behind `Environment`, with Netty in production.
 - [stream-compression](stream-compression.md): Compress each batch once for a client loop, and only if its copies are large in total.
@@ -114,7 +113,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [simulation](simulation.md): Run the production server and client, blocking calls included, on one seeded thread.
 - [audit](audit.md): Record what clients send and receive under faults, and check that record against each promise with separate code.
 - [audit-rate](audit-rate.md): The fault test reports the rate that it saves, which exposed the cost of validating key ranges.
-- [revocation-check](revocation-check.md): The documented revocation withstood a second model's attempts; shorter ones, and late etcd writes, can still be undone.
+- [revocation-check](revocation-check.md): The documented revocation withstood a second model's attempts; shorter ones can still be undone.
 - [planted-faults](planted-faults.md): Plant faults in the product to show that the checks fail, and add a fault type where they do not.
 - [test-duration](test-duration.md): Run command-line and benchmark tests without the optimizing compiler, but not the fault tests.
 - [caveats](caveats.md): Fix each documented caveat that hid a defect; sessions are bound to a role and its key prefixes.

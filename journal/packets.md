@@ -48,7 +48,7 @@ of 17.5 to 19.6 ms, so the interval for 15 subscribers is 5 ms.
 
 On these VMs it gains only about 0.5 ms at the median. So we made nodes stop polling while their machine was over 65% busy, expecting that to help a
 machine that is short of processors. **We did not measure it there, and it was wrong.** It cut the five nodes from 6.7 to 3.5 cores, which is T5's figure,
-but [on one machine](local-latency.md) the p99 became five times that of 0.2.0.
+but [on one machine](synchronized-stalls.md#the-runs-that-showed-the-regression) the p99 became five times that of 0.2.0.
 
 The scratch build, with five nodes and 60 mirrors on one shared 32-vCPU VM, in three phases with 4 s for each cell:
 

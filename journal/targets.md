@@ -56,7 +56,7 @@ latency, capacity, raw reads, starts, bulk jobs and latency beside heavy clients
 
 | Target | Conditions | Measured | Verdict |
 |---|---|---|---|
-| T1: p99 of 5 ms, propagation p99 20 ms | [Local](local-latency.md), three runs on a contended host | p50 7.5 to 14 ms, p99 0.5 to 2.2 s, up to 0.2% failed; propagation 78 to 122 ms | Missed |
+| T1: p99 of 5 ms, propagation p99 20 ms | [Local](synchronized-stalls.md#the-runs-that-showed-the-regression), three runs on a contended host | p50 7.5 to 14 ms, p99 0.5 to 2.2 s, up to 0.2% failed; propagation 78 to 122 ms | Missed |
 | T1: p99 of 3 floors (17 ms), propagation p99 20 ms | Separate, 20 million records, ten minutes | p50 8.1 ms, p99 32 ms (bound 16), p99.9 117 ms; propagation 29 ms, with up to 23 ms of clock error | Missed |
 | T2: 100,000/s | Local, 8 mirrors with 1,000 reads/s, 8 s phases, three runs | 50,000/s at a p99 of 11 to 20 ms; at most 58,000/s | Missed |
 | T2: 25,000/s | Separate, two runs | A p99 near 50 ms at best; both runs had leader changes and refusals | Missed |
