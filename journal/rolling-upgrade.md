@@ -67,6 +67,10 @@ The extensions of 0.3.0 became ordinary fields, and the branches for 0.2.0 progr
 The driver now also runs a continuous backup of the previous version, which the new one continues. `CompatibilityTest` also starts a mirror
 from a cache of each release.
 
+Three runs on a busy, shared machine passed, and the product needed no change. In the last, at 10ef3820, all 16,285 acknowledged writes were stored,
+the five backups restored, and the continuous backup had every commit of the shared counter. In the first, each error of the three 0.3.0 applications
+fell into one interval, which we take to be the reboot of all nodes; the other runs were not examined for that. Not covered: the full rate or size.
+
 ## From 0.1.0 to 0.2.0
 
 That upgrade could not be a rolling one. Three nodes with TLS were formatted and filled by 0.1.0, stopped, and started with the new build.

@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * src/test/compatibility}. Never replace an archive.
  */
 class CompatibilityTest {
-  static final List<String> VERSIONS = List.of("0.1.0", "0.2.0", "0.3.0");
+  static final List<String> VERSIONS = List.of("0.1.0", "0.2.0", "0.3.0", "0.4.0");
 
   @TempDir Path directory;
 
@@ -139,7 +139,9 @@ class CompatibilityTest {
     assertRecordedArray(runForJson(cluster, "scan", ""), "rows.json", "rows");
     waitForIndexes(cluster);
     JsonNode catalog = runForJson(cluster, "index list");
-    catalog.get("indexes").forEach(index -> ((ObjectNode) index).remove("entry_count"));
+    if (readRecordedResult("indexes.json").findValue("entry_count") == null) {
+      catalog.get("indexes").forEach(index -> ((ObjectNode) index).remove("entry_count"));
+    }
     assertRecordedArray(catalog, "indexes.json", "indexes");
     assertRecordedArray(runForJson(cluster, "index query by_tag"), "by_tag.json", "rows");
     assertRecordedArray(runForJson(cluster, "index query by_year eu"), "by_year.json", "rows");
