@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.revmirror.systemtests.faults.history.Event;
 import io.revmirror.systemtests.faults.history.Outcome;
 import io.revmirror.systemtests.faults.history.ReadMode;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -40,6 +41,7 @@ final class RealTimeChecker {
     checkOwnCommits();
     checkFreshness();
     checkBarriers();
+    checkTimeouts();
     history.getEvents(Event.QuorumLoss.class).forEach(this::checkQuorumLoss);
     history.getEvents(Event.IdlePeriod.class).forEach(this::checkIdlePeriod);
   }
@@ -108,6 +110,32 @@ final class RealTimeChecker {
     for (Event.Read read : reads) {
       checkMinRevision(
           Promise.P10_REVOCATION_BARRIER, read, propagated.getRevisionBefore(read.startNanos()));
+    }
+  }
+
+  /**
+   * Leaders accept commits in revision order, so an attempt was accepted after each one with a
+   * lower revision was recorded. Its own timeout had started before it was recorded.
+   */
+  private void checkTimeouts() {
+    List<Event.Attempt> commits =
+        history.getEvents(Event.Attempt.class).stream()
+            .filter(attempt -> history.getCommitRevision(attempt.receiptKey()) != 0)
+            .sorted(
+                Comparator.comparingLong(
+                    attempt -> history.getCommitRevision(attempt.receiptKey())))
+            .toList();
+    long acceptedAfterNanos = Long.MIN_VALUE;
+    for (Event.Attempt attempt : commits) {
+      if (attempt.transactionId() != null) {
+        verdict.recordCheck(
+            Promise.P9_NO_QUEUEING,
+            acceptedAfterNanos <= attempt.timeNanos() + Event.Attempt.TIMEOUT.toNanos(),
+            "a leader accepted an attempt after its timeout",
+            acceptedAfterNanos,
+            attempt);
+      }
+      acceptedAfterNanos = Math.max(acceptedAfterNanos, attempt.timeNanos());
     }
   }
 

@@ -1,6 +1,7 @@
 package io.revmirror.systemtests.faults.history;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,13 @@ public sealed interface Event {
       List<Observation> comparisons,
       List<CountGuard> countGuards,
       List<Mutation> writes)
-      implements Event {}
+      implements Event {
+    /**
+     * The timeout of each transaction with an id. Shorter than the longest outage, so that some
+     * outcomes are reported as unknown, and some requests arrive after it.
+     */
+    public static final Duration TIMEOUT = Duration.ofSeconds(3);
+  }
 
   /** The end of a transaction; {@code outcome} applies to the last of {@code receiptKeys}. */
   record Write(

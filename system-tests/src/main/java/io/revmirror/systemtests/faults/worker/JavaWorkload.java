@@ -19,9 +19,6 @@ import java.util.random.RandomGenerator;
 
 /** The load of a mirror or a direct writer that uses the Java API. */
 final class JavaWorkload implements Workload {
-  /** Shorter than the longest outage, so that some outcomes are reported as unknown. */
-  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(3);
-
   /** Keeps several views open at all times, so that every pause and reload hits one. */
   private static final Duration SLOW_READ_DELAY = Duration.ofMillis(100);
 
@@ -134,6 +131,6 @@ final class JavaWorkload implements Workload {
         .endpoints(config.endpoints())
         .clientName(config.name())
         .provider(new DefaultClientProvider(environment))
-        .commitTimeout(COMMIT_TIMEOUT);
+        .commitTimeout(Event.Attempt.TIMEOUT);
   }
 }

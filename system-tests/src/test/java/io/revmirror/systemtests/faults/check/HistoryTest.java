@@ -104,6 +104,16 @@ final class HistoryTest {
   }
 
   @Test
+  void detectsCommitAcceptedAfterItsTimeout() {
+    addTimedCommit("delayed", 0, 5);
+    addTimedCommit("before the timeout", Event.Attempt.TIMEOUT.toNanos(), 3);
+    assertViolations();
+
+    addTimedCommit("after the timeout", Event.Attempt.TIMEOUT.toNanos() + 1, 4);
+    assertViolations(Promise.P9_NO_QUEUEING);
+  }
+
+  @Test
   void detectsPhantom() {
     addReadingCommit(3, 1, Observation.ofRows(ENTRY, List.of()));
     assertViolations(Promise.P3_SERIALIZABLE);
@@ -361,6 +371,15 @@ final class HistoryTest {
     events.add(
         new Event.Attempt(
             WRITER, 0, receiptKey, null, readRevision, reads, comparisons, guards, allWrites));
+    finalRows.add(new RowState(receiptKey, "", revision, revision, 1));
+  }
+
+  private void addTimedCommit(String receiptKey, long timeNanos, long revision) {
+    List<Mutation> writes = List.of(Mutation.ofPut(receiptKey, ""));
+    events.add(
+        new Event.Attempt(
+            WRITER, timeNanos, receiptKey, "id", 0, List.of(), List.of(), List.of(), writes));
+    events.add(new Event.Resolution(WRITER, 4 * SECOND, receiptKey, Outcome.COMMITTED, revision));
     finalRows.add(new RowState(receiptKey, "", revision, revision, 1));
   }
 
