@@ -49,6 +49,8 @@ class DelayMatrixTest {
         .isEqualTo(new Ranking(Set.of(), Member.NONE, 3));
     assertThat(rankVoters(5, (from, to) -> (from == 1) != (to == 1) ? 8 : 0.2))
         .isEqualTo(new Ranking(Set.of(), Member.NONE, 2));
+    assertThat(rankVoters(5, (from, to) -> from == 1 || to == 1 ? 8 : 0.2))
+        .isEqualTo(new Ranking(Set.of(1), Member.NONE, 2));
   }
 
   @Test
