@@ -449,6 +449,96 @@ The audit also has no run with 20 million rows, 60 mirrors or physical disks.
 | `RegionPrefaulterTest` | Allocates until a region of 8 MiB is added, instead of 40 blocks | As strict: the assertion is unchanged. |
 | `MultiGetTest` | New; its history has only a change of formatting | It asserts exact values and attempt counts. |
 
+## The audit of 0.4.0
+
+The auditor, a model, wrote none of the product. No run and no reading found a wrong answer or a lost write. Two simulation seeds
+failed their progress checks, in states where the manual says that the product waits or refuses.
+
+| Promise | Fault test | Simulation |
+|---|---|---|
+| P1 to P8, P10 | The checks of the same names | The same |
+| P9: refusals | Receipts, and intervals without a majority | `P9NoQueueing` |
+| P9: no write is accepted after its timeout | Had no check; this audit added one | `P9NoLateWrites` |
+| P11 | The check of that name | `P11CurrentTransactions` |
+
+To show that the new checks can fail, one build ignored the deadline at the leader and did not confirm views. Of 150 simulation seeds,
+8 failed P9 and 61 failed P11. The fault test reported P11 in both of two runs. It missed P9 with 14 faults of three types (seed 4900), and found 72 late
+commits with 36 of `ISOLATE_CLIENT` (seed 4901): a request must be held for over 3 s, and neither reset nor resolved.
+
+### Runs
+
+Nodes, clients, simulations and builds shared one machine, at load averages of up to 118, so the rates are no performance figures.
+3f5ef69c is the final product code. Each run of `bin/fault-test` had `--optimize-clients` and, unless stated, `--key-space-scale 20`.
+
+```sh
+T="--tls --operations --unique-percent 2"
+D=DEGRADE_NODE_LINK,STALL_NODE_REPEATEDLY,DEGRADE_CLIENT_LINK,STALL_CLIENT_REPEATEDLY,ISOLATE_CLIENT,PAUSE_NODE,BLOCK_NODE_INPUT
+```
+
+| Commit | Seed | Options | Faults | Saved transactions | Median saved in the second before a fault | Ambiguous attempts | `OVERLOADED` |
+|---|---|---|---|---|---|---|---|
+| dfcbcab1 | 4001 | `--rate 6000 --fault-delay-seconds 5 $T` | 60 | 1,100,754 | 3,815 | 5,894 | 1,712 |
+| dfcbcab1 | 4002 | `--rate 24000 --mirrors 10 --etcd-writers 2 --fault-delay-seconds 10 --no-clock-steps` | 24 | 1,212,485 | 4,607 | 8,802 | 457,263 |
+| dfcbcab1 | 4003 | `--rate 6000 --mirrors 10 --key-space-scale 5 --fault-delay-seconds 4 --no-clock-steps --operations --types $D,TRANSFER_LEADERSHIP` | 48 | 618,795 | 6,210 | 643 | 10,433 |
+| 3f5ef69c | 4011 | `--rate 6000 --etcd-writers 2 --fault-delay-seconds 5 $T` | 48 | 962,261 | 6,201 | 3,357 | 620 |
+| 3f5ef69c | 4012 | `--rate 20000 --mirrors 10 --etcd-writers 2 --fault-delay-seconds 10 $T` | 20 | 1,344,112 | 5,343 | 8,080 | 480,119 |
+| 3f5ef69c | 4013 | `--rate 24000 --mirrors 10 --fault-delay-seconds 8 --no-clock-steps --types $D,KILL_NODE,LOSE_REPLIES` | 24 | 870,526 | 5,142 | 4,894 | 192,829 |
+
+All six passed; seed 4001 preceded the new check. A first run of seed 4013 failed after 10 faults and 579,203 commits, without a violation: the
+shell that had started it exited while a node was stopped, and that node died of `SIGHUP`. A stopped `sleep` did the same. The run in the table had its own session.
+
+| Promise | Checks at dfcbcab1 | Checks at 3f5ef69c | Violations |
+|---|---|---|---|
+| P1 Durable | 7,523,745 | 8,024,464 | 0 |
+| P2 Resolvable | 30,879 | 32,802 | 0 |
+| P3 Serializable | 6,966,920 | 7,510,500 | 0 |
+| P4 One revision | 9,408,768 | 9,541,496 | 0 |
+| P5 Monotonic | 3,533,219 | 3,580,067 | 0 |
+| P6 Own commits | 3,533,864 | 3,582,135 | 0 |
+| P7 Fresh reads | 1,002,869 | 1,097,488 | 0 |
+| P8 Bounded staleness | 2,429,794 | 2,395,086 | 0 |
+| P9 No queueing | 1,942,502 | 3,087,790 | 0 |
+| P10 Revocation barrier | 3,537,237 | 3,585,098 | 0 |
+| P11 Current transactions | 188,065 | 174,878 | 0 |
+| Notifications | 481,982 | 551,188 | 0 |
+| Unique indexes | 5,568 | 11,545 | 0 |
+| Backups | 18 | 36 | 0 |
+| Access control | 270 | 270 | 0 |
+
+| Commit | Simulation | First seeds | Seeds | Failed |
+|---|---|---|---|---|
+| dfcbcab1 | `bin/simulate` on 8 cores | 4100000, 4110000 | 2,000 each | 0 |
+| dfcbcab1 | The four of `RaftSimulationTest` | 4000000 | 10,000 | 0 |
+| 3f5ef69c | `bin/simulate` on 6 cores | 4300000, 4310000 | 1,600 each | 4301448: finding 2 |
+| 3f5ef69c | `bin/simulate` on 24 cores | 4301200 | 400 | 0 |
+| 3f5ef69c | The four of `RaftSimulationTest` | 4300000 | 8,000 | 4306843: finding 1 |
+
+### Findings
+
+1. **The Raft simulation can destroy a majority of the disks.** In seed 4306843 of `keepsInvariantsUnderRandomFaults`, a suspended former host of node 3
+   completed an old cold start. Nothing had committed yet, so `SimulatedNode` counted it as recovered, although node 1's log had superseded it. The run
+   then damaged node 2, and the cluster waited for a vouch. The code of 0.3.0 fails the same seed. Not corrected.
+2. **The simulation can replace most of a starting client's endpoints.** In seed 4301448 an application started with nodes 2 to 6, and nodes 4, 5 and 6 were
+   replaced before it had selected a cluster. It then reported `NO_QUORUM` and asked for other endpoints, as `ClusterSelector` has done since 0.3.0.
+   The simulation requires a commit without giving it the current members. Not corrected.
+3. **A seed's events depend on the number of cores.** Seed 4301448 fails on 6 cores, and passes with equal event counts on 8 and 12. The inferred cause is
+   `EngineLoader.WORKER_COUNT`, which is that number, up to 8. Not corrected.
+
+### Reading
+
+The auditor read the client's commit path for leaked window slots, lost wake-ups and wrong outcomes, and the leader's deadline check, and found none. It also
+read the changes to vouch terms, leases and recorded deletes, and `WriteGate`, but not those to the pacer, hedging or backups.
+An exception from a `beforeCommit` action is reported without the confirmation of P11; that is read from the code, not tested.
+
+No recorded history covers the delay bound of etcd writes, `vouch`, revert, prefix deletion, continuous backup, typed decoding or a rolling upgrade. No real power loss was repeated.
+A simulated application has at most 24 random operations, so only the fault test fills the send window.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `CompressedStreamTest` | Waits 50 ms of simulated time instead of 10 | As strict: the same batches are required, and the initial bandwidth budget fell by the same factor, from 100 to 20 MB/s. |
+| `DelayMatrixTest` | Expects the lowest faster voter instead of all, and a lagging node as slow | As strict: each case still equals a whole `Ranking`. |
+| `DelayMatrixTest` | One input lost the leader's local lag of 8 ms | Narrower: with the old input the leader now ranks as slow, which the test did not show. Both inputs are now asserted. |
+
 ## Findings in the product
 
 1. **Saved ids expired (P2).** Of 12,196 attempts without a definite outcome, 1,332 resolved to `OUTCOME_EXPIRED`
