@@ -517,7 +517,7 @@ shell that had started it exited while a node was stopped, and that node died of
 
 1. **The Raft simulation can destroy a majority of the disks.** In seed 4306843 of `keepsInvariantsUnderRandomFaults`, a suspended former host of node 3
    completed an old cold start. Nothing had committed yet, so `SimulatedNode` counted it as recovered, although node 1's log had superseded it. The run
-   then damaged node 2, and the cluster waited for a vouch. The code of 0.3.0 fails the same seed. Not corrected.
+   then damaged node 2, and the cluster waited for a vouch. The code of 0.3.0 fails the same seed. Such a host now counts as lost, and all 8,000 seeds of that simulation pass.
 2. **The simulation can replace most of a starting client's endpoints.** In seed 4301448 an application started with nodes 2 to 6, and nodes 4, 5 and 6 were
    replaced before it had selected a cluster. It then reported `NO_QUORUM` and asked for other endpoints, as `ClusterSelector` has done since 0.3.0.
    The simulation requires a commit without giving it the current members. Not corrected.

@@ -2,6 +2,7 @@ package io.revmirror.raft.simulation;
 
 import io.revmirror.raft.RaftNode;
 import io.revmirror.raft.model.LogPosition;
+import io.revmirror.raft.model.Membership;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -66,7 +67,20 @@ public final class SimulatedNode {
    * Returns false if a suspended process has merely completed an admission from before the move.
    */
   private boolean hasReachedMove() {
-    return getRaft().getTerm() >= maxTermAtMove && storage.disk.contains(appliedPositionAtMove);
+    return getRaft().getTerm() >= maxTermAtMove
+        && storage.disk.contains(appliedPositionAtMove)
+        && (!dataLost || cluster.getNodes().stream().noneMatch(this::isSupersededBy));
+  }
+
+  /** Returns whether a longer log names an incarnation that ran on another host of this node. */
+  private boolean isSupersededBy(SimulatedNode peer) {
+    if (!hasFormerHost() || !peer.isRunning()) {
+      return false;
+    }
+    long incarnation = peer.getRaft().getMembership().getIncarnation(id);
+    return incarnation != Membership.NO_INCARNATION
+        && !storage.disk.hardState.lineage().contains(incarnation)
+        && peer.getRaft().getStatus().lastIndex() > getRaft().getStatus().lastIndex();
   }
 
   public void start() {
