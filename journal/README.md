@@ -57,7 +57,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [core-loop](core-loop.md): Prepare writes on client loops and apply batches on a worker, which frees the leader's core loop.
 - [commit-cost](commit-cost.md): Scan JSON without Jackson where possible, reuse buffers, and keep batches short-lived.
 - [garbage-collector](garbage-collector.md): Nodes use G1 without pretouching.
-- [synchronized-stalls](synchronized-stalls.md): Replicas stagger their periodic work, and nodes compile untaken branches; a warm-up in mirrors did not pay.
+- [synchronized-stalls](synchronized-stalls.md): Replicas stagger their periodic work; compiler options in nodes and a warm-up in mirrors did not pay.
 - [jit-warm-up](jit-warm-up.md): Repeated inlining and compile thresholds make warm-up slow; only the application can set the options that help.
 - [transport](transport.md): Put threads, time and message-level connections behind `Environment`, with Netty in production.
 - [stream-compression](stream-compression.md): Compress each batch once for a client loop, and only if its copies are large in total.

@@ -112,7 +112,9 @@ same machines. Cells are the worst second's p99 in ms after each node's first el
 | Linking the jars, and no type speculation | 611, 1,620, 322, 346 |
 | Also `ConfinedSession`; for the last two, no flushing of cold code | 279, 816, 253, 133 |
 | Both JDK classes, without linking the jars (the other nodes of the next row's run) | 218, 75 |
-| **Both JDK classes and the jars** | 54, 57 |
+| Both JDK classes and the jars | 54, 57 |
+| **The same with the default trap limits**, in a later run | 1,723, 694, 510, 96 |
 
+**The gain needs the trap limits of 0, which were [reverted](synchronized-stalls.md#keeping-untaken-branches-in-nodes-adopted-then-reverted).** Loading the classes has no measured gain without them.
 Flushing was not a cause. `-XX:-UseTypeSpeculation` removed 13 of the 19 deoptimizations in a new leader's first 1.5 s, and was not timed by itself.
 A warm-up on a private cluster with real sockets was rejected on paper: it needs ports, files and a second log in every node's process.

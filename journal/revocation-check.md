@@ -54,5 +54,8 @@ The scripts were not kept in the repository; the steps are below.
 
 ## Not tried
 
+A second independent check ran by mistake on a build from before the fixes above, so it reproduced the faults and verified no fix. It raised one open question: a
+reinstatement that is delayed by less than 2 s may still undo a revocation.
+
 Mirror caches and peer transfers, disk quotas, a full backup disk, late `vouch` or membership requests, Jackson 3 mappers on a cluster, clients of
 0.3.0, and the race behind "the view is closed".

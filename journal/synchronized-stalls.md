@@ -32,7 +32,7 @@ Its load loops tested whether measurement had begun, so each worker deoptimized 
 warm-up afterward. Between phases, four more things were new to the compiler: the callback of the closing fresh read, the body of the hot
 transaction, virtual threads, and the first growth of a sample list. In four mirrors they were 8 of the 20 s discarded in `bench hot`.
 
-## Nodes keep untaken branches
+## Keeping untaken branches in nodes: adopted, then reverted
 
 We set the nodes' JVM options, so `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` covers every rare path at once. Two clusters ran side by side
 on a busy machine, with `bench bulk --mirrors 2 --records 300000 --rate 3000 --warm-up-seconds 60`. From the 50th second through the first bulk job, five
@@ -41,7 +41,7 @@ nodes discarded 35.5 s without the options and 7.6 s with them; the rest is clas
 Three alternated runs on an idle machine with 32 cores, whose host withheld 1 to 13 s. Both commands had `--mirrors 8 --records 300000 --read-rate 1000`:
 `bench fleet --warm-up-seconds 25 --seconds 8 --rate 40000,25000,80000` and `bench failover --warm-up-seconds 22 --seconds 12 --rate 25000`.
 
-| | Default | With the options (chosen) |
+| | Default | With the options |
 |---|---|---|
 | Leader killed: resumption, ms | 141, 146, 155 | 119, 115, 119 |
 | p99 of the next 2 s, ms | 473, 501, 486 | 424, 359, 383 |
@@ -50,8 +50,19 @@ Three alternated runs on an idle machine with 32 cores, whose host withheld 1 to
 | p50 / p99 at 40,000, ms | 2.3 / 14.6, 2.2 / 10.1, 2.0 / 8.4 | 2.4 / 10.7, 2.2 / 9.7, 2.2 / 14.2 |
 | Commits a second with 80,000 offered | 60,000, 68,400, 69,400 | 55,600, 58,900, 59,700 |
 
-**The options cost an eighth of the peak rate.** We pay that, because failovers, hot entries and bulk jobs happen at every rate, and a fleet of 60 mirrors saturates far
-below the peak. `-XX:PerMethodTrapLimit=100 -XX:PerBytecodeTrapLimit=4` restores the defaults. The first second after a kill still has a p99 of 400 ms.
+**The options cost an eighth of the peak rate.** We first paid that, and guessed that a fleet of 60 mirrors saturates far below the peak.
+The guess was wrong for a leader with 8 vCPUs, TLS and 60 connections, which is near its peak at 25,000 a second. There the median was higher than
+that of 0.3.0 in [three of three alternated runs](targets.md#verdicts-on-040). With one node forced to lead, `--records 300000 --read-rate 15000`, one run each:
+
+| At 25,000 a second | p50, ms | p99, ms |
+|---|---|---|
+| 0.3.0 | 15.9 | 1,140 |
+| Default compiler options; the leadership moved once | 13.0 | 736 |
+| With the options | 48.8 | 3,028 |
+
+Two more runs that rotated the leadership collapsed with and without them, on noisy hosts. The options are reverted, with `-XX:-UseTypeSpeculation`, which had no
+measurement of its own. That gives up their gain in [a node's first term](failover.md#the-warm-up-was-being-discarded). Applying them only to the methods that
+a role change deoptimizes, with `-XX:CompileCommand`, was not tried.
 
 ## Mirrors are not warmed up
 

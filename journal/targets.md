@@ -45,6 +45,38 @@ changed twice: the nodes' JVM options (547f780), and how an empty node finds its
 For 0.3.0, steal time differed widely between VMs and changed within minutes. **We chose the 21 of 33 VMs with the least steal time**, so its figures describe the better machines.
 Each run was made once unless stated, while the product was still changing. Each mirror made 150,000 reads a second.
 
+## Verdicts on 0.4.0
+
+The set-up is Separate as for 0.3.0, but **the VMs were not selected**. No check found a wrong answer. The versions alternated on the same machines, with
+`fleet --mirrors 60 --records 1000000 --rate 6000,25000 --warm-up-seconds 50 --seconds 30 --seed 41` to `44`. In the first three pairs the nodes of 0.4.0 (dfcbcab)
+had [compiler options that were then reverted](synchronized-stalls.md#keeping-untaken-branches-in-nodes-adopted-then-reverted). Times are in ms.
+
+| Pair | 6,000 a second, p50 / p99 / p99.9 / bound: 0.3.0 | 0.4.0 | 25,000 a second, p50 / p99: 0.3.0 | 0.4.0 |
+|---|---|---|---|---|
+| 1 | 5.7 / 16.8 / 26.6 / 10.0 | 5.6 / 15.7 / 24.6 / 9.3 | 11.1 / 211; a leader change | 23.5 / 673; a leader change |
+| 2 | 5.8 / 15.7 / 23.6 / 9.1 | 5.9 / 19.6 / 30.6 / 20.0 | 10.3 / 28,820 failed; a leader change | 10.8 / 45.6 |
+| 3 | 5.9 / 16.5 / 24.7 / 10.4 | 6.5 / 20.5 / 34.9 / 13.4 | 9.7 / 42.8 | 16.6 / 434 |
+| 4, default options | 8.3 / 26.9 / 43.7 / 17.3 | 7.2 / 20.4 / 31.0 / 13.9 | 16.3 / 147 | 15.2 / 320 |
+
+At 6,000 a second the p99 follows the bound, and the versions do not differ. At 25,000 the p99 of 0.4.0 was the higher one in three of four pairs, and none of its
+transactions failed. The spread between runs of one version is as large as that difference, and its cause in the fourth pair is not established.
+
+| Target | Measured | Verdict |
+|---|---|---|
+| T1, Separate | 20 million records, two phases of 45 s: p99 18.0 and 17.8 ms, 1.6 times the bound; p99.9 28; propagation p99 18 | Missed for the p99 |
+| T1, Local | Three alternated runs of 120 s at dfcbcab: p99 34.2, 39.4, 20.5 ms; 0.2.0 had 29.5 (on a contended host), 25.6, 22.4 | Missed |
+| T2, Separate | See above | Missed |
+| T4, point-read p99 under load | 1.9 to 2.2 µs with 1 million records; 0.3.0 had 2.2 to 3.9 | Not compared with 0.2.0 on these machines |
+| T6 | [A burst with a leader crash](client-window.md#a-burst-on-a-saturated-machine-not-solved) fails transactions; [a node's first term](failover.md#the-warm-up-was-being-discarded) stalls | Missed |
+| T9 | [101 to 102% of 1 / latency](background-rate.md#heavy-clients), 2.0 attempts, 5,998 guarded writes a second; unrelated p99 1.3 to 1.7 times beside those | Met, but for that p99 |
+| T10 | [About 23,000 rows a second](background-rate.md#bulk-jobs) at 1.2 times the p99 in quiet minutes, and up to 2.9 times in others | Missed |
+| T12 | No leader change or failure; [six of 15 cases](background-rate.md#heavy-clients) exceed twice the p99 | Missed |
+
+With a warm-up of 90 s, `failover --mirrors 40 --read-rate 15000 --burst --seconds 21` failed 4,555, 7,556 and 8,219 transactions at dfcbcab, alternated with
+40,134, 33,856 and 38,675 for 0.3.0. Its median was 52 to 65 ms against 5 to 12, because transactions wait instead of failing.
+
+T3, T7, T8, T11 and the comparison with etcd were not run on separate machines with this version.
+
 ## Verdicts on 0.3.0
 
 It meets the targets for typed reads, for the time to resume after a failover at 6,000 transactions a second, and for most slow machines. It **misses those for transaction
