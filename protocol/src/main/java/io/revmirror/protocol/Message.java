@@ -11,9 +11,15 @@ public interface Message {
   void writeTo(ByteWriter writer);
 
   /**
-   * Writes the fields that the previous protocol version lacks. They follow those of {@link
-   * #writeTo}, and are omitted on a connection of that version, so {@code readFrom} reads them only
-   * if bytes remain.
+   * Writes the fields that {@link WireVersion#V0_4_0} added. They follow those of {@link #writeTo},
+   * and are omitted on a connection of an earlier version, so {@code readFrom} reads them only if
+   * bytes remain.
    */
   default void writeExtensionTo(ByteWriter writer) {}
+
+  /**
+   * Like {@link #writeExtensionTo}, for the fields that {@link WireVersion#V0_5_0} added after
+   * those.
+   */
+  default void writeSecondExtensionTo(ByteWriter writer) {}
 }

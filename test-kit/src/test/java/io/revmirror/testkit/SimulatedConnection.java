@@ -4,6 +4,7 @@ import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.cluster.RaftPayload;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.runtime.ConnectionHandler;
@@ -38,7 +39,7 @@ final class SimulatedConnection implements Connection {
   private byte[] duplicateFrame;
   private int unreadBytes;
   private boolean writable = true;
-  private boolean usesPreviousVersion;
+  private WireVersion wireVersion = WireVersion.CURRENT;
   private boolean readEnabled = true;
   private boolean closed;
   private boolean hasSentClose;
@@ -97,8 +98,7 @@ final class SimulatedConnection implements Connection {
 
   private void sendMessage(long requestId, Message message) {
     ByteWriter writer = new ByteWriter();
-    FrameCodec.writeFrame(
-        writer, requestId, process.sendInterceptor.apply(message), !usesPreviousVersion);
+    FrameCodec.writeFrame(writer, requestId, process.sendInterceptor.apply(message), wireVersion);
     if (!closed) {
       byte[] frame = writer.toByteArray();
       sendFrame(message, frame);
@@ -132,13 +132,13 @@ final class SimulatedConnection implements Connection {
   }
 
   @Override
-  public void selectPreviousVersion() {
-    usesPreviousVersion = true;
+  public void setWireVersion(WireVersion version) {
+    wireVersion = version;
   }
 
   @Override
-  public boolean usesPreviousVersion() {
-    return usesPreviousVersion;
+  public WireVersion getWireVersion() {
+    return wireVersion;
   }
 
   @Override

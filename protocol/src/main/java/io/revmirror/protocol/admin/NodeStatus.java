@@ -67,13 +67,14 @@ public record NodeStatus(
     int checkpointFailureCount = reader.readVarInt();
     long certificateExpiryMillis = reader.readVarLong();
     List<String> revokedNames = reader.readList(ByteReader::readString);
-    UpgradeState upgrade =
-        reader.hasRemaining() ? reader.readEnum(UpgradeState.values()) : UpgradeState.OUTDATED;
     if (reader.hasRemaining()) {
+      reader.readEnum(UpgradeState.values()); // A 0.4.0 node reports the upgrade to 0.4.0 here.
       indexes.replaceAll(index -> index.withEntryCount(reader.readLong()));
     }
     List<String> seenNames =
         reader.hasRemaining() ? reader.readList(ByteReader::readString) : List.of();
+    UpgradeState upgrade =
+        reader.hasRemaining() ? reader.readEnum(UpgradeState.values()) : UpgradeState.OUTDATED;
     return new NodeStatus(
         clusterId,
         nodeId,
@@ -131,5 +132,10 @@ public record NodeStatus(
     writer.writeEnum(upgrade);
     indexes.forEach(index -> writer.writeLong(index.entryCount()));
     writer.writeList(seenNames, (name, output) -> output.writeString(name));
+  }
+
+  @Override
+  public void writeSecondExtensionTo(ByteWriter writer) {
+    writer.writeEnum(upgrade);
   }
 }

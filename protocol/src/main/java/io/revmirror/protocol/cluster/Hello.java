@@ -3,6 +3,7 @@ package io.revmirror.protocol.cluster;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.WireVersion;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -14,14 +15,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record Hello(int version, Kind kind, @Nullable UUID clusterId, int nodeId, String clientName)
     implements Message {
-  /** The version of connections from clients. A node also accepts the previous one. */
-  public static final int PROTOCOL_VERSION = 3;
+  /** The version of connections from clients. A node accepts each {@link WireVersion}. */
+  public static final int PROTOCOL_VERSION = 4;
 
   /**
-   * The version of connections between store nodes. A node also accepts the previous one until the
+   * The version of connections between store nodes. A node also accepts earlier ones until the
    * cluster has been upgraded.
    */
-  public static final int PEER_PROTOCOL_VERSION = 4;
+  public static final int PEER_PROTOCOL_VERSION = 5;
 
   /** The version of connections between mirrors. */
   public static final int MIRROR_PROTOCOL_VERSION = 1;
@@ -53,12 +54,24 @@ public record Hello(int version, Kind kind, @Nullable UUID clusterId, int nodeId
     };
   }
 
-  public boolean hasPreviousVersion() {
-    return version == getCurrentVersion() - 1;
+  /** Returns the release that has {@link #version}, or null if it is not supported. */
+  public @Nullable WireVersion findWireVersion() {
+    for (WireVersion candidate : WireVersion.values()) {
+      if (withWireVersion(candidate).version == version) {
+        return candidate;
+      }
+    }
+    return null;
   }
 
-  public Hello withPreviousVersion() {
-    return new Hello(getCurrentVersion() - 1, kind, clusterId, nodeId, clientName);
+  public Hello withWireVersion(WireVersion wireVersion) {
+    int age =
+        switch (wireVersion) {
+          case V0_3_0 -> 2;
+          case V0_4_0 -> 1;
+          case V0_5_0 -> 0;
+        };
+    return new Hello(getCurrentVersion() - age, kind, clusterId, nodeId, clientName);
   }
 
   public static Hello readFrom(ByteReader reader) {

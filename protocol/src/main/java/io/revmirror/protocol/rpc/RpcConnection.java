@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.Welcome;
 import io.revmirror.protocol.rpc.RpcException.Delivery;
@@ -54,8 +55,8 @@ public final class RpcConnection {
   }
 
   /**
-   * Like {@link #connectWithoutFallback}, but connects again with the previous protocol version if
-   * the other side refuses the current one, as a node does until it has been upgraded.
+   * Like {@link #connectWithoutFallback}, but connects again with each earlier protocol version
+   * while the other side refuses the version, as a node does until it has been upgraded.
    */
   public static CompletableFuture<RpcConnection> connect(
       Network network,
@@ -64,17 +65,19 @@ public final class RpcConnection {
       Hello hello,
       long timeoutNanos,
       RpcListener listener) {
+    WireVersion version = hello.findWireVersion();
     return connectWithoutFallback(network, loop, endpoint, hello, timeoutNanos, listener)
         .exceptionallyCompose(
             error ->
-                hello.version() == hello.getCurrentVersion()
+                version != null
+                        && version.hasPrevious()
                         && error.getCause() instanceof RpcException failure
                         && failure.getCode() == ErrorCode.UNSUPPORTED_VERSION
-                    ? connectWithoutFallback(
+                    ? connect(
                         network,
                         loop,
                         endpoint,
-                        hello.withPreviousVersion(),
+                        hello.withWireVersion(version.getPrevious()),
                         timeoutNanos,
                         listener)
                     : CompletableFuture.failedFuture(error));
@@ -139,9 +142,9 @@ public final class RpcConnection {
     return connection.getIdentity().equals(Identity.LOOPBACK);
   }
 
-  /** See {@link Connection#usesPreviousVersion()}. */
-  public boolean usesPreviousVersion() {
-    return connection.usesPreviousVersion();
+  /** See {@link Connection#getWireVersion()}. */
+  public WireVersion getWireVersion() {
+    return connection.getWireVersion();
   }
 
   /** Returns the id of the next call that starts. Call it on the loop. */
@@ -193,9 +196,7 @@ public final class RpcConnection {
           Delivery.NOT_SENT,
           "the certificate of " + endpoint + " has role " + identity.role() + ", expected NODE");
     }
-    if (hello.hasPreviousVersion()) {
-      connection.selectPreviousVersion();
-    }
+    connection.setWireVersion(requireNonNull(hello.findWireVersion()));
     welcome = reply;
     return this;
   }

@@ -2,6 +2,7 @@ package io.revmirror.protocol.runtime;
 
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.security.Identity;
 
 /**
@@ -48,11 +49,11 @@ public interface Connection {
    */
   void moveTo(EventLoop loop, ConnectionHandler handler);
 
-  /** Omits {@link Message#writeExtensionTo} from all later messages. */
-  void selectPreviousVersion();
+  /** Omits the fields that {@code version} lacks from all later messages. */
+  void setWireVersion(WireVersion version);
 
-  /** Returns whether the other side knows only the messages of the previous protocol version. */
-  boolean usesPreviousVersion();
+  /** Returns the version whose messages the other side knows. */
+  WireVersion getWireVersion();
 
   /** Returns the identity of the other side. Valid once the connection has opened. */
   Identity getIdentity();

@@ -15,6 +15,7 @@ import io.netty.util.concurrent.Future;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.security.CertificateIdentity;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;
@@ -223,13 +224,13 @@ final class NettyConnection implements Connection {
   }
 
   @Override
-  public void selectPreviousVersion() {
-    outbound.omitExtensions();
+  public void setWireVersion(WireVersion version) {
+    outbound.setWireVersion(version);
   }
 
   @Override
-  public boolean usesPreviousVersion() {
-    return !outbound.writesExtensions();
+  public WireVersion getWireVersion() {
+    return outbound.getWireVersion();
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.netty.util.concurrent.FastThreadLocal;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.wire.FrameCodec;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +40,7 @@ final class OutboundQueue {
   private boolean isFlushScheduled;
   private boolean closed;
   private volatile boolean writable = true;
-  private volatile boolean writesExtensions = true;
+  private volatile WireVersion wireVersion = WireVersion.CURRENT;
 
   /** What the caller of {@link #appendFrame} must do next. */
   enum AppendResult {
@@ -54,7 +55,7 @@ final class OutboundQueue {
     boolean isOwnThread = Thread.currentThread() instanceof FastThreadLocalThread;
     ByteWriter writer = isOwnThread ? ENCODER.get() : new ByteWriter();
     try {
-      FrameCodec.writeFrame(writer, requestId, message, writesExtensions);
+      FrameCodec.writeFrame(writer, requestId, message, wireVersion);
       return appendBytes(writer.getBuffer(), writer.getSize(), isLazy);
     } finally {
       writer.truncateTo(0);
@@ -91,12 +92,12 @@ final class OutboundQueue {
     return true;
   }
 
-  void omitExtensions() {
-    writesExtensions = false;
+  void setWireVersion(WireVersion version) {
+    wireVersion = version;
   }
 
-  boolean writesExtensions() {
-    return writesExtensions;
+  WireVersion getWireVersion() {
+    return wireVersion;
   }
 
   boolean isWritable() {

@@ -6,6 +6,7 @@ import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.model.Limits;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.MessageType;
+import io.revmirror.protocol.WireVersion;
 
 /**
  * Encodes and decodes frames.
@@ -31,19 +32,22 @@ public final class FrameCodec {
   private FrameCodec() {}
 
   /**
-   * Appends one frame, with {@link Message#writeExtensionTo} only if {@code hasExtension}. If it
-   * throws, {@code writer} is unchanged.
+   * Appends one frame, with the fields that {@code version} has. If it throws, {@code writer} is
+   * unchanged.
    *
    * @throws FrameTooLargeException if the body exceeds {@link #MAX_BODY_BYTES}
    */
   public static void writeFrame(
-      ByteWriter writer, long requestId, Message message, boolean hasExtension) {
+      ByteWriter writer, long requestId, Message message, WireVersion version) {
     int frameOffset = writer.getSize();
     try {
       writer.writeInt(0).writeByte(MessageRegistry.getTypeId(message)).writeVarLong(requestId);
       message.writeTo(writer);
-      if (hasExtension) {
+      if (version.isAtLeast(WireVersion.V0_4_0)) {
         message.writeExtensionTo(writer);
+      }
+      if (version.isAtLeast(WireVersion.V0_5_0)) {
+        message.writeSecondExtensionTo(writer);
       }
       int bodyBytes = writer.getSize() - frameOffset - PREFIX_BYTES;
       if (bodyBytes > MAX_BODY_BYTES) {

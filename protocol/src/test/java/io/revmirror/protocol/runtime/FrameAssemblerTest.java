@@ -8,6 +8,7 @@ import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Success;
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.wire.Frame;
 import io.revmirror.protocol.wire.FrameCodec;
 import java.io.IOException;
@@ -24,7 +25,8 @@ class FrameAssemblerTest {
         List.of(new Frame(300, new Failure(ErrorCode.STALE, "text")), new Frame(0, new Success()));
     ByteWriter writer = new ByteWriter();
     expected.forEach(
-        frame -> FrameCodec.writeFrame(writer, frame.requestId(), frame.message(), true));
+        frame ->
+            FrameCodec.writeFrame(writer, frame.requestId(), frame.message(), WireVersion.CURRENT));
     FrameAssembler assembler = createAssembler(new Semaphore(Integer.MAX_VALUE));
     List<Frame> actual = new ArrayList<>();
     for (byte next : writer.toByteArray()) {

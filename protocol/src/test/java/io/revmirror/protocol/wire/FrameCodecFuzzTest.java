@@ -13,6 +13,7 @@ import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.MessageType;
 import io.revmirror.protocol.Success;
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.stream.BatchFrame;
@@ -128,7 +129,7 @@ class FrameCodecFuzzTest {
 
   private static byte[] encodeBody(Frame frame) {
     ByteWriter writer = new ByteWriter();
-    FrameCodec.writeFrame(writer, frame.requestId(), frame.message(), true);
+    FrameCodec.writeFrame(writer, frame.requestId(), frame.message(), WireVersion.CURRENT);
     return Arrays.copyOfRange(writer.getBuffer(), FrameCodec.PREFIX_BYTES, writer.getSize());
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.MessageType;
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.cluster.Hello;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,7 +30,7 @@ class WireFormatTest {
     for (MessageType<?> type : MessageRegistry.TYPES) {
       ByteWriter writer = new ByteWriter();
       FrameCodec.writeFrame(
-          writer, 1, (Message) samples.createValue(type.messageClass(), ""), true);
+          writer, 1, (Message) samples.createValue(type.messageClass(), ""), WireVersion.CURRENT);
       lines.add(
           type.messageClass().getSimpleName()
               + " "

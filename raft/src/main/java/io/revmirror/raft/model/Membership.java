@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  *     so that a cold start can tell a removed node from one that an old disk has not heard of.
  * @param incarnationsById the only incarnation of each node whose votes and acknowledgements may
  *     count. A node has none until a leader starts to admit it.
- * @param isUpgraded whether every member has run the current version. Only entries after such a
- *     membership may use formats that the previous version lacks.
+ * @param formatVersion the format of the newest release that every member has run. Only entries
+ *     after such a membership may use other formats that this release introduced.
  * @param revokedNames the identities that nodes refuse, sorted
  */
 public record Membership(
@@ -35,16 +35,20 @@ public record Membership(
     int leavingId,
     List<Integer> removedIds,
     Map<Integer, Long> incarnationsById,
-    boolean isUpgraded,
+    int formatVersion,
     List<String> revokedNames) {
+  /** The format of 0.5.0. */
+  public static final int FORMAT_VERSION = 5;
+
+  public static final int FORMAT_VERSION_OF_0_4_0 = 4;
+  public static final int FORMAT_VERSION_OF_0_3_0 = 3;
+
   /** The membership known to a node with an empty disk. */
   public static final Membership EMPTY = of(List.of()).withUpgraded(false);
 
   /** Stands for the incarnation of a node that no leader has started to admit. */
   public static final long NO_INCARNATION = 0;
 
-  private static final byte FORMAT_VERSION = 4;
-  private static final byte FORMAT_VERSION_BEFORE_UPGRADE = 3;
   private static final byte FORMAT_VERSION_WITHOUT_NAMES = 2;
   private static final byte FORMAT_VERSION_WITHOUT_INCARNATIONS = 1;
 
@@ -63,7 +67,7 @@ public record Membership(
   }
 
   public static Membership of(List<Member> members) {
-    return new Membership(members, Member.NONE, List.of(), Map.of(), true, List.of());
+    return new Membership(members, Member.NONE, List.of(), Map.of(), FORMAT_VERSION, List.of());
   }
 
   public @Nullable Member findMember(int id) {
@@ -120,12 +124,12 @@ public record Membership(
     List<Member> newMembers = new ArrayList<>(getMembersExcept(member.id()));
     newMembers.add(member);
     return new Membership(
-        newMembers, leavingId, removedIds, incarnationsById, isUpgraded, revokedNames);
+        newMembers, leavingId, removedIds, incarnationsById, formatVersion, revokedNames);
   }
 
   public Membership withoutMember(int id) {
     return new Membership(
-        getMembersExcept(id), id, removedIds, incarnationsById, isUpgraded, revokedNames);
+        getMembersExcept(id), id, removedIds, incarnationsById, formatVersion, revokedNames);
   }
 
   /** Returns the membership that records the removal of {@link #leavingId} as committed. */
@@ -133,7 +137,7 @@ public record Membership(
     List<Integer> newRemovedIds = new ArrayList<>(removedIds);
     newRemovedIds.add(leavingId);
     return new Membership(
-        members, Member.NONE, newRemovedIds, incarnationsById, isUpgraded, revokedNames);
+        members, Member.NONE, newRemovedIds, incarnationsById, formatVersion, revokedNames);
   }
 
   /** Returns a membership in which {@code incarnation} supersedes any other of node {@code id}. */
@@ -145,17 +149,27 @@ public record Membership(
 
   public Membership withIncarnations(Map<Integer, Long> newIncarnationsById) {
     return new Membership(
-        members, leavingId, removedIds, newIncarnationsById, isUpgraded, revokedNames);
+        members, leavingId, removedIds, newIncarnationsById, formatVersion, revokedNames);
   }
 
-  public Membership withUpgraded(boolean newIsUpgraded) {
+  /** Returns whether every member has run the current version. */
+  public boolean isUpgraded() {
+    return formatVersion == FORMAT_VERSION;
+  }
+
+  /** Returns a membership of the current format, or else of the oldest that a node can write. */
+  public Membership withUpgraded(boolean isUpgraded) {
+    return withFormatVersion(isUpgraded ? FORMAT_VERSION : FORMAT_VERSION_OF_0_3_0);
+  }
+
+  public Membership withFormatVersion(int newFormatVersion) {
     return new Membership(
-        members, leavingId, removedIds, incarnationsById, newIsUpgraded, revokedNames);
+        members, leavingId, removedIds, incarnationsById, newFormatVersion, revokedNames);
   }
 
   public Membership withRevokedNames(List<String> newRevokedNames) {
     return new Membership(
-        members, leavingId, removedIds, incarnationsById, isUpgraded, newRevokedNames);
+        members, leavingId, removedIds, incarnationsById, formatVersion, newRevokedNames);
   }
 
   private List<Member> getMembersExcept(int id) {
@@ -174,7 +188,7 @@ public record Membership(
                 + maxMemberBytes
                 + 4 * removedIds.size()
                 + 12 * incarnationsById.size());
-    buffer.put(isUpgraded ? FORMAT_VERSION : FORMAT_VERSION_BEFORE_UPGRADE).putInt(members.size());
+    buffer.put((byte) formatVersion).putInt(members.size());
     for (Member member : members) {
       writeString(buffer.putInt(member.id()), member.address());
       buffer.put((byte) (member.voter() ? 1 : 0));
@@ -215,7 +229,7 @@ public record Membership(
           leavingId,
           removedIds,
           version == FORMAT_VERSION_WITHOUT_INCARNATIONS ? Map.of() : readIncarnations(buffer),
-          version == FORMAT_VERSION,
+          Math.max(version, FORMAT_VERSION_OF_0_3_0),
           version > FORMAT_VERSION_WITHOUT_NAMES ? readNames(buffer) : List.of());
     } catch (BufferUnderflowException e) {
       throw new IllegalArgumentException(

@@ -16,7 +16,7 @@ class MembershipTest {
           3,
           List.of(2),
           Map.of(1, -7L, 3, 8L),
-          true,
+          Membership.FORMAT_VERSION,
           List.of());
 
   @Test
@@ -47,6 +47,14 @@ class MembershipTest {
     Membership previous = membership.withRevokedNames(List.of("writer")).withUpgraded(false);
     assertThat(previous.encode()[0]).isEqualTo((byte) 3);
     assertThat(Membership.decode(previous.encode())).isEqualTo(previous);
+  }
+
+  @Test
+  void keepsVersion4UntilTheClusterIsUpgraded() {
+    Membership previous = membership.withFormatVersion(Membership.FORMAT_VERSION_OF_0_4_0);
+    assertThat(previous.withoutMember(4).encode()[0]).isEqualTo((byte) 4);
+    assertThat(Membership.decode(previous.encode())).isEqualTo(previous);
+    assertThat(previous.isUpgraded()).isFalse();
   }
 
   @Test

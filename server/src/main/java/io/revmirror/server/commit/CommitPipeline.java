@@ -4,6 +4,7 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.admin.HotEntryStatus;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Conflict;
@@ -206,9 +207,9 @@ public final class CommitPipeline {
     return hotEntries.listHottest();
   }
 
-  /** See {@link PendingState#isClusterUpgraded}. */
-  public void setClusterUpgraded(boolean upgraded) {
-    pending.setClusterUpgraded(upgraded);
+  /** See {@link PendingState#getClusterVersion}. */
+  public void setClusterVersion(WireVersion version) {
+    pending.setClusterVersion(version);
   }
 
   public void setWriteRestriction(WriteRestriction restriction) {

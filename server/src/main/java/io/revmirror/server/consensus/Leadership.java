@@ -95,7 +95,7 @@ public final class Leadership {
       openPipelineIfPublished();
     }
     if (pipeline != null) {
-      pipeline.setClusterUpgraded(raft.getMembership().isUpgraded());
+      pipeline.setClusterVersion(RaftHandle.getClusterVersion(raft.getMembership()));
       pipeline.setWriteRestriction(restriction);
       pipeline.setPaused(!raft.isAcceptingProposals());
     }

@@ -8,6 +8,7 @@ import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.PeerPing;
 import io.revmirror.protocol.cluster.PeerPong;
@@ -78,11 +79,7 @@ final class PeerConnection implements ConnectionHandler {
   }
 
   static PeerConnection dial(
-      NodeContext context,
-      int peerId,
-      Endpoint endpoint,
-      boolean usesPreviousVersion,
-      Listener listener) {
+      NodeContext context, int peerId, Endpoint endpoint, WireVersion version, Listener listener) {
     PeerConnection handler = new PeerConnection(context, peerId, listener, false);
     handler.connection =
         context
@@ -90,10 +87,8 @@ final class PeerConnection implements ConnectionHandler {
             .getNetwork()
             .connect(endpoint, context.coreLoop().getUnguardedLoop(), handler);
     Hello hello = Hello.forPeer(context.clusterId(), context.getNodeId());
-    if (usesPreviousVersion) {
-      handler.connection.selectPreviousVersion();
-    }
-    handler.connection.send(1, usesPreviousVersion ? hello.withPreviousVersion() : hello);
+    handler.connection.setWireVersion(version);
+    handler.connection.send(1, hello.withWireVersion(version));
     return handler;
   }
 
@@ -126,8 +121,8 @@ final class PeerConnection implements ConnectionHandler {
     return isConnectionRefused;
   }
 
-  boolean usesPreviousVersion() {
-    return requireNonNull(connection).usesPreviousVersion();
+  WireVersion getWireVersion() {
+    return requireNonNull(connection).getWireVersion();
   }
 
   String getIdentityName() {

@@ -1,6 +1,7 @@
 package io.revmirror.server.consensus;
 
 import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.cluster.PeerPing;
 import io.revmirror.protocol.delay.PingTimer;
 import io.revmirror.server.placement.DelayWindow;
@@ -37,7 +38,7 @@ final class PeerLink {
   private @Nullable Endpoint endpoint;
   private @Nullable PeerConnection dialed;
   private @Nullable PeerConnection accepted;
-  private boolean dialsPreviousVersion;
+  private WireVersion dialVersion = WireVersion.CURRENT;
   private boolean isConnectionRefused;
   private long rejectedProcessId;
   private int backoffTicks;
@@ -122,7 +123,11 @@ final class PeerLink {
       accepted = null;
     } else if (connection.equals(dialed)) {
       dialed = null;
-      dialsPreviousVersion = connection.isVersionRefused() && !connection.usesPreviousVersion();
+      WireVersion version = connection.getWireVersion();
+      dialVersion =
+          connection.isVersionRefused() && version.hasPrevious()
+              ? version.getPrevious()
+              : WireVersion.CURRENT;
       isConnectionRefused = connection.isConnectionRefused();
       backoffTicks =
           Math.clamp(
@@ -140,7 +145,7 @@ final class PeerLink {
   /** Returns whether the peer is connected, and runs the current protocol version. */
   boolean usesCurrentVersion() {
     PeerConnection connection = selectConnection();
-    return connection != null && !connection.usesPreviousVersion();
+    return connection != null && connection.getWireVersion() == WireVersion.CURRENT;
   }
 
   /** Samples the round trip and returns its statistics. Call it once in each tick. */
@@ -161,24 +166,30 @@ final class PeerLink {
     }
   }
 
-  void tick(boolean isClusterUpgraded) {
+  void tick(WireVersion clusterVersion) {
     pendingConnections.forEach(PeerConnection::tick);
-    if (accepted != null && accepted.usesPreviousVersion() && isClusterUpgraded) {
+    if (accepted != null && !accepted.getWireVersion().isAtLeast(clusterVersion)) {
       accepted.close();
     } else if (accepted != null) {
       accepted.tick();
     }
     // The peer may have been upgraded between its refusal and the next dial.
-    boolean isPeerUpgraded =
-        isClusterUpgraded || (accepted != null && !accepted.usesPreviousVersion());
-    if (dialed != null && dialed.usesPreviousVersion() && isPeerUpgraded) {
+    WireVersion minVersion =
+        accepted != null && accepted.getWireVersion().isAtLeast(clusterVersion)
+            ? accepted.getWireVersion()
+            : clusterVersion;
+    if (dialed != null && !dialed.getWireVersion().isAtLeast(minVersion)) {
       dialed.close();
     } else if (dialed != null) {
       dialed.tick();
     } else if (endpoint != null && --ticksUntilDial <= 0) {
       dialed =
           PeerConnection.dial(
-              context, peerId, endpoint, dialsPreviousVersion && !isPeerUpgraded, listener);
+              context,
+              peerId,
+              endpoint,
+              dialVersion.isAtLeast(minVersion) ? dialVersion : minVersion,
+              listener);
     }
   }
 

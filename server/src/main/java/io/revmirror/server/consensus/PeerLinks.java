@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.PeerHeartbeat;
 import io.revmirror.protocol.cluster.PeerPing;
@@ -124,7 +125,8 @@ final class PeerLinks implements PeerConnection.Listener {
   }
 
   void tick() {
-    links.values().forEach(link -> link.tick(raft.getMembership().isUpgraded()));
+    WireVersion clusterVersion = RaftHandle.getClusterVersion(raft.getMembership());
+    links.values().forEach(link -> link.tick(clusterVersion));
     links.values().removeIf(PeerLink::isUnused);
     if (!raft.getMembership().revokedNames().isEmpty()) {
       links.values().stream()

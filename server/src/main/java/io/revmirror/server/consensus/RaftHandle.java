@@ -1,6 +1,7 @@
 package io.revmirror.server.consensus;
 
 import io.revmirror.engine.Engine;
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.security.Identity;
@@ -81,6 +82,19 @@ public final class RaftHandle {
   /** Returns false while the node is recovering. */
   public boolean isVerified() {
     return isVerified;
+  }
+
+  /** Returns the newest release that every member has run. */
+  public WireVersion getClusterVersion() {
+    return getClusterVersion(membership);
+  }
+
+  static WireVersion getClusterVersion(Membership membership) {
+    return switch (membership.formatVersion()) {
+      case Membership.FORMAT_VERSION_OF_0_3_0 -> WireVersion.V0_3_0;
+      case Membership.FORMAT_VERSION_OF_0_4_0 -> WireVersion.V0_4_0;
+      default -> WireVersion.CURRENT;
+    };
   }
 
   /** See {@link Membership#isUpgraded}. */

@@ -1,8 +1,11 @@
 package io.revmirror.server.service;
 
+import static java.util.Objects.requireNonNull;
+
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.Welcome;
 import io.revmirror.protocol.runtime.Connection;
@@ -52,10 +55,10 @@ public final class ConnectionAcceptor {
     if (revocation != null) {
       return revocation;
     }
-    boolean acceptsPreviousVersion =
-        hello.kind() == Hello.Kind.CLIENT || !store.getRaft().isClusterUpgraded();
-    if (hello.version() != hello.getCurrentVersion()
-        && !(hello.hasPreviousVersion() && acceptsPreviousVersion)) {
+    WireVersion version = hello.findWireVersion();
+    if (version == null
+        || (hello.kind() != Hello.Kind.CLIENT
+            && !version.isAtLeast(store.getRaft().getClusterVersion()))) {
       return new Failure(
           ErrorCode.UNSUPPORTED_VERSION,
           "protocol version %d is not supported: node %d uses version %d; upgrade the older program"
@@ -134,9 +137,7 @@ public final class ConnectionAcceptor {
         store.getAuditLog().logReply(connection, refusal);
         return refusal;
       }
-      if (hello.hasPreviousVersion()) {
-        connection.selectPreviousVersion();
-      }
+      connection.setWireVersion(requireNonNull(hello.findWireVersion()));
       // A client is registered before the topology is read, so that it misses no change.
       if (hello.kind() == Hello.Kind.CLIENT) {
         client = store.getClients().registerClient(store, connection, hello.clientName());

@@ -2,6 +2,7 @@ package io.revmirror.server.service;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.commit.Admission;
 import io.revmirror.protocol.commit.CommitWindow;
 import io.revmirror.protocol.runtime.Connection;
@@ -23,7 +24,7 @@ final class WindowAdvertiser {
   }
 
   void onConnected(long nowNanos) {
-    if (!connection.usesPreviousVersion()) {
+    if (connection.getWireVersion().isAtLeast(WireVersion.V0_4_0)) {
       advertiseWindow(advertised.size(), nowNanos);
     }
   }

@@ -72,7 +72,7 @@ public final class Evaluation {
   /** Checks a bounded part of the commits since the snapshot. */
   public Validity checkValidity() {
     if (failure instanceof ViewExpiredException
-        || snapshot.isClusterUpgraded() != pending.isClusterUpgraded()) {
+        || snapshot.getClusterVersion() != pending.getClusterVersion()) {
       return Validity.OUTDATED;
     }
     int checkedCount = 0;

@@ -11,6 +11,7 @@ import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexTrees;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.server.index.IndexDeriver;
 import io.revmirror.server.index.MemberChange;
 import io.revmirror.server.state.ConflictWindow;
@@ -45,7 +46,7 @@ public final class PendingState {
   private IndexDeriver deriver;
   private @Nullable EngineView view;
   private Consumer<ChangeSet> commitObserver = _ -> {};
-  private boolean isClusterUpgraded = true;
+  private WireVersion clusterVersion = WireVersion.CURRENT;
   private WriteRestriction writeRestriction = WriteRestriction.NONE;
 
   /** Starts from {@code engine}, which must have published every committed batch. */
@@ -72,7 +73,7 @@ public final class PendingState {
     this.updateWindow = source.updateWindow;
     this.memberWindow = source.memberWindow;
     this.backfillQueue = source.backfillQueue.createSnapshot();
-    this.isClusterUpgraded = source.isClusterUpgraded;
+    this.clusterVersion = source.clusterVersion;
   }
 
   /** Returns the meter to which reads and drafts of this state are charged. */
@@ -88,13 +89,13 @@ public final class PendingState {
     return engine.getRevision();
   }
 
-  /** Returns whether the next batch may use formats that nodes of the previous version lack. */
-  public boolean isClusterUpgraded() {
-    return isClusterUpgraded;
+  /** Returns the newest release whose formats the next batch may use. */
+  public WireVersion getClusterVersion() {
+    return clusterVersion;
   }
 
-  public void setClusterUpgraded(boolean upgraded) {
-    isClusterUpgraded = upgraded;
+  public void setClusterVersion(WireVersion version) {
+    clusterVersion = version;
   }
 
   public WriteRestriction getWriteRestriction() {

@@ -7,6 +7,7 @@ import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.PeerState;
 import io.revmirror.protocol.cluster.RaftPayload;
@@ -43,7 +44,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Node 1 is real. The test plays node 2, whose listener runs the previous protocol version. */
+/** Node 1 is real. The test plays node 2, whose listener runs protocol version 0.3.0. */
 class PeerLinksTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final long HEARTBEAT_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
@@ -73,20 +74,20 @@ class PeerLinksTest {
   void dialFallsBackToThePreviousVersion() throws IOException {
     startNode(false);
     assertThat(listener.waitForVoteRequest().recipientIncarnation()).isEqualTo(LOGGED_INCARNATION);
-    assertThat(listener.getMessages(Hello.class).map(Hello::version)).startsWith(4, 3);
+    assertThat(listener.getMessages(Hello.class).map(Hello::version)).startsWith(5, 4, 3);
   }
 
   @Test
   void callFallsBackToThePreviousVersion() {
     new RawClient(peerEndpoint).close();
 
-    assertThat(listener.getMessages(Hello.class).map(Hello::version)).containsExactly(3, 2);
+    assertThat(listener.getMessages(Hello.class).map(Hello::version)).containsExactly(4, 3, 2);
   }
 
   @Test
   void acceptsThePreviousVersionBeforeTheUpgrade() throws IOException {
     startNode(false);
-    Recorder peer = dialNode(PEER_HELLO.withPreviousVersion(), 0, 0);
+    Recorder peer = dialNode(PEER_HELLO.withWireVersion(WireVersion.V0_3_0), 0, 0);
 
     assertThat(peer.waitForMessage(PeerState.class).recipientIncarnation())
         .isEqualTo(LOGGED_INCARNATION);
@@ -109,12 +110,31 @@ class PeerLinksTest {
     startNode(true);
 
     assertThat(
-            dialNode(PEER_HELLO.withPreviousVersion(), 0, 0).waitForMessage(Failure.class).code())
+            dialNode(PEER_HELLO.withWireVersion(WireVersion.V0_3_0), 0, 0)
+                .waitForMessage(Failure.class)
+                .code())
         .isEqualTo(ErrorCode.UNSUPPORTED_VERSION);
     await().atMost(TIMEOUT).until(() -> listener.getMessages(Hello.class).count() >= 3);
-    assertThat(listener.getMessages(Hello.class).map(Hello::version)).containsOnly(4);
-    new RawClient(node.getEndpoint(), null, Hello.forClient(null, "").withPreviousVersion())
+    assertThat(listener.getMessages(Hello.class).map(Hello::version)).containsOnly(5);
+    new RawClient(
+            node.getEndpoint(), null, Hello.forClient(null, "").withWireVersion(WireVersion.V0_3_0))
         .close();
+  }
+
+  @Test
+  void acceptsNoPeerBelowTheClusterVersion() throws IOException {
+    startNode(Membership.FORMAT_VERSION_OF_0_4_0);
+
+    assertThat(
+            dialNode(PEER_HELLO.withWireVersion(WireVersion.V0_3_0), 0, 0)
+                .waitForMessage(Message.class))
+        .isInstanceOf(Failure.class);
+    assertThat(
+            dialNode(PEER_HELLO.withWireVersion(WireVersion.V0_4_0), 0, 0)
+                .waitForMessage(Message.class))
+        .isInstanceOf(Welcome.class);
+    await().atMost(TIMEOUT).until(() -> listener.getMessages(Hello.class).count() >= 3);
+    assertThat(listener.getMessages(Hello.class).map(Hello::version)).containsOnly(5, 4);
   }
 
   @Test
@@ -155,6 +175,10 @@ class PeerLinksTest {
   }
 
   private void startNode(boolean isUpgraded) throws IOException {
+    startNode(isUpgraded ? Membership.FORMAT_VERSION : Membership.FORMAT_VERSION_OF_0_3_0);
+  }
+
+  private void startNode(int membershipFormatVersion) throws IOException {
     NodeConfig defaults =
         NodeConfig.createDefault(
             1, Map.of(1, ANY_PORT, 2, peerEndpoint), directory.resolve("data"));
@@ -169,7 +193,7 @@ class PeerLinksTest {
                     new Member(1, ANY_PORT.toString(), true),
                     new Member(2, peerEndpoint.toString(), true)))
             .withIncarnation(2, LOGGED_INCARNATION)
-            .withUpgraded(isUpgraded);
+            .withFormatVersion(membershipFormatVersion);
     StorageFormat.formatDirectory(
         config.storage(), environment.getDisk(), new NodeIdentity(CLUSTER_ID, 1), membership);
     node = StoreNode.start(config, environment);
@@ -193,7 +217,7 @@ class PeerLinksTest {
     loop.schedule(HEARTBEAT_INTERVAL_NANOS, () -> sendHeartbeats(connection, state));
   }
 
-  /** Records all messages, and answers a {@link Hello} as the previous version does. */
+  /** Records all messages, and answers a {@link Hello} as 0.3.0 does. */
   private static final class Recorder implements ConnectionHandler {
     private final Queue<Message> messages = new ConcurrentLinkedQueue<>();
     private final CompletableFuture<Void> closure = new CompletableFuture<>();
@@ -201,13 +225,13 @@ class PeerLinksTest {
     @Override
     public void onMessage(Connection connection, long requestId, Message message) {
       messages.add(message);
-      if (message instanceof Hello hello && !hello.hasPreviousVersion()) {
+      if (message instanceof Hello hello && hello.findWireVersion() != WireVersion.V0_3_0) {
         connection.send(
             requestId, new Failure(ErrorCode.UNSUPPORTED_VERSION, "version " + hello.version()));
       } else if (message instanceof Hello hello) {
         connection.send(requestId, new Welcome(CLUSTER_ID, 2, new Topology(0, 0, List.of())));
         if (hello.kind() == Hello.Kind.PEER) {
-          connection.selectPreviousVersion();
+          connection.setWireVersion(WireVersion.V0_3_0);
           connection.send(
               Connection.PUSH_REQUEST_ID, new PeerState(List.of(1, 2), ANY_PORT, 0, 0, 0, 0, 0));
         }

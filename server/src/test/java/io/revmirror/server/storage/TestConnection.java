@@ -3,6 +3,7 @@ package io.revmirror.server.storage;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.runtime.ConnectionHandler;
 import io.revmirror.protocol.runtime.EventLoop;
@@ -18,7 +19,7 @@ public final class TestConnection implements Connection {
   private Identity identity = Identity.LOOPBACK;
   private int maxSentCount = Integer.MAX_VALUE;
   private boolean closed;
-  private boolean usesPreviousVersion;
+  private WireVersion wireVersion = WireVersion.CURRENT;
 
   public TestConnection(EventLoop loop) {
     this.loop = loop;
@@ -67,13 +68,13 @@ public final class TestConnection implements Connection {
   }
 
   @Override
-  public void selectPreviousVersion() {
-    usesPreviousVersion = true;
+  public void setWireVersion(WireVersion version) {
+    wireVersion = version;
   }
 
   @Override
-  public boolean usesPreviousVersion() {
-    return usesPreviousVersion;
+  public WireVersion getWireVersion() {
+    return wireVersion;
   }
 
   @Override
