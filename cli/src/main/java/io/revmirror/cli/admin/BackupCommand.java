@@ -1,8 +1,7 @@
 package io.revmirror.cli.admin;
 
-import static java.util.Objects.requireNonNull;
-
 import io.revmirror.cli.command.Invocation;
+import io.revmirror.cli.command.OutputFile;
 import io.revmirror.cli.command.ShutdownDelay;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.history.ContinuousBackup;
@@ -10,9 +9,7 @@ import io.revmirror.client.history.model.BackupSchedule;
 import io.revmirror.client.history.model.HistoryGap;
 import io.revmirror.engine.snapshot.SnapshotManifest;
 import java.io.IOException;
-import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -82,14 +79,11 @@ final class BackupCommand extends AdminCommand {
   }
 
   private void saveFile(AdminClient admin, Path file) throws IOException {
-    if (Files.exists(file)) {
-      throw new FileAlreadyExistsException(file.toString());
+    SnapshotManifest manifest;
+    try (OutputFile output = new OutputFile(file)) {
+      manifest = admin.backup(output.getTemporaryPath(), toTimeout(timeoutSeconds)).join();
+      output.commit();
     }
-    Path directory = requireNonNull(file.toAbsolutePath().getParent());
-    if (!Files.isDirectory(directory)) {
-      throw new NoSuchFileException(directory.toString());
-    }
-    SnapshotManifest manifest = admin.backup(file, toTimeout(timeoutSeconds)).join();
     Result result = new Result(manifest.revision(), manifest.clusterId(), Files.size(file));
     printResult(
         result,

@@ -1,13 +1,12 @@
 package io.revmirror.cli.transfer;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvGenerator;
 import io.revmirror.cli.command.Json;
+import io.revmirror.cli.command.OutputFile;
 import io.revmirror.cli.command.ProgressTimer;
 import io.revmirror.cli.command.Subcommand;
 import io.revmirror.cli.data.JsonRow;
@@ -17,14 +16,10 @@ import io.revmirror.client.Row;
 import io.revmirror.client.Snapshot;
 import io.revmirror.client.Table;
 import io.revmirror.client.history.ArchivedState;
-import io.revmirror.engine.disk.Disk;
-import io.revmirror.engine.disk.DiskFile;
-import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.engine.model.Keys;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
-import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
@@ -80,21 +75,11 @@ final class ExportCommand extends Subcommand {
 
   /** The file appears only once it is complete and synced. */
   private Result writeFile() throws IOException {
-    if (Files.exists(file)) {
-      throw new FileAlreadyExistsException(file.toString());
-    }
-    Path directory = requireNonNull(file.toAbsolutePath().getParent());
-    Path temporaryFile = Files.createTempFile(directory, file.getFileName() + ".", ".tmp");
-    Disk disk = new LocalDisk();
-    try (Writer writer = Files.newBufferedWriter(temporaryFile);
-        DiskFile handle = disk.openForWriting(temporaryFile)) {
+    try (OutputFile output = new OutputFile(file);
+        Writer writer = Files.newBufferedWriter(output.getTemporaryPath())) {
       Result result = writeRows(writer);
-      handle.sync();
-      Files.move(temporaryFile, file);
-      disk.syncDirectory(directory);
+      output.commit();
       return result;
-    } finally {
-      Files.deleteIfExists(temporaryFile);
     }
   }
 

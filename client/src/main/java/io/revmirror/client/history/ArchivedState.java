@@ -62,8 +62,7 @@ public final class ArchivedState implements AutoCloseable {
     RevokedIdentities revocations = catalog.revocations();
     Futures.joinFuture(
         SnapshotFileWriter.writeView(
-            new LocalDisk(),
-            backupFile,
+            () -> SnapshotFileWriter.createUnlocked(new LocalDisk(), backupFile),
             view,
             catalog.clusterId(),
             revocations == null ? new byte[0] : revocations.encodeAttachment(),

@@ -9,9 +9,11 @@ import io.revmirror.engine.snapshot.SnapshotWriter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -37,39 +39,63 @@ public final class SnapshotFileWriter implements Closeable {
   private long size;
 
   /**
-   * Creates the temporary file.
+   * Creates the temporary file, with a fixed name. The caller has locked the directory.
    *
    * @param syncIntervalBytes the most bytes that one sync flushes, and so the most that a
    *     concurrent sync of the log waits for
    */
   public SnapshotFileWriter(Disk disk, Path path, int syncIntervalBytes) throws IOException {
+    this(disk, path, path.resolveSibling(path.getFileName() + TEMPORARY_SUFFIX), syncIntervalBytes);
+  }
+
+  private SnapshotFileWriter(Disk disk, Path path, Path temporaryPath, int syncIntervalBytes)
+      throws IOException {
     this.disk = disk;
     this.path = path.toAbsolutePath();
-    this.temporaryPath = this.path.resolveSibling(path.getFileName() + TEMPORARY_SUFFIX);
+    this.temporaryPath = temporaryPath.toAbsolutePath();
     this.syncIntervalBytes = syncIntervalBytes;
-    disk.delete(temporaryPath);
-    this.file = disk.openForWriting(temporaryPath);
+    disk.delete(this.temporaryPath);
+    this.file = disk.openForWriting(this.temporaryPath);
     this.size = SnapshotFile.HEADER_BYTES;
+  }
+
+  /**
+   * Creates a writer for a directory that has no lock, so that other writers may use {@code path}.
+   */
+  public static SnapshotFileWriter createUnlocked(Disk disk, Path path) throws IOException {
+    return new SnapshotFileWriter(
+        disk, path, generateTemporaryPath(path), LARGE_SYNC_INTERVAL_BYTES);
+  }
+
+  /** Returns a unique sibling of {@code path}, whose name starts with that of {@code path}. */
+  public static Path generateTemporaryPath(Path path) {
+    String suffix = "." + Long.toHexString(new SecureRandom().nextLong()) + TEMPORARY_SUFFIX;
+    return path.resolveSibling(path.getFileName() + suffix);
   }
 
   /** Writes {@code view} at full speed. The caller keeps it open until the future completes. */
   public static CompletableFuture<Void> writeView(
       Disk disk, Path path, EngineView view, UUID clusterId, Executor workers, int parallelism) {
-    return writeView(disk, path, view, clusterId, new byte[0], workers, parallelism, () -> false);
+    return writeView(
+        () -> createUnlocked(disk, path),
+        view,
+        clusterId,
+        new byte[0],
+        workers,
+        parallelism,
+        () -> false);
   }
 
   /** Writes {@code view}, and yields the processor to other threads while {@code isBackground}. */
   public static CompletableFuture<Void> writeView(
-      Disk disk,
-      Path path,
+      Callable<SnapshotFileWriter> writerFactory,
       EngineView view,
       UUID clusterId,
       byte[] attachment,
       Executor workers,
       int parallelism,
       BooleanSupplier isBackground) {
-    return DiskTasks.submitTask(
-            workers, () -> new SnapshotFileWriter(disk, path, LARGE_SYNC_INTERVAL_BYTES))
+    return DiskTasks.submitTask(workers, writerFactory)
         .thenCompose(
             writer ->
                 DiskTasks.submitTask(workers, () -> new SnapshotWriter(view, isBackground))

@@ -17,7 +17,7 @@ public final class FileSink implements SnapshotSink<SnapshotManifest> {
 
   public FileSink(Disk disk, Path path, SnapshotManifest manifest) throws IOException {
     this.manifest = manifest;
-    this.writer = new SnapshotFileWriter(disk, path, SnapshotFileWriter.LARGE_SYNC_INTERVAL_BYTES);
+    this.writer = SnapshotFileWriter.createUnlocked(disk, path);
   }
 
   @Override

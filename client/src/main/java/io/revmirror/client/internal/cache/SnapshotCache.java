@@ -66,7 +66,13 @@ public final class SnapshotCache {
   /** Replaces the snapshot. The caller holds the lock on the directory. */
   CompletableFuture<Void> writeView(EngineView view, UUID clusterId, ThrottledExecutor executor) {
     return SnapshotFileWriter.writeView(
-        disk, path, view, clusterId, new byte[0], executor, parallelism, executor::isLimited);
+        () -> new SnapshotFileWriter(disk, path, SnapshotFileWriter.LARGE_SYNC_INTERVAL_BYTES),
+        view,
+        clusterId,
+        new byte[0],
+        executor,
+        parallelism,
+        executor::isLimited);
   }
 
   private CachedCopy replayLog(Engine engine) {

@@ -42,6 +42,12 @@ public final class ArchiveWriter implements Closeable {
 
   private static final String LOCK_NAME = "lock";
   private static final String DOWNLOAD_NAME = "download";
+  private static final Pattern DOWNLOAD_FILE_NAME =
+      Pattern.compile(
+          DOWNLOAD_NAME
+              + "((\\.[0-9a-f]+)?"
+              + Pattern.quote(SnapshotFileWriter.TEMPORARY_SUFFIX)
+              + ")?");
   private static final Pattern DATA_FILE_NAME = Pattern.compile("[0-9]{19}\\.(segment|snapshot)");
   private static final Set<String> NAMES_BEFORE_CATALOG =
       Set.of(LOCK_NAME, CatalogFile.TEMPORARY_NAME, "lost+found");
@@ -125,8 +131,11 @@ public final class ArchiveWriter implements Closeable {
       writer.verifyLastSegment();
       writer.checkFiles();
       writer.deleteUnlistedFiles();
-      disk.delete(writer.downloadPath);
-      disk.delete(directory.resolve(DOWNLOAD_NAME + SnapshotFileWriter.TEMPORARY_SUFFIX));
+      for (String name : disk.listNames(directory)) {
+        if (DOWNLOAD_FILE_NAME.matcher(name).matches()) {
+          disk.delete(directory.resolve(name));
+        }
+      }
       writer.savedCatalog = writer.createCatalog();
       return writer;
     } catch (IOException | RuntimeException e) {
