@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The row changes of a batch in key order, so that a watcher examines only those in its range. */
 final class ChangedRows {
@@ -60,25 +61,34 @@ final class ChangedRows {
     return ordinals;
   }
 
-  /** Sorts each recent batch once for all streams of a loop. Confined to that loop. */
+  record BatchId(long revision, long historyHash) {}
+
+  /**
+   * Sorts each recent batch once for all streams of a loop, which keep only its id. Confined to
+   * that loop.
+   */
   static final class Cache {
     private static final int MAX_CACHED_BYTES = 8 << 20;
     private static final int MAX_BATCH_COUNT = 256;
 
-    private final SequencedMap<ChangeBatch, ChangedRows> rowsByBatch = new LinkedHashMap<>();
+    private final SequencedMap<BatchId, ChangedRows> rowsByBatch = new LinkedHashMap<>();
     private long cachedBytes;
 
-    ChangedRows getRows(ChangeBatch batch) {
-      ChangedRows rows = rowsByBatch.get(batch);
-      if (rows == null) {
+    /** Returns null if the batch has been evicted. */
+    @Nullable ChangedRows findRows(BatchId id) {
+      return rowsByBatch.get(id);
+    }
+
+    BatchId addBatch(ChangeBatch batch) {
+      BatchId id = new BatchId(batch.getRevision(), batch.getHistoryHash());
+      if (!rowsByBatch.containsKey(id)) {
         while (cachedBytes > MAX_CACHED_BYTES || rowsByBatch.size() >= MAX_BATCH_COUNT) {
-          cachedBytes -= rowsByBatch.pollFirstEntry().getKey().getBytes().length;
+          cachedBytes -= rowsByBatch.pollFirstEntry().getValue().batch.getBytes().length;
         }
-        rows = new ChangedRows(batch);
-        rowsByBatch.put(batch, rows);
+        rowsByBatch.put(id, new ChangedRows(batch));
         cachedBytes += batch.getBytes().length;
       }
-      return rows;
+      return id;
     }
   }
 }

@@ -36,10 +36,10 @@ final class WatcherGroup implements BatchSubscriber {
   private final ResponseSender sender;
   private final Set<Watcher> watchers = new LinkedHashSet<>();
 
-  /** The watchers that have yet to finish {@link #pendingRows}. */
+  /** The watchers that have yet to finish {@link #pendingBatchId}. */
   private final Queue<Watcher> pendingWatchers = new ArrayDeque<>();
 
-  private @Nullable ChangedRows pendingRows;
+  private ChangedRows.@Nullable BatchId pendingBatchId;
   private @Nullable Subscription subscription;
   private @Nullable Cancellable stallTimer;
   private long revision;
@@ -72,7 +72,7 @@ final class WatcherGroup implements BatchSubscriber {
     if (watcher.getDeliveredRevision() < revision) {
       revision = watcher.getDeliveredRevision();
       closeSubscription();
-    } else if (pendingRows != null) {
+    } else if (pendingBatchId != null) {
       pendingWatchers.add(watcher);
     }
   }
@@ -99,14 +99,14 @@ final class WatcherGroup implements BatchSubscriber {
 
   @Override
   public boolean isWritable() {
-    return canSend() && pendingRows == null;
+    return canSend() && pendingBatchId == null;
   }
 
   @Override
   public void onBatch(ChangeBatch batch) {
     stream.runGuarded(
         () -> {
-          pendingRows = context.rowCache().getRows(batch);
+          pendingBatchId = context.rowCache().addBatch(batch);
           pendingWatchers.addAll(watchers);
           sendPendingRows();
         });
@@ -142,17 +142,20 @@ final class WatcherGroup implements BatchSubscriber {
   }
 
   private void sendPendingRows() {
-    while (pendingRows != null) {
-      long batchRevision = pendingRows.getBatch().getRevision();
+    while (pendingBatchId != null) {
+      long batchRevision = pendingBatchId.revision();
+      ChangedRows rows = context.rowCache().findRows(pendingBatchId);
       Watcher watcher = pendingWatchers.peek();
       if (watcher == null) {
-        pendingRows = null;
+        pendingBatchId = null;
         revision = batchRevision;
         stream.onGroupAdvanced();
       } else if (watcher.getDeliveredRevision() >= batchRevision || !watchers.contains(watcher)) {
         pendingWatchers.remove();
+      } else if (rows == null) {
+        closeSubscription(); // A new subscription delivers the evicted batch again.
       } else if (canSend()) {
-        sendNextResponse(watcher, pendingRows);
+        sendNextResponse(watcher, rows);
       } else {
         return;
       }
@@ -202,7 +205,7 @@ final class WatcherGroup implements BatchSubscriber {
 
   private void closeSubscription() {
     cancelStallTimer();
-    pendingRows = null;
+    pendingBatchId = null;
     pendingWatchers.clear();
     if (subscription != null) {
       subscription.close();

@@ -13,7 +13,8 @@ public interface BatchSubscriber {
 
   /**
    * Announces batches from the log that are delivered next, and returns the bytes to charge to the
-   * {@code BandwidthBudget}. It runs on a reader thread, while nothing is being delivered.
+   * {@code BandwidthBudget}. It runs on a reader thread, while nothing is being delivered. Those
+   * that remain when {@link #isWritable} returns false are announced again.
    */
   default int prepareBatches(List<ChangeBatch> batches) {
     return 0;

@@ -40,6 +40,7 @@ public final class ChangeFeed implements History {
   private final Executor readers;
   private final EventLoop timerLoop;
   private final RecentBatches recentBatches;
+  private final ExtentCache extents;
   private final List<SubscriberGroup> groups = new CopyOnWriteArrayList<>();
   private final Map<Long, Subscription> subscriptionsBySession = new ConcurrentHashMap<>();
   private volatile Head head = new Head(Engine.INITIAL_REVISION, 0);
@@ -62,6 +63,7 @@ public final class ChangeFeed implements History {
     this.readers = readers;
     this.timerLoop = timerLoop;
     this.recentBatches = new RecentBatches(bufferBytes);
+    this.extents = new ExtentCache(this::fetchBatches, readers);
   }
 
   /** Starts at a checkpoint, with the log holding the history after {@code oldestRevision}. */
@@ -70,6 +72,7 @@ public final class ChangeFeed implements History {
     storedRevision = oldestRevision;
     checkpointRevision = revision;
     head = new Head(revision, historyHash);
+    extents.invalidateExtents();
     groups.forEach(SubscriberGroup::scheduleDelivery);
   }
 
@@ -199,6 +202,10 @@ public final class ChangeFeed implements History {
 
   BandwidthBudget getBudget() {
     return budget;
+  }
+
+  ExtentCache getExtents() {
+    return extents;
   }
 
   Executor getReaders() {

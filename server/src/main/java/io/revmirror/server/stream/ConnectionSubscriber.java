@@ -36,9 +36,10 @@ final class ConnectionSubscriber implements BatchSubscriber {
         "the subscriber's history differs from the store's at revision " + revision);
   }
 
+  /** A prepared frame is already in memory, and cannot be sent in part. */
   @Override
   public boolean isWritable() {
-    return !hasFailed && connection.isWritable();
+    return !hasFailed && (preparedFrame != null || connection.isWritable());
   }
 
   @Override

@@ -7,16 +7,18 @@ import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.stream.StreamDemand;
-import java.io.IOException;
+import io.revmirror.server.stream.ExtentCache.CachedExtent;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One subscriber's position in the history. It pulls batches while the subscriber is writable, from
- * memory or else from the log, so a slow subscriber holds one log extent and no queue. Confined to
- * its loop.
+ * memory or else from the log, through the {@link ExtentCache}. A subscriber that is not writable
+ * holds neither an extent nor a queue. Confined to its loop.
  */
 public final class Subscription {
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
@@ -36,6 +38,10 @@ public final class Subscription {
   private final SubscriberGroup group;
   private final BatchSubscriber subscriber;
   private final Queue<ChangeBatch> batchesFromLog = new ArrayDeque<>();
+
+  /** The extent that is awaited, or pinned for {@link #batchesFromLog}. */
+  private @Nullable CompletableFuture<CachedExtent> extent;
+
   private LongConsumer deliveryListener = _ -> {};
   private long revision;
   private long deliveryNanos;
@@ -66,6 +72,9 @@ public final class Subscription {
     long feedRevision = feed.getRevision();
     int deliveredBytes = 0;
     while (revision < feedRevision && !closed && !isSuspended && subscriber.isWritable()) {
+      if (batchesFromLog.isEmpty()) {
+        releaseExtent();
+      }
       if (deliveredBytes >= MAX_BYTES_PER_TASK) {
         isSuspended = true;
         group.getLoop().execute(this::endSuspension);
@@ -80,6 +89,9 @@ public final class Subscription {
         deliveredBytes += batch.getBytes().length;
         subscriber.onBatch(batch);
       }
+    }
+    if (!isSuspended) {
+      releaseExtent();
     }
     if (deliveredBytes > 0) {
       deliveryNanos = feed.getNanoTime();
@@ -152,6 +164,7 @@ public final class Subscription {
   public void close() {
     group.getLoop().checkThread();
     closed = true;
+    releaseExtent();
     group.removeSubscription(this);
     feed.removeSession(awaitedSessionId, this);
   }
@@ -165,8 +178,9 @@ public final class Subscription {
       feed.renewHold(revision);
     }
     isSuspended = true;
+    extent = feed.getExtents().pinExtent(revision);
     DiskTasks.handleResult(
-        DiskTasks.submitTask(feed.getReaders(), this::prepareBatches),
+        extent.thenApplyAsync(this::prepareBatches, feed.getReaders()),
         group.getLoop(),
         this::onBatchesPrepared,
         error ->
@@ -175,12 +189,15 @@ public final class Subscription {
   }
 
   /** Runs on a reader thread. The subscription is suspended, so {@code revision} is constant. */
-  private PreparedBatches prepareBatches() throws IOException {
-    List<ChangeBatch> batches = feed.fetchBatches(revision);
+  private PreparedBatches prepareBatches(CachedExtent pinned) {
+    List<ChangeBatch> batches = pinned.listBatchesAfter(revision);
     return new PreparedBatches(batches, batches.isEmpty() ? 0 : subscriber.prepareBatches(batches));
   }
 
   private void onBatchesPrepared(PreparedBatches prepared) {
+    if (closed) {
+      return;
+    }
     batchesFromLog.addAll(prepared.batches());
     long delayNanos =
         batchesFromLog.isEmpty() ? RETRY_DELAY_NANOS : reserveBudget(prepared.chargedBytes());
@@ -199,6 +216,14 @@ public final class Subscription {
     }
     minLagRevisions = lagRevisions;
     return feed.getBudget().reserveBytes(byteCount, MAX_BUDGET_DELAY_NANOS);
+  }
+
+  private void releaseExtent() {
+    batchesFromLog.clear();
+    if (extent != null && !extent.cancel(false) && !extent.isCompletedExceptionally()) {
+      feed.getExtents().unpinExtent(extent.resultNow());
+    }
+    extent = null;
   }
 
   private void endSuspension() {
