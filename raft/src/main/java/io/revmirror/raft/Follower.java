@@ -11,6 +11,7 @@ import io.revmirror.raft.message.SyncNotice;
 import io.revmirror.raft.message.TimeoutNow;
 import io.revmirror.raft.message.VoteKind;
 import io.revmirror.raft.model.LogEntry;
+import io.revmirror.raft.model.LogPosition;
 import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
 import org.jspecify.annotations.Nullable;
@@ -92,7 +93,8 @@ final class Follower implements Role {
       case ReadIndexResponse response -> context.reads().onResponse(response);
       case SyncNotice notice -> notices.addNotice(senderId, notice);
       case Resignation _ -> expireTimeout();
-      case TimeoutNow _ when maySkipPreVote() -> {
+      case TimeoutNow _ when isVerifiedInTerm() -> {
+        // A transfer that was meant for another host of this node id finds an outdated log.
         return new Candidate(context, VoteKind.MAJORITY, new Ballot());
       }
       default -> {}
@@ -100,8 +102,8 @@ final class Follower implements Role {
     return this;
   }
 
-  /** A transfer that was meant for another host of this node id finds an outdated log. */
-  private boolean maySkipPreVote() {
+  /** Returns whether this node is verified and its log is a prefix of the leader's. */
+  private boolean isVerifiedInTerm() {
     return context.state().isVerified() && log.getLastPosition().term() == context.getTerm();
   }
 
@@ -126,7 +128,16 @@ final class Follower implements Role {
       acceptEntries(request);
       context.checkIncarnation();
     } else {
+      checkHistory(request, request.previous());
       rejectEntries(request);
+    }
+  }
+
+  /** A deposed leader may contradict committed entries, but not with one that it has committed. */
+  private void checkHistory(AppendRequest request, LogPosition leaderPosition) {
+    if (leaderPosition.index() <= request.commitIndex()
+        && log.contradictsCommittedEntries(leaderPosition)) {
+      context.state().markAbandoned(context.random().nextLong());
     }
   }
 
@@ -134,7 +145,8 @@ final class Follower implements Role {
     for (LogEntry entry : request.entries()) {
       if (!log.contains(entry.getPosition())) {
         if (entry.index() <= log.getCommitIndex()) {
-          return; // Only a deposed leader contradicts a committed entry.
+          checkHistory(request, entry.getPosition());
+          return;
         }
         log.append(entry);
       }
@@ -203,9 +215,13 @@ final class Follower implements Role {
         && durableIndex >= admission.index();
   }
 
+  /**
+   * A read index refers to the leader's log. After a vouch, this node may have applied other
+   * entries up to that index, unless its log has one of the leader's term.
+   */
   private void forwardReads() {
     ReadIndexRequest request =
-        context.state().isVerified() ? context.reads().pollRequest(context.getTerm()) : null;
+        isVerifiedInTerm() ? context.reads().pollRequest(context.getTerm()) : null;
     if (request != null) {
       context.outbox().send(leaderId, request);
     }

@@ -37,6 +37,7 @@ final class PersistentState {
   private HardState hardState;
   private HardState submittedHardState;
   private boolean verified;
+  private boolean historyAbandoned;
   private boolean markerOutdated = true;
   private long submittedSequence;
   private long incarnationSequence;
@@ -152,6 +153,18 @@ final class PersistentState {
   void markSuperseded(long newIncarnation) {
     markRecovering(newIncarnation);
     hardState = hardState.withDamaged(true);
+  }
+
+  /** Like {@link #markSuperseded}, for a disk with commits that the cluster has lost. */
+  void markAbandoned(long newIncarnation) {
+    if (!historyAbandoned) {
+      historyAbandoned = true;
+      markSuperseded(newIncarnation);
+    }
+  }
+
+  boolean isHistoryAbandoned() {
+    return historyAbandoned;
   }
 
   /** Returns the sequence of the write after which the current state is durable. */

@@ -200,11 +200,13 @@ public final class RaftNode {
    * Offers a downloaded checkpoint, which must already be durable on this node.
    *
    * @return whether the driver must replace the state machine with the checkpoint, before the next
-   *     drain. It is false if this node leads or has applied as much by now.
+   *     drain. It is false if this node leads, has applied as much by now, or has another history.
    */
   public boolean installSnapshot(SnapshotMetadata snapshot) {
     observeTerm(snapshot.position().term());
-    if (isLeader() || snapshot.position().index() <= log.getDeliveredIndex()) {
+    if (isLeader()
+        || snapshot.position().index() <= log.getDeliveredIndex()
+        || log.contradictsCommittedEntries(snapshot.position())) {
       return false;
     }
     log.restoreSnapshot(snapshot);
@@ -298,7 +300,8 @@ public final class RaftNode {
         : context.state().getWriteDelayNanos(context.getNowNanos());
   }
 
-  private boolean isCatchingUp() {
+  /** Returns whether this node is recovering, or lacks entries that its leader has committed. */
+  public boolean isCatchingUp() {
     return !isVerified() || (role instanceof Follower follower && follower.isCatchingUp());
   }
 
@@ -358,6 +361,15 @@ public final class RaftNode {
   /** Returns false while this node is recovering, when it must not answer clients. */
   public boolean isVerified() {
     return context.state().isVerified();
+  }
+
+  /**
+   * Returns whether the leader's committed entries contradict this node's, which only a vouch can
+   * cause. The node has then recorded that its disk is damaged and can never follow that leader, so
+   * the driver must stop it.
+   */
+  public boolean hasAbandonedHistory() {
+    return context.state().isHistoryAbandoned() && context.state().isFullyPersisted();
   }
 
   /** Returns the latest membership in the log, committed or not. */

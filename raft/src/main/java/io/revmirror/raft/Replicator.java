@@ -4,6 +4,7 @@ import io.revmirror.raft.log.RaftLog;
 import io.revmirror.raft.message.AppendRequest;
 import io.revmirror.raft.message.AppendResponse;
 import io.revmirror.raft.model.LogEntry;
+import io.revmirror.raft.model.LogPosition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,9 +48,15 @@ final class Replicator {
       }
     } else if (!probing || rejection.previousIndex() == previousIndex) {
       probing = true;
-      previousIndex = log.findPossibleMatch(rejection.hint()).index();
-      // Repeating the rejected probe is left to the next heartbeat.
-      probeDue = previousIndex != rejection.previousIndex();
+      LogPosition hint = rejection.hint();
+      if (hint.index() > rejection.previousIndex() && !log.contains(hint)) {
+        // The hint is the base of the follower's log. A probe there shows it that the logs differ.
+        previousIndex = Math.min(hint.index(), log.getLastIndex());
+      } else {
+        previousIndex = log.findPossibleMatch(hint).index();
+        // Repeating the rejected probe is left to the next heartbeat.
+        probeDue = previousIndex != rejection.previousIndex();
+      }
     }
   }
 

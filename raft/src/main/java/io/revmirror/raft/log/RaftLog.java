@@ -82,6 +82,16 @@ public final class RaftLog {
     return terms.contains(position.index(), position.term());
   }
 
+  /** Returns whether no log can have both {@code position} and this log's committed entries. */
+  public boolean contradictsCommittedEntries(LogPosition position) {
+    if (position.index() > commitIndex) {
+      return position.term() < terms.getTerm(commitIndex);
+    }
+    return position.index() < getBaseIndex()
+        ? position.term() > terms.getTerm(getBaseIndex())
+        : !contains(position);
+  }
+
   /** Returns the last position that a log with {@code other} may share with this, or the base. */
   public LogPosition findPossibleMatch(LogPosition other) {
     return getPosition(terms.findIndexNotAfter(other));

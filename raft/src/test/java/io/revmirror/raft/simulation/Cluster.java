@@ -52,6 +52,7 @@ public final class Cluster {
         new OneLeaderPerTerm(),
         new UniqueEntryPerPosition(),
         new DurableResponses(),
+        new NoAbandonedHistory(),
         faultBudget);
     invariants.addAll(createCommitInvariants());
     LogWrite initialWrite = LogWrite.createInitial(membership);
@@ -76,6 +77,14 @@ public final class Cluster {
   void acceptLostCommits() {
     for (Invariant restarted : createCommitInvariants()) {
       invariants.replaceAll(old -> old.getClass() == restarted.getClass() ? restarted : old);
+    }
+  }
+
+  /** Stops checking commits, because an absent node keeps those that a vouch loses. */
+  public void acceptAbandonedHistory() {
+    invariants.removeIf(NoAbandonedHistory.class::isInstance);
+    for (Invariant removed : createCommitInvariants()) {
+      invariants.removeIf(removed.getClass()::isInstance);
     }
   }
 

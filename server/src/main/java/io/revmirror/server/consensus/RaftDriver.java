@@ -192,6 +192,11 @@ public final class RaftDriver {
   private void drainOutput() {
     isDrainScheduled = false;
     raft.setDeliveryPaused(replica.isBacklogged());
+    if (raft.hasAbandonedHistory()) {
+      throw new IllegalStateException(
+          "DIGEST_MISMATCH: node %d has applied commits that a vouch has lost; restart it with an empty data directory"
+              .formatted(context.getNodeId()));
+    }
     RaftOutput output = raft.drainOutput();
     if (output.write() != null) {
       timeline.recordAppend(output.write().entries());

@@ -90,18 +90,17 @@ public final class ReadBarrier {
     long nowNanos = context.getNanoTime();
     while (!confirmedReads.isEmpty()
         && nowNanos - confirmedReads.getFirst().read().deadlineNanos() >= 0) {
-      confirmedReads
-          .removeFirst()
-          .read()
-          .onFailure()
-          .accept(createFailure(ErrorCode.NOT_READY, "has not caught up with the leader"));
+      confirmedReads.removeFirst().read().onFailure().accept(createLagFailure());
     }
     while (!unconfirmedReads.isEmpty()
         && nowNanos - unconfirmedReads.getFirst().deadlineNanos() >= 0) {
       unconfirmedReads
           .removeFirst()
           .onFailure()
-          .accept(createFailure(ErrorCode.NO_QUORUM, "cannot reach a leader with a majority"));
+          .accept(
+              raft.getLeaderId() != 0 && raft.isCatchingUp()
+                  ? createLagFailure()
+                  : createFailure(ErrorCode.NO_QUORUM, "cannot reach a leader with a majority"));
     }
     if (raft.isVerified() && nowNanos - nextReadinessCheckNanos >= 0) {
       nextReadinessCheckNanos = nowNanos + READINESS_INTERVAL_NANOS;
@@ -117,6 +116,10 @@ public final class ReadBarrier {
     unconfirmedReads.addLast(
         new Read(raft.requestRead(), context.getNanoTime() + TIMEOUT_NANOS, onCurrent, onFailure));
     drainScheduler.run();
+  }
+
+  private Failure createLagFailure() {
+    return createFailure(ErrorCode.NOT_READY, "has not caught up with the leader");
   }
 
   private Failure createFailure(ErrorCode code, String cause) {
