@@ -71,6 +71,11 @@ Three runs on a busy, shared machine passed, and the product needed no change. I
 the five backups restored, and the continuous backup had every commit of the shared counter. In the first, each error of the three 0.3.0 applications
 fell into one interval, which we take to be the reboot of all nodes; the other runs were not examined for that. Not covered: the full rate or size.
 
+## From 0.4.0 to 0.5.0
+
+Moving the window again would have ended the rolling upgrade from 0.3.0, so a node accepts two earlier versions. A connection has a `WireVersion`,
+a dial falls back one version at a time, and the membership's format number says which release every member has run.
+
 ## From 0.1.0 to 0.2.0
 
 That upgrade could not be a rolling one. Three nodes with TLS were formatted and filled by 0.1.0, stopped, and started with the new build.

@@ -111,6 +111,20 @@ class CompatibilityTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void indexGainsTheRowsWithEmptyArrays(boolean isRestored) throws IOException {
+    extractArchive("0.4.0-omitted-entries");
+    try (EmbeddedCluster cluster =
+        EmbeddedCluster.start(isRestored ? restoreBackup() : directory, 1)) {
+      waitForIndexes(cluster);
+      assertThat(runForJson(cluster, "index query by_user ann").findValuesAsText("key"))
+          .containsExactly("g/ann/1", "g/ann/2", "g/ann/3");
+      runForJson(cluster, "delete g/ann/2");
+      runForJson(cluster, "verify");
+    }
+  }
+
   private static void waitForIndexes(EmbeddedCluster cluster) {
     await()
         .until(

@@ -19,7 +19,8 @@ import java.util.TreeMap;
  * are combined only within one element, so {@code [{"user":"ann","role":"admin"},
  * {"user":"eve","role":"guest"}]} has no entry (eve, admin).
  *
- * <p>A <em>tuple</em> holds the encoded value of each field, or null, and has at least one value.
+ * <p>A <em>tuple</em> holds the encoded value of each field, or null, and has at least one value. A
+ * row without any tuple, an <em>empty join</em>, has one entry in which every JSON field is null.
  */
 final class ElementJoin {
   /** More entries than this exceed the default commit limit. */
@@ -34,10 +35,15 @@ final class ElementJoin {
   }
 
   /** Returns the sorted, distinct keys. {@code valuesByField} supplies the key segments. */
-  List<byte[]> buildKeys(JsonValue root, List<FieldPath> paths, List<List<byte[]>> valuesByField) {
+  List<byte[]> buildKeys(
+      JsonValue root, List<FieldPath> paths, List<List<byte[]>> valuesByField, IndexRules rules) {
+    List<byte[][]> tuples = joinFields(root, paths);
+    if (tuples.isEmpty() && rules == IndexRules.CURRENT) {
+      tuples = List.<byte[][]>of(new byte[spec.fields().size()][]);
+    }
     List<byte[]> indexKeys = new ArrayList<>();
     long memberBytes = 0;
-    for (byte[][] tuple : joinFields(root, paths)) {
+    for (byte[][] tuple : tuples) {
       for (int fieldIndex = 0; fieldIndex < tuple.length; fieldIndex++) {
         List<byte[]> values = valuesByField.get(fieldIndex);
         if (spec.fields().get(fieldIndex) instanceof IndexField.KeySegment && !values.isEmpty()) {

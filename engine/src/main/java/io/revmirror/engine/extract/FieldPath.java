@@ -46,15 +46,15 @@ record FieldPath(int fieldIndex, IndexField.Json field, JsonPointer remaining) {
       List<byte[]> encodings) {
     if (path.matches()) {
       if (value.isArray()) {
-        value.children.forEach(element -> collectScalar(document, element, encodings));
+        value.children.forEach(element -> collectScalar(document, element, rules, encodings));
       } else {
-        collectScalar(document, value, encodings);
+        collectScalar(document, value, rules, encodings);
       }
-    } else if (rules == IndexRules.CURRENT && value.isTraversedBy(path)) {
+    } else if (rules != IndexRules.LEGACY && value.isTraversedBy(path)) {
       value.children.forEach(element -> collectValues(document, element, path, rules, encodings));
     } else if (value.token.isStructStart()) {
       collectValues(document, value.getChild(path), path.tail(), rules, encodings);
-    } else if (rules == IndexRules.CURRENT && value.token != JsonToken.VALUE_NULL) {
+    } else if (rules != IndexRules.LEGACY && value.token != JsonToken.VALUE_NULL) {
       String pointer = field.pointer();
       String parent = pointer.substring(0, pointer.length() - path.toString().length());
       throw StrictJson.createTypeError(
@@ -62,9 +62,10 @@ record FieldPath(int fieldIndex, IndexField.Json field, JsonPointer remaining) {
     }
   }
 
-  private void collectScalar(byte[] document, JsonValue value, List<byte[]> encodings) {
+  private void collectScalar(
+      byte[] document, JsonValue value, IndexRules rules, List<byte[]> encodings) {
     if (value.token != JsonToken.VALUE_NULL) {
-      encodings.add(FieldEncoder.encodeScalar(document, value, field));
+      encodings.add(FieldEncoder.encodeScalar(document, value, field, rules));
     }
   }
 }

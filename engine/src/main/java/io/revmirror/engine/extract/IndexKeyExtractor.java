@@ -48,14 +48,24 @@ public final class IndexKeyExtractor {
    */
   public List<byte[]> extractNewKeys(ParsedRow row) {
     boolean isLegacy = index.upgrade().phase() == Phase.PENDING;
-    return extractKeys(row, isLegacy ? IndexRules.LEGACY : IndexRules.CURRENT);
+    return extractKeys(row, isLegacy ? IndexRules.LEGACY : selectRules(row));
+  }
+
+  /** Throws {@link InvalidValueException} if a node of version 0.3.0 cannot interpret the row. */
+  public void requireValidInVersion030(ParsedRow row) {
+    extractKeys(row, IndexRules.V0_3_0);
   }
 
   /** Returns the keys under which the index holds a stored row. */
   public List<byte[]> extractStoredKeys(ParsedRow row) {
     IndexUpgrade upgrade = index.upgrade();
     if (upgrade.phase() == Phase.PENDING || row.getRow().modRevision() > upgrade.startRevision()) {
-      return extractNewKeys(row);
+      try {
+        return extractNewKeys(row);
+      } catch (InvalidValueException e) {
+        // The key of an empty join that an earlier version accepted may be too long.
+        return extractKeys(row, IndexRules.V0_4_0);
+      }
     }
     if (upgrade.phase() == Phase.REPAIRING && !index.isBelowCursor(row.getRow().key())) {
       return extractKeys(row, IndexRules.LEGACY);
@@ -73,7 +83,7 @@ public final class IndexKeyExtractor {
    * @throws InvalidValueException if the row violates the index, and so keeps its legacy entries
    */
   public List<byte[]> extractRepairedKeys(ParsedRow row) {
-    List<byte[]> indexKeys = extractKeys(row, IndexRules.CURRENT);
+    List<byte[]> indexKeys = extractKeys(row, selectRules(row));
     long memberBytes = KeyProduct.sumMemberBytes(indexKeys, row.getRow().key().length);
     if (memberBytes > MAX_REPAIRED_BYTES
         && row.getRow().modRevision() <= index.upgrade().startRevision()
@@ -83,6 +93,10 @@ public final class IndexKeyExtractor {
           new InvalidValueException("its index entries exceed " + MAX_REPAIRED_BYTES + " bytes"));
     }
     return indexKeys;
+  }
+
+  private IndexRules selectRules(ParsedRow row) {
+    return index.omitsEmptyJoin(row.getRow().key()) ? IndexRules.V0_4_0 : IndexRules.CURRENT;
   }
 
   private List<byte[]> extractKeys(ParsedRow row, IndexRules rules) {
@@ -110,7 +124,8 @@ public final class IndexKeyExtractor {
     int pathIndex = 0;
     for (IndexField field : spec.fields()) {
       if (field instanceof IndexField.KeySegment segment) {
-        byte[] encoding = FieldEncoder.encodeSegment(row.key(), spec.keyPrefix().length, segment);
+        byte[] encoding =
+            FieldEncoder.encodeSegment(row.key(), spec.keyPrefix().length, segment, rules);
         valuesByField.add(encoding == null ? List.of() : List.of(encoding));
       } else {
         valuesByField.add(paths.get(pathIndex++).readValues(row.value(), parsed.getRoot(), rules));
@@ -131,7 +146,8 @@ public final class IndexKeyExtractor {
     }
     checkReservedPrefixes(key, valuesByField);
     if (hasSharedArray(row)) {
-      return new ElementJoin(spec, row.getRow()).buildKeys(row.getRoot(), paths, valuesByField);
+      return new ElementJoin(spec, row.getRow())
+          .buildKeys(row.getRoot(), paths, valuesByField, rules);
     }
     for (int fieldIndex = 1; fieldIndex < valuesByField.size(); fieldIndex++) {
       if (valuesByField.get(fieldIndex).isEmpty()) {

@@ -53,7 +53,7 @@ public record IndexDefinition(
       return new IndexDefinition(id, spec, state, cursorField, failure, IndexUpgrade.PENDING);
     }
     ByteReader progress = new ByteReader(cursorField);
-    IndexUpgrade upgrade = IndexUpgrade.readFrom(progress);
+    IndexUpgrade upgrade = IndexUpgrade.readFrom(progress, spec);
     byte[] cursor = progress.readBytes();
     if (progress.hasRemaining()) {
       spec = spec.withFieldTypes(progress.readVarInt(), FieldType.INSTANT);
@@ -72,7 +72,7 @@ public record IndexDefinition(
     if (upgrade.phase() == IndexUpgrade.Phase.PENDING) {
       writer.writeBytes(backfillCursor).writeString(failure);
     } else {
-      ByteWriter progress = upgrade.writeTo(new ByteWriter()).writeBytes(backfillCursor);
+      ByteWriter progress = upgrade.writeTo(new ByteWriter(), spec).writeBytes(backfillCursor);
       if (instantMask != 0) {
         progress.writeVarInt(instantMask);
       }
@@ -92,6 +92,14 @@ public record IndexDefinition(
   /** Returns whether the index holds the members of the row at {@code key}, under its prefix. */
   public boolean hasIndexed(byte[] key) {
     return isReady() || (state == IndexState.BUILDING && isBelowCursor(key));
+  }
+
+  /**
+   * Returns whether {@link IndexUpgrade#omitsEmptyJoins} still applies to the row at {@code key}.
+   */
+  public boolean omitsEmptyJoin(byte[] key) {
+    return upgrade.omitsEmptyJoins()
+        && !(isReady() && upgrade.phase() == IndexUpgrade.Phase.COMPLETE && isBelowCursor(key));
   }
 
   public boolean isBelowCursor(byte[] key) {

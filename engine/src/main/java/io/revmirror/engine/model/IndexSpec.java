@@ -82,6 +82,15 @@ public record IndexSpec(String name, byte[] keyPrefix, List<IndexField> fields, 
     return new IndexSpec(name, keyPrefix, newFields, unique);
   }
 
+  /**
+   * Returns whether a row can have an entry although several JSON fields, and all of them, are
+   * null.
+   */
+  public boolean canHaveEmptyJoins() {
+    return fields.getFirst() instanceof IndexField.KeySegment
+        && fields.stream().filter(IndexField.Json.class::isInstance).count() > 1;
+  }
+
   public boolean coversKey(byte[] key) {
     return Keys.hasPrefix(key, keyPrefix);
   }

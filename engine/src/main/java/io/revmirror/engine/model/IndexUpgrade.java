@@ -11,16 +11,31 @@ import java.util.List;
  * @param startRevision rows written after this revision are indexed by the current rules
  * @param needsCheck whether the repair has met a violation
  * @param violations at most {@link #MAX_VIOLATION_COUNT}, ascending by key
+ * @param omitsEmptyJoins whether the index follows the rules of 0.3.0 and 0.4.0, which give no
+ *     entry to a row whose JSON fields share an array and are all null. Once the phase is COMPLETE,
+ *     the rows below the backfill cursor have gained that entry.
  */
 public record IndexUpgrade(
-    Phase phase, long startRevision, boolean needsCheck, List<IndexViolation> violations) {
+    Phase phase,
+    long startRevision,
+    boolean needsCheck,
+    List<IndexViolation> violations,
+    boolean omitsEmptyJoins) {
   public static final int MAX_VIOLATION_COUNT = 20;
 
   /** The state of an index that was created by version 0.2.0 or earlier. */
-  public static final IndexUpgrade PENDING = new IndexUpgrade(Phase.PENDING, 0, false, List.of());
+  public static final IndexUpgrade PENDING =
+      new IndexUpgrade(Phase.PENDING, 0, false, List.of(), false);
 
   /** The state of an index that has always followed the current rules. */
-  public static final IndexUpgrade NONE = new IndexUpgrade(Phase.COMPLETE, 0, false, List.of());
+  public static final IndexUpgrade NONE =
+      new IndexUpgrade(Phase.COMPLETE, 0, false, List.of(), false);
+
+  /**
+   * Set in the stored {@code startRevision} of an index that has its empty joins. Mirrors of
+   * earlier versions preserve that field in their digests and caches, but would drop a new one.
+   */
+  private static final long EMPTY_JOINS_FLAG = 1L << 62;
 
   /** The phases in their order. CHECKING is skipped unless {@code needsCheck} is true. */
   public enum Phase {
@@ -38,6 +53,10 @@ public record IndexUpgrade(
     violations = List.copyOf(violations);
   }
 
+  public IndexUpgrade withOmitsEmptyJoins(boolean newOmitsEmptyJoins) {
+    return new IndexUpgrade(phase, startRevision, needsCheck, violations, newOmitsEmptyJoins);
+  }
+
   /** Returns whether the repair has yet to reach some rows. */
   public boolean isRepairPending() {
     return phase == Phase.PENDING || phase == Phase.REPAIRING;
@@ -46,20 +65,25 @@ public record IndexUpgrade(
   /** Returns whether a row may lack an entry, which a duplicate in a unique index does not. */
   boolean mayOmitRows() {
     return phase != Phase.COMPLETE
+        || omitsEmptyJoins
         || (!violations.isEmpty()
             && violations.stream().anyMatch(violation -> violation.indexKey().length == 0));
   }
 
-  static IndexUpgrade readFrom(ByteReader reader) {
+  static IndexUpgrade readFrom(ByteReader reader, IndexSpec spec) {
+    Phase phase = reader.readEnum(Phase.values());
+    long revisionField = reader.readVarLong();
     return new IndexUpgrade(
-        reader.readEnum(Phase.values()),
-        reader.readVarLong(),
+        phase,
+        revisionField & ~EMPTY_JOINS_FLAG,
         reader.readBoolean(),
-        reader.readList(MAX_VIOLATION_COUNT, IndexViolation::readFrom));
+        reader.readList(MAX_VIOLATION_COUNT, IndexViolation::readFrom),
+        spec.canHaveEmptyJoins() && (revisionField & EMPTY_JOINS_FLAG) == 0);
   }
 
-  ByteWriter writeTo(ByteWriter writer) {
-    writer.writeEnum(phase).writeVarLong(startRevision).writeBoolean(needsCheck);
+  ByteWriter writeTo(ByteWriter writer, IndexSpec spec) {
+    long flag = spec.canHaveEmptyJoins() && !omitsEmptyJoins ? EMPTY_JOINS_FLAG : 0;
+    writer.writeEnum(phase).writeVarLong(startRevision | flag).writeBoolean(needsCheck);
     return writer.writeList(violations, IndexViolation::writeTo);
   }
 }

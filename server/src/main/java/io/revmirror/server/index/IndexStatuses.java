@@ -23,9 +23,13 @@ public final class IndexStatuses {
           name, index.state(), 0, coveredRowCount, toSingleLine(index.failure()), 0);
     }
     long indexedRowCount =
-        index.isReady() && index.upgrade().phase() != Phase.REPAIRING
+        index.isReady()
+                && index.upgrade().phase() != Phase.REPAIRING
+                && !index.upgrade().omitsEmptyJoins()
             ? coveredRowCount
-            : view.countRows(new KeyRange(coveredRange.from(), index.backfillCursor()));
+            : index.backfillCursor().length == 0
+                ? 0
+                : view.countRows(new KeyRange(coveredRange.from(), index.backfillCursor()));
     return new IndexStatus(
         name,
         index.getQueryState(),
@@ -46,7 +50,11 @@ public final class IndexStatuses {
     switch (upgrade.phase()) {
       case PENDING, REPAIRING -> parts.add("adding the entries that an earlier version omitted");
       case CHECKING -> parts.add("further rows may violate the index");
-      case COMPLETE -> {}
+      case COMPLETE -> {
+        if (upgrade.omitsEmptyJoins()) {
+          parts.add("gains the entries of rows with empty arrays once every member runs 0.5.0");
+        }
+      }
     }
     return String.join("\n", parts);
   }

@@ -6,6 +6,7 @@ import io.revmirror.engine.model.IndexUpgrade;
 import io.revmirror.engine.model.IndexUpgrade.Phase;
 import io.revmirror.engine.model.IndexViolation;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.WireVersion;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -24,7 +25,9 @@ final class BackfillQueue {
 
   BackfillQueue(IndexCatalog catalog) {
     setCatalog(catalog);
-    unfinishedIndexes.forEach(index -> recheckIds.add(index.id()));
+    unfinishedIndexes.stream()
+        .filter(index -> !index.upgrade().violations().isEmpty())
+        .forEach(index -> recheckIds.add(index.id()));
   }
 
   /** Records {@code commit}, which has resulted in {@code catalog}. */
@@ -80,17 +83,26 @@ final class BackfillQueue {
    * Starts every upgrade first, because new writes follow the current rules only from then on.
    * Builds come next, because applications wait for them.
    */
-  @Nullable IndexDefinition findNextIndex() {
+  @Nullable IndexDefinition findNextIndex(WireVersion clusterVersion) {
     IndexDefinition next = null;
     for (IndexDefinition index : unfinishedIndexes) {
       if (index.upgrade().phase() == Phase.PENDING) {
         return index;
       }
-      if (hasWork(index) && (next == null || (next.isReady() && !index.isReady()))) {
+      if ((hasWork(index) || canAddEmptyJoins(index, clusterVersion))
+          && (next == null || (next.isReady() && !index.isReady()))) {
         next = index;
       }
     }
     return next;
+  }
+
+  /** A leader of an earlier version would not remove those entries with their rows. */
+  static boolean canAddEmptyJoins(IndexDefinition index, WireVersion clusterVersion) {
+    return index.isReady()
+        && index.upgrade().phase() == Phase.COMPLETE
+        && index.upgrade().omitsEmptyJoins()
+        && clusterVersion.isAtLeast(WireVersion.V0_5_0);
   }
 
   private boolean hasWork(IndexDefinition index) {
@@ -112,7 +124,9 @@ final class BackfillQueue {
     return switch (index.state()) {
       case BUILDING -> true;
       case READY ->
-          index.upgrade().phase() != Phase.COMPLETE || !index.upgrade().violations().isEmpty();
+          index.upgrade().phase() != Phase.COMPLETE
+              || !index.upgrade().violations().isEmpty()
+              || index.upgrade().omitsEmptyJoins();
       case FAILED -> false;
     };
   }

@@ -33,8 +33,11 @@ final class BackfillScan {
    * one by returning false. Returns the key of the first row not processed, or null at the end.
    */
   byte @Nullable [] scanRows(PendingState pending, IndexDefinition index, RowVisitor visitor) {
+    byte[] prefix = index.spec().keyPrefix();
     KeyRange remaining =
-        new KeyRange(index.backfillCursor(), Keys.getPrefixEnd(index.spec().keyPrefix()));
+        new KeyRange(
+            index.backfillCursor().length == 0 ? prefix : index.backfillCursor(),
+            Keys.getPrefixEnd(prefix));
     pending.getRows().scanRows(remaining, false, maxRowCount + 1L, row -> visitRow(row, visitor));
     return nextCursor;
   }

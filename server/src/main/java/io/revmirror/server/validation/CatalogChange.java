@@ -21,7 +21,8 @@ public record CatalogChange(@Nullable IndexDefinition dropped, @Nullable IndexDe
   static final CatalogChange NONE = new CatalogChange(null, null);
 
   /** Starts a build. It replaces a failed index of that name; an identical index is a no-op. */
-  static CatalogChange ofCreate(IndexCatalog catalog, IndexSpec spec) {
+  static CatalogChange ofCreate(PendingState pending, IndexSpec spec) {
+    IndexCatalog catalog = pending.getCatalog();
     IndexDefinition existing = catalog.findByName(spec.name());
     if (existing != null && existing.state() != IndexState.FAILED) {
       if (existing.spec().equals(spec)) {
@@ -37,7 +38,9 @@ public record CatalogChange(@Nullable IndexDefinition dropped, @Nullable IndexDe
               .formatted(spec.name(), Limits.MAX_INDEX_COUNT));
     }
     return new CatalogChange(
-        existing, IndexDefinition.ofBuilding(catalog.nextIndexId(), spec, spec.keyPrefix()));
+        existing,
+        pending.adaptToCluster(
+            IndexDefinition.ofBuilding(catalog.nextIndexId(), spec, spec.keyPrefix())));
   }
 
   static CatalogChange ofDrop(IndexCatalog catalog, String name) {

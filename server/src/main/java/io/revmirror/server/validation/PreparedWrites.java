@@ -36,7 +36,8 @@ public record PreparedWrites(
       IndexDefinition later = definitions.get(position);
       if (later.id() != earlier.id()
           || later.state() != earlier.state()
-          || later.upgrade().phase() != earlier.upgrade().phase()) {
+          || later.upgrade().phase() != earlier.upgrade().phase()
+          || later.upgrade().omitsEmptyJoins() != earlier.upgrade().omitsEmptyJoins()) {
         return false;
       }
       KeyRange backfilled = new KeyRange(earlier.backfillCursor(), later.backfillCursor());

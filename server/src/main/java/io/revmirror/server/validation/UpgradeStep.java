@@ -16,15 +16,17 @@ import java.util.List;
 
 /**
  * The {@link BackfillStep} of a ready index that an earlier version built. It adds the entries that
- * the legacy rules omitted, then lists the rows that violate the index. It never removes a row or a
- * member.
+ * the legacy rules or those of 0.4.0 omitted, then lists the rows that violate the index. It never
+ * removes a row or a member.
  */
 final class UpgradeStep {
   private final PendingState pending;
   private final IndexDefinition index;
   private final RowParser parser;
   private final IndexKeyExtractor extractor;
+  private final IndexKeyExtractor repairedExtractor;
   private final BackfillScan scan;
+  private final boolean addsEmptyJoins;
   private final List<IndexViolation> violations = new ArrayList<>();
   private final boolean isFirstStep;
   private boolean needsCheck;
@@ -35,12 +37,19 @@ final class UpgradeStep {
     isFirstStep = stored.upgrade().phase() == Phase.PENDING;
     index =
         isFirstStep
-            ? stored.withProgress(
-                stored.spec().keyPrefix(),
-                new IndexUpgrade(Phase.REPAIRING, pending.getRevision(), false, List.of()))
+            ? pending.adaptToCluster(
+                stored.withProgress(
+                    stored.spec().keyPrefix(),
+                    new IndexUpgrade(
+                        Phase.REPAIRING, pending.getRevision(), false, List.of(), false)))
             : stored;
     parser = new RowParser(List.of(index.spec()));
     extractor = new IndexKeyExtractor(index);
+    addsEmptyJoins = BackfillQueue.canAddEmptyJoins(index, pending.getClusterVersion());
+    repairedExtractor =
+        addsEmptyJoins
+            ? new IndexKeyExtractor(index.withUpgrade(index.upgrade().withOmitsEmptyJoins(false)))
+            : extractor;
     needsCheck = index.upgrade().needsCheck();
   }
 
@@ -48,7 +57,9 @@ final class UpgradeStep {
     IndexDefinition advanced =
         isFirstStep
             ? index
-            : index.upgrade().phase() == Phase.REPAIRING ? repairRows() : listViolations();
+            : index.upgrade().phase() == Phase.REPAIRING || addsEmptyJoins
+                ? repairRows()
+                : listViolations();
     return new ChangeSet(
         pending.getRevision() + 1,
         List.of(),
@@ -61,11 +72,15 @@ final class UpgradeStep {
     IndexCounts counts = new IndexCounts(pending, scan.getMemberChanges());
     needsCheck = needsCheck || scan.getMemberChanges().stream().anyMatch(counts::isDuplicate);
     if (nextCursor != null) {
-      return advanceTo(Phase.REPAIRING, nextCursor);
+      return advanceTo(index.upgrade().phase(), nextCursor);
     }
-    return needsCheck
-        ? advanceTo(Phase.CHECKING, index.spec().keyPrefix())
-        : advanceTo(Phase.COMPLETE, new byte[0]);
+    IndexDefinition repaired =
+        needsCheck
+            ? advanceTo(Phase.CHECKING, index.spec().keyPrefix())
+            : advanceTo(Phase.COMPLETE, new byte[0]);
+    return addsEmptyJoins
+        ? repaired.withUpgrade(repaired.upgrade().withOmitsEmptyJoins(false))
+        : repaired;
   }
 
   private boolean repairRow(StoredRow row) {
@@ -73,7 +88,7 @@ final class UpgradeStep {
     try {
       IndexDeriver.emitDifference(
           index,
-          extractor.extractRepairedKeys(parsed),
+          repairedExtractor.extractRepairedKeys(parsed),
           extractor.extractStoredKeys(parsed),
           row.key(),
           1,
@@ -127,6 +142,12 @@ final class UpgradeStep {
 
   private IndexDefinition advanceTo(Phase phase, byte[] cursor) {
     return index.withProgress(
-        cursor, new IndexUpgrade(phase, index.upgrade().startRevision(), needsCheck, violations));
+        cursor,
+        new IndexUpgrade(
+            phase,
+            index.upgrade().startRevision(),
+            needsCheck,
+            violations,
+            index.upgrade().omitsEmptyJoins()));
   }
 }

@@ -40,7 +40,7 @@ public final class WriteValidator {
         prepared != null && guards.isEmpty() && !prepared.changes().changesUniqueIndex()
             ? prepared.changes().withRevision(pending.getRevision() + 1)
             : pending.readState(() -> evaluateRequest(guards, writes, prepared));
-    pending.getBackfillQueue().requireRepairedUniqueIndexes(changes);
+    pending.requireIndexableRows(changes);
     return changes;
   }
 
@@ -61,7 +61,7 @@ public final class WriteValidator {
   private ChangeSet executeWrites(List<Write> writes) {
     Write onlyWrite = writes.size() == 1 ? writes.getFirst() : null;
     if (onlyWrite instanceof Write.CreateIndex create) {
-      return toChangeSet(CatalogChange.ofCreate(pending.getCatalog(), create.spec()));
+      return toChangeSet(CatalogChange.ofCreate(pending, create.spec()));
     }
     if (onlyWrite instanceof Write.DropIndex drop) {
       return toChangeSet(CatalogChange.ofDrop(pending.getCatalog(), drop.name()));

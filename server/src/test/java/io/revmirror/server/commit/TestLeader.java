@@ -12,6 +12,7 @@ import io.revmirror.engine.model.TransactionId;
 import io.revmirror.engine.store.OffHeapEngine;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.MirrorProgress;
 import io.revmirror.protocol.commit.ResolveRequest;
@@ -43,6 +44,7 @@ final class TestLeader implements History, AutoCloseable {
   private Duration evaluationTime = Duration.ZERO;
   private int evaluationCount;
   private long mirrorRevision;
+  private WireVersion clusterVersion = WireVersion.CURRENT;
 
   TestLeader(CommitConfig config) {
     this.config = config;
@@ -57,6 +59,11 @@ final class TestLeader implements History, AutoCloseable {
   /** Sets how long the worker takes for each expensive operation. */
   void setEvaluationTime(Duration duration) {
     evaluationTime = duration;
+  }
+
+  void setClusterVersion(WireVersion version) {
+    clusterVersion = version;
+    pipeline.setClusterVersion(version);
   }
 
   ManualRuntime getRuntime() {
@@ -221,6 +228,7 @@ final class TestLeader implements History, AutoCloseable {
     pipeline =
         new CommitPipeline(
             state, config, runtime, runtime, this::submitEvaluation, this, proposed::add);
+    pipeline.setClusterVersion(clusterVersion);
     advanceTime(Duration.ZERO);
   }
 }
