@@ -13,6 +13,7 @@ import io.revmirror.client.history.ContinuousBackup;
 import io.revmirror.client.history.model.BackupSchedule;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -77,6 +78,13 @@ abstract class BackupFixture {
         .pollInterval(Duration.ofMillis(10))
         .until(() -> backup.getSavedRevision() >= revision);
     return revision;
+  }
+
+  void corruptFile(String fileName) throws IOException {
+    Path path = backupDirectory.resolve(fileName);
+    byte[] bytes = Files.readAllBytes(path);
+    bytes[20] ^= 1;
+    Files.write(path, bytes);
   }
 
   Map<String, String> readRows() {

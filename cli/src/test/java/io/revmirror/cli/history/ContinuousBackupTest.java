@@ -1,5 +1,6 @@
 package io.revmirror.cli.history;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -168,6 +169,42 @@ class ContinuousBackupTest extends BackupFixture {
     startBackup(BackupSchedule.DEFAULT);
     await().atMost(TIMEOUT).until(() -> backup.getSavedRevision() == 1);
     assertThat(backup.listGaps()).isEmpty();
+  }
+
+  @Test
+  void stoppingWithADamagedSnapshotIsAnError() throws IOException {
+    cluster.close();
+    corruptFile("0000000000000000001.snapshot");
+    backup.close();
+    assertThat(backup.getCompletion()).isCompletedExceptionally();
+
+    cluster = EmbeddedCluster.start(directory.resolve("cluster"), 1);
+    startBackup(BackupSchedule.DEFAULT);
+    await().atMost(TIMEOUT).until(() -> backup.getSavedRevision() == 1);
+  }
+
+  @Test
+  void backupThatStartsDuringAnOutageContinuesAfterIt() throws IOException {
+    backup.close();
+    commitWrites("", "a=1");
+    cluster.stopNode(1);
+    startBackup(BackupSchedule.DEFAULT);
+    cluster.startNode(1);
+    await().atMost(TIMEOUT).until(() -> backup.getSavedRevision() == 2);
+  }
+
+  @Test
+  void savedCommitImpliesTheRevocationsBeforeIt() throws IOException {
+    for (int index = 0; index < 10; index++) {
+      runCommand("identity revoke job" + index).waitForJson(0);
+      commitWrites("", "a=1");
+      waitUntilSaved();
+      assertThat(
+              requireNonNull(
+                      CatalogFile.readCatalog(new LocalDisk(), backupDirectory).revocations())
+                  .names())
+          .contains("job" + index);
+    }
   }
 
   @Test

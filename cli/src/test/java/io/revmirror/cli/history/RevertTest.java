@@ -11,6 +11,7 @@ import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.View;
 import io.revmirror.client.history.BackupArchive;
 import io.revmirror.client.history.Revert;
+import io.revmirror.client.history.model.BackupSchedule;
 import io.revmirror.client.history.model.ChangeSelection;
 import io.revmirror.client.history.model.RevertResult;
 import io.revmirror.client.history.model.SkippedRow;
@@ -21,11 +22,15 @@ import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
@@ -235,6 +240,39 @@ class RevertTest extends BackupFixture {
   }
 
   @Test
+  void restoresEveryRowOfAJobWhoseSecondSegmentIsTruncatedAfterIt() throws IOException {
+    commitWrites("", "a=old", "b=old");
+    commitWrites("job", "a=wrong");
+    saveSnapshot();
+    commitWrites("job", "b=wrong");
+    waitUntilSaved();
+    commitWrites("", "other=1");
+    waitUntilSaved();
+    backup.close();
+    try (FileChannel segment =
+        FileChannel.open(
+            backupDirectory.resolve("0000000000000000003.segment"), StandardOpenOption.WRITE)) {
+      segment.truncate(segment.size() - 1);
+    }
+    runCommand("compact").waitForJson(0);
+
+    runOnBackup("revert --yes --from-revision=3 --to-revision=4").waitForJson(0);
+    assertThat(readRows()).isEqualTo(Map.of("a", "old", "b", "old", "other", "1"));
+  }
+
+  @Test
+  void earlierSnapshotSubstitutesForADamagedOne() throws IOException {
+    commitWrites("", "a=old");
+    saveSnapshot();
+    commitWrites("job", "a=wrong");
+    waitUntilSaved();
+    corruptFile("0000000000000000002.snapshot");
+
+    runOnBackup("revert --yes --from-revision=3 --to-revision=3").waitForJson(0);
+    assertThat(readRows()).isEqualTo(Map.of("a", "old"));
+  }
+
+  @Test
   void previewListsBothValuesAndTheEntriesThatARowWouldJoin() {
     String words = commitJobOnGrants();
 
@@ -364,6 +402,17 @@ class RevertTest extends BackupFixture {
     JsonNode result = runOnBackup("revert --yes --from-revision=1 --to-revision=1").waitForJson(0);
     assertThat(result.get("revision").asLong()).isEqualTo(1);
     assertThat(result.get("reverted_count").asLong()).isZero();
+  }
+
+  /** Makes the backup save a snapshot of the current revision, which also starts a segment. */
+  private void saveSnapshot() throws IOException {
+    Path snapshot =
+        backupDirectory.resolve(String.format(Locale.ROOT, "%019d.snapshot", waitUntilSaved()));
+    backup.close();
+    startBackup(new BackupSchedule(Duration.ofSeconds(1), Duration.ofDays(1)));
+    await().atMost(TIMEOUT).until(() -> Files.exists(snapshot));
+    backup.close();
+    startBackup(BackupSchedule.DEFAULT);
   }
 
   private List<Integer> listDeletedCounts(String key) {

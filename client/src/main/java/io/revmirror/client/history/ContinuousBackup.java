@@ -1,6 +1,7 @@
 package io.revmirror.client.history;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.revmirror.client.RevmirrorException;
@@ -14,6 +15,7 @@ import io.revmirror.client.internal.admin.DefaultNodeReport;
 import io.revmirror.client.internal.history.ArchiveWriter;
 import io.revmirror.client.internal.history.BackupClock;
 import io.revmirror.client.internal.history.BatchStream;
+import io.revmirror.client.internal.history.Catalog;
 import io.revmirror.client.internal.history.CatalogFile;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.disk.Disk;
@@ -23,6 +25,7 @@ import io.revmirror.engine.snapshot.ZstdLibrary;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.admin.MirrorStatus;
+import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.SystemEnvironment;
@@ -111,14 +114,7 @@ public final class ContinuousBackup implements AutoCloseable {
       BackupSchedule schedule)
       throws IOException {
     ZstdLibrary.requireLoaded();
-    UUID clusterId;
-    try (AdminClient admin = AdminClient.create(endpoints, tlsConfig, expectedClusterId)) {
-      clusterId =
-          requireNonNull(
-                  DefaultNodeReport.getStatus(
-                      Futures.joinFuture(admin.waitForLeader(CONNECT_TIMEOUT))))
-              .clusterId();
-    }
+    UUID clusterId = findClusterId(endpoints, tlsConfig, expectedClusterId, directory);
     BackupClock clock = new BackupClock(System::currentTimeMillis, System::nanoTime);
     ArchiveWriter writer =
         ArchiveWriter.open(new LocalDisk(), directory, clusterId, schedule, clock);
@@ -177,12 +173,37 @@ public final class ContinuousBackup implements AutoCloseable {
     completion.exceptionally(_ -> null).join();
   }
 
+  /** During an outage, a backup that has a snapshot continues with its recorded cluster. */
+  private static UUID findClusterId(
+      List<Endpoint> endpoints,
+      @Nullable TlsConfig tlsConfig,
+      @Nullable UUID expectedClusterId,
+      Path directory)
+      throws IOException {
+    try (AdminClient admin = AdminClient.create(endpoints, tlsConfig, expectedClusterId)) {
+      return waitForLeaderStatus(admin).clusterId();
+    } catch (UnavailableException e) {
+      Disk disk = new LocalDisk();
+      Catalog catalog =
+          CatalogFile.exists(disk, directory) ? CatalogFile.readCatalog(disk, directory) : null;
+      if (catalog == null || catalog.snapshots().isEmpty()) {
+        throw e;
+      }
+      return requireNonNullElse(expectedClusterId, catalog.clusterId());
+    }
+  }
+
+  private static NodeStatus waitForLeaderStatus(AdminClient admin) {
+    return requireNonNull(
+        DefaultNodeReport.getStatus(Futures.joinFuture(admin.waitForLeader(CONNECT_TIMEOUT))));
+  }
+
   private void runUntilClosed() {
     try (Closeable _ = this::releaseResources) {
       while (!closeRequest.isDone()) {
         runUntilFailure();
       }
-      writer.checkFiles();
+      writer.verifyLastRevision();
       writer.saveCatalog();
       if (getSavedRevision() < writer.getRevision()) {
         throw Failures.fromCode(
@@ -238,6 +259,8 @@ public final class ContinuousBackup implements AutoCloseable {
     try (BatchStream stream =
         new BatchStream(environment, writer.getRevision(), _ -> {}, this::appendBatch)) {
       stream.reportProgress(MirrorStatus.BACKUP_NAME, this::getSavedRevision);
+      stream.requireHistoryHash(writer.getHistoryHash());
+      stream.setRevocationListener(writer::recordRevocations);
       streamEnd = stream.start(selector);
       while (!streamEnd.isDone() && !closeRequest.isDone()) {
         advancePeriodicSnapshot();
@@ -293,6 +316,8 @@ public final class ContinuousBackup implements AutoCloseable {
   }
 
   private void continueFromSnapshot() throws IOException {
+    long previousRevision = writer.getRevision();
+    long startTerm = requireSameHistory(previousRevision);
     // A periodic download uses the same file, so it must end first.
     CompletableFuture<?> previous = download == null ? CompletableFuture.allOf() : download;
     download = null;
@@ -302,8 +327,9 @@ public final class ContinuousBackup implements AutoCloseable {
             .thenCompose(path -> admin.backup(path, SNAPSHOT_TIMEOUT));
     Futures.joinFuture(CompletableFuture.anyOf(snapshot, closeRequest));
     if (snapshot.isDone()) {
-      long previousRevision = writer.getRevision();
+      requireSameHistory(previousRevision);
       writer.addSnapshot(Futures.joinFuture(snapshot));
+      writer.recordTerm(startTerm);
       writer.saveCatalog();
       if (previousRevision > 0) {
         LOGGER.error(
@@ -312,6 +338,21 @@ public final class ContinuousBackup implements AutoCloseable {
             writer.getRevision());
       }
     }
+  }
+
+  /**
+   * Returns the leader's term. No history hash can be compared across a gap, so it throws if a
+   * vouch may have lost {@code savedRevision}.
+   */
+  private long requireSameHistory(long savedRevision) {
+    long term = waitForLeaderStatus(admin).topology().term();
+    if (savedRevision > 0 && writer.getSavedCatalog().mayHaveLostRevision(savedRevision, term)) {
+      throw Failures.fromCode(
+          ErrorCode.HISTORY_MISMATCH,
+          "the cluster has dropped the commits after revision %d, and a vouch may have lost earlier ones that %s holds; use a new directory"
+              .formatted(savedRevision, directory));
+    }
+    return term;
   }
 
   private void waitUnlessClosed(long delayMillis) {

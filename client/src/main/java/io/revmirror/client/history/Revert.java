@@ -1,5 +1,6 @@
 package io.revmirror.client.history;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.revmirror.client.RejectedException;
@@ -13,6 +14,7 @@ import io.revmirror.client.history.model.RevertResult;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.history.BatchStream;
+import io.revmirror.client.internal.history.Catalog;
 import io.revmirror.client.internal.revert.RevertPlan;
 import io.revmirror.client.internal.revert.RevertWriter;
 import io.revmirror.protocol.Endpoint;
@@ -99,7 +101,7 @@ public final class Revert implements AutoCloseable {
             new ClusterSelector(endpoints, archive.getClusterId()),
             tlsConfig);
     try {
-      revert.catchUp();
+      revert.catchUp(archive.getReader().catalog());
       return revert;
     } catch (RuntimeException e) {
       revert.close();
@@ -164,7 +166,7 @@ public final class Revert implements AutoCloseable {
   /**
    * Reads the commits after the backup from the cluster, or compares rows if it has dropped them.
    */
-  private void catchUp() {
+  private void catchUp(Catalog catalog) {
     try {
       startStream();
     } catch (RejectedException e) {
@@ -172,7 +174,8 @@ public final class Revert implements AutoCloseable {
         throw e;
       }
       try (Snapshot snapshot = client.pinSnapshot()) {
-        plan.compareRows(snapshot);
+        long term = requireNonNull(stream).getLeaderTerm();
+        plan.compareRows(snapshot, catalog.mayHaveLostRevision(plan.getRevision(), term));
       }
       startStream();
     }
@@ -189,6 +192,7 @@ public final class Revert implements AutoCloseable {
               plan.applyBatch(batch);
               return true;
             });
+    plan.getHistoryHash().ifPresent(stream::requireHistoryHash);
     streamEnd = stream.start(selector);
     Futures.joinFuture(CompletableFuture.anyOf(start, streamEnd));
     waitUntilCurrent();

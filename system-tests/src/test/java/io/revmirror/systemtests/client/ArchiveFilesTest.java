@@ -31,7 +31,6 @@ import io.revmirror.engine.disk.SnapshotFileWriter;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.engine.store.OffHeapEngine;
-import io.revmirror.protocol.cluster.RevokedIdentities;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -198,6 +197,61 @@ class ArchiveFilesTest {
   }
 
   @Test
+  void expiryKeepsTheSnapshotThatSubstitutesForADamagedOne() throws IOException {
+    SimulatedDisk disk = createBackup();
+    BackupSchedule schedule = new BackupSchedule(Duration.ofSeconds(7), Duration.ofSeconds(10));
+    try (ArchiveWriter writer = openWriter(disk, schedule)) {
+      disk.corruptByte(DIRECTORY.resolve("0000000000000000007.snapshot"), 10);
+      elapsedMillis = 17_000;
+      writer.expireHistory();
+      writer.saveCatalog();
+      assertThat(loadValue(disk, 13)).isEqualTo(13);
+      assertThat(writer.getSavedCatalog().lostFileNames())
+          .containsExactly("0000000000000000007.snapshot");
+    }
+  }
+
+  @Test
+  void damagedSnapshotsAreFoundAtTheStartAndCountAgainOnceRepaired() throws IOException {
+    SimulatedDisk disk = createBackup();
+    SimulatedDisk.Image intact = disk.copyImage();
+    Path newest = DIRECTORY.resolve("0000000000000000007.snapshot");
+    disk.corruptByte(DIRECTORY.resolve("0000000000000000001.snapshot"), 10);
+    disk.corruptByte(newest, 10);
+    try (ArchiveWriter writer = openWriter(disk)) {
+      assertThat(writer.getSavedCatalog().getRestorableRevision()).isZero();
+      assertThat(writer.isSnapshotDue()).isTrue();
+      elapsedMillis += 60_000;
+      restoreFile(disk, writer, newest, intact);
+      assertThat(writer.getSavedCatalog().getRestorableRevision()).isEqualTo(13);
+    }
+  }
+
+  @Test
+  void lastSegmentThatIsMissingAtTheStartCountsAgainOncePutBack() throws IOException {
+    SimulatedDisk disk = createBackup();
+    SimulatedDisk.Image intact = disk.copyImage();
+    Path segment = DIRECTORY.resolve("0000000000000000007.segment");
+    disk.delete(segment);
+    try (ArchiveWriter writer = openWriter(disk)) {
+      restoreFile(disk, writer, segment, intact);
+      assertThat(writer.getSavedCatalog().listGaps()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {7, 9, 10, 13})
+  void snapshotOfAnotherHistoryIsRefused(long revision) throws IOException {
+    SimulatedDisk disk = createBackup();
+    try (ArchiveWriter writer = openWriter(disk);
+        Engine engine = OffHeapEngine.createEmpty(revision, 42)) {
+      assertThatThrownBy(() -> addSnapshot(disk, writer, engine))
+          .hasMessageContaining("history differs");
+    }
+    assertThat(loadValue(disk, revision)).isEqualTo(revision);
+  }
+
+  @Test
   void timeSelectsTheLastEarlierCommitUpToTheLastConfirmation() throws IOException {
     SimulatedDisk disk = createBackup();
     try (ArchiveWriter writer = openWriter(disk)) {
@@ -307,6 +361,15 @@ class ArchiveFilesTest {
     }
   }
 
+  private static void restoreFile(
+      Disk disk, ArchiveWriter writer, Path path, SimulatedDisk.Image intact) throws IOException {
+    try (DiskFile file = disk.openForWriting(path)) {
+      file.write(0, requireNonNull(intact.files().get(path)));
+    }
+    writer.checkFiles();
+    writer.saveCatalog();
+  }
+
   private static void assertDamaged(SimulatedDisk disk, Path file, SimulatedDisk.Image intact) {
     assertThatThrownBy(
             () -> {
@@ -396,8 +459,7 @@ class ArchiveFilesTest {
   }
 
   private void confirmRevision(ArchiveWriter writer, long revision) {
-    writer.recordConfirmation(
-        new BatchStream.Confirmation(revision, 1_000_000 * elapsedMillis, RevokedIdentities.NONE));
+    writer.recordConfirmation(new BatchStream.Confirmation(revision, 1_000_000 * elapsedMillis, 1));
   }
 
   private static long findRevisionAt(Disk disk, long elapsedMillis) throws IOException {

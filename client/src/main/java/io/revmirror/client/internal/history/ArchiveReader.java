@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -31,6 +32,12 @@ import java.util.function.Supplier;
 
 /** Reads the files that one version of the catalog names. Thread-safe. */
 public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
+  /** Reads a snapshot, and throws a {@link RevmirrorException} if it is damaged. */
+  @FunctionalInterface
+  public interface SnapshotFunction<T> {
+    T apply(SnapshotEntry snapshot) throws IOException;
+  }
+
   public static ArchiveReader open(Disk disk, Path directory) throws IOException {
     Catalog catalog = CatalogFile.readCatalog(disk, directory).checkFiles(disk, directory);
     if (catalog.snapshots().isEmpty()) {
@@ -47,22 +54,45 @@ public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
   }
 
   /**
-   * Returns the newest snapshot that leads to {@code revision}, preferably one that is not lost.
+   * Returns the result of {@code loader} for the newest undamaged snapshot that leads to {@code
+   * revision}.
    */
-  public SnapshotEntry findSnapshot(long revision) {
+  public <T> T readSnapshotFor(long revision, SnapshotFunction<T> loader) throws IOException {
     catalog.requireRevisions(revision, revision);
-    List<SnapshotEntry> snapshots = catalog.listSnapshotsFor(revision);
-    return snapshots.stream().filter(catalog::isIntact).findFirst().orElse(snapshots.getFirst());
+    RevmirrorException firstFailure = null;
+    for (SnapshotEntry snapshot : catalog.listSnapshotsFor(revision)) {
+      try {
+        return loader.apply(snapshot);
+      } catch (RevmirrorException e) {
+        firstFailure = requireNonNullElse(firstFailure, e);
+      }
+    }
+    throw requireNonNull(firstFailure);
   }
 
-  public void forEachRow(SnapshotEntry snapshot, Consumer<RowSlice> action) throws IOException {
+  /** Verifies every chunk, and returns the manifest. */
+  public SnapshotManifest forEachRow(SnapshotEntry snapshot, Consumer<RowSlice> action)
+      throws IOException {
     try (SnapshotFile file = openSnapshot(snapshot)) {
       List<ChunkDescriptor> chunks = file.getManifest().chunks();
       for (int index = 0; index < chunks.size(); index++) {
         chunks.get(index).forEachRow(file.readChunk(index), action);
       }
+      return file.getManifest();
     } catch (MalformedDataException e) {
       throw createDamageFailure(snapshot, e);
+    }
+  }
+
+  /** Visits the batches after {@code baseRevision}, up to the first gap or damaged block. */
+  public void forEachReadableBatch(long baseRevision, Consumer<ChangeBatch> action)
+      throws IOException {
+    try {
+      forEachBatch(baseRevision, catalog.findContiguousEnd(baseRevision), action);
+    } catch (RevmirrorException e) {
+      if (e.getCode() != ErrorCode.CORRUPT_DATA) {
+        throw e;
+      }
     }
   }
 
@@ -105,19 +135,7 @@ public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
 
   /** Returns an engine with the state at {@code revision}. The caller closes it. */
   public Engine loadEngine(long revision) throws IOException {
-    catalog.requireRevisions(revision, revision);
-    RevmirrorException firstFailure = null;
-    for (SnapshotEntry snapshot : catalog.listSnapshotsFor(revision)) {
-      Engine engine;
-      try {
-        engine = loadSnapshot(snapshot);
-      } catch (RevmirrorException e) {
-        firstFailure = requireNonNullElse(firstFailure, e);
-        continue;
-      }
-      return replayBatches(engine, revision);
-    }
-    throw requireNonNull(firstFailure);
+    return replayBatches(readSnapshotFor(revision, this::loadSnapshot), revision);
   }
 
   /** See {@link TimeSearch}. */
@@ -128,6 +146,49 @@ public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
   void readSegment(Segment segment, long requiredRevision, ObjLongConsumer<ChangeBatch> action)
       throws IOException {
     BlockCodec.readBatches(disk, directory, segment, requiredRevision, action);
+  }
+
+  /** Reads the whole of the listed file {@code fileName}, and returns whether it is undamaged. */
+  boolean verifyFile(String fileName) {
+    try {
+      for (SnapshotEntry snapshot : catalog.snapshots()) {
+        if (snapshot.getFileName().equals(fileName)) {
+          forEachRow(snapshot, _ -> {});
+        }
+      }
+      for (Segment segment : catalog.segments()) {
+        if (segment.getFileName().equals(fileName)) {
+          readSegment(segment, segment.lastRevision(), (_, _) -> {});
+        }
+      }
+      return true;
+    } catch (IOException | RevmirrorException _) {
+      return false;
+    }
+  }
+
+  /** Returns whether a saved, readable batch shows that {@code snapshot} is of another history. */
+  boolean contradictsSnapshot(SnapshotManifest snapshot) {
+    long revision = snapshot.revision();
+    if (revision == catalog.getLastRevision()) {
+      return catalog.segments().getLast().historyHash() != snapshot.historyHash();
+    }
+    if (revision < catalog.snapshots().getLast().revision()) {
+      return true;
+    }
+    AtomicBoolean hasMismatch = new AtomicBoolean();
+    try {
+      forEachBatch(
+          revision,
+          revision + 1,
+          batch ->
+              hasMismatch.set(
+                  batch.getBaseRevision() != revision
+                      || batch.getBaseHistoryHash() != snapshot.historyHash()));
+    } catch (IOException | RevmirrorException _) {
+      // The snapshot may have been requested to substitute for this lost segment.
+    }
+    return hasMismatch.get();
   }
 
   private Engine loadSnapshot(SnapshotEntry snapshot) throws IOException {

@@ -17,12 +17,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +39,9 @@ public final class ArchiveWriter implements Closeable {
 
   /** A segment is the unit of parallel reading and of retention. */
   private static final int TARGET_SEGMENT_BYTES = 32 << 20;
+
+  /** How often a damaged file is read again, to find that an intact copy has replaced it. */
+  private static final long RECHECK_INTERVAL_MILLIS = 60_000;
 
   private static final String LOCK_NAME = "lock";
   private static final String DOWNLOAD_NAME = "download";
@@ -64,13 +67,15 @@ public final class ArchiveWriter implements Closeable {
   private final Set<String> lostFileNames = new TreeSet<>();
 
   /** The lost files that have their length, so that only reading them shows the damage. */
-  private final Set<String> corruptFileNames = new HashSet<>();
+  private final Set<String> corruptFileNames = ConcurrentHashMap.newKeySet();
 
   private Closeable lock;
   private volatile Catalog savedCatalog;
   private long confirmedTimeMillis;
   private long downloadTimeMillis;
   private @Nullable RevokedIdentities revocations;
+  private long term;
+  private long nextRecheckMillis;
   private boolean hasWarnedOfSkew;
 
   /** The last batch in {@code block}. */
@@ -97,6 +102,7 @@ public final class ArchiveWriter implements Closeable {
     segments = new ArrayList<>(catalog.segments());
     confirmedTimeMillis = catalog.confirmedTimeMillis();
     revocations = catalog.revocations();
+    term = catalog.term();
   }
 
   /**
@@ -118,7 +124,7 @@ public final class ArchiveWriter implements Closeable {
         CatalogFile.writeCatalog(
             disk,
             directory,
-            new Catalog(clusterId, schedule, 0, 0, null, List.of(), List.of(), Set.of()));
+            new Catalog(clusterId, schedule, 0, 0, null, 0, List.of(), List.of(), Set.of()));
       }
       Catalog catalog = CatalogFile.readCatalog(disk, directory);
       if (!catalog.clusterId().equals(clusterId)) {
@@ -128,8 +134,7 @@ public final class ArchiveWriter implements Closeable {
                 .formatted(directory, catalog.clusterId(), clusterId));
       }
       ArchiveWriter writer = new ArchiveWriter(disk, directory, lock, catalog, schedule, clock);
-      writer.verifyLastSegment();
-      writer.checkFiles();
+      writer.verifyLastRevision();
       writer.deleteUnlistedFiles();
       for (String name : disk.listNames(directory)) {
         if (DOWNLOAD_FILE_NAME.matcher(name).matches()) {
@@ -158,6 +163,11 @@ public final class ArchiveWriter implements Closeable {
     return segments.isEmpty() ? 0 : segments.getLast().lastRevision();
   }
 
+  /** Returns the history hash of {@link #getRevision}, which must not be 0. */
+  public synchronized long getHistoryHash() {
+    return lastBatch != null ? lastBatch.getHistoryHash() : segments.getLast().historyHash();
+  }
+
   public Catalog getSavedCatalog() {
     return savedCatalog;
   }
@@ -166,10 +176,7 @@ public final class ArchiveWriter implements Closeable {
     if (!batch.hasCommits()) {
       return;
     }
-    requireSuccessor(
-        batch,
-        getRevision(),
-        lastBatch != null ? lastBatch.getHistoryHash() : segments.getLast().historyHash());
+    requireSuccessor(batch, getRevision(), getHistoryHash());
     long timeMillis = OriginSection.readTimeMillis(batch).orElse(0);
     boolean isTimeVerified =
         timeMillis > 0 && clock.verifyCommitTime(timeMillis, confirmedTimeMillis);
@@ -193,10 +200,14 @@ public final class ArchiveWriter implements Closeable {
   /** Throws unless {@code batch} continues the backup's history at {@code revision}. */
   public static void requireSuccessor(ChangeBatch batch, long revision, long historyHash) {
     if (batch.getBaseRevision() != revision || batch.getBaseHistoryHash() != historyHash) {
-      throw Failures.fromCode(
-          ErrorCode.HISTORY_MISMATCH,
-          "the cluster's history differs from the backup's at revision " + revision);
+      throw createMismatchFailure(revision);
     }
+  }
+
+  static RevmirrorException createMismatchFailure(long revision) {
+    return Failures.fromCode(
+        ErrorCode.HISTORY_MISMATCH,
+        "the cluster's history differs from the backup's at revision " + revision);
   }
 
   /**
@@ -205,6 +216,9 @@ public final class ArchiveWriter implements Closeable {
    */
   public synchronized void addSnapshot(SnapshotManifest manifest) throws IOException {
     writeBlock();
+    if (manifest.revision() <= getRevision() && createReader().contradictsSnapshot(manifest)) {
+      throw createMismatchFailure(manifest.revision());
+    }
     SnapshotEntry entry;
     try (DiskFile file = disk.openForReading(downloadPath)) {
       entry =
@@ -216,6 +230,7 @@ public final class ArchiveWriter implements Closeable {
     snapshots.removeIf(replaced -> replaced.revision() == entry.revision());
     snapshots.add(entry);
     lostFileNames.remove(entry.getFileName());
+    corruptFileNames.remove(entry.getFileName());
     if (manifest.revision() > getRevision()) {
       segments.add(Segment.createEmpty(manifest.revision(), manifest.historyHash()));
       confirmedTimeMillis = downloadTimeMillis;
@@ -226,10 +241,20 @@ public final class ArchiveWriter implements Closeable {
   }
 
   public synchronized void recordConfirmation(BatchStream.Confirmation confirmation) {
-    revocations = confirmation.revocations();
     if (confirmation.revision() <= getRevision()) {
       confirmedTimeMillis = clock.toTimeMillis(confirmation.sendNanos());
+      recordTerm(confirmation.term());
     }
+  }
+
+  /** Records that the cluster had this history in {@code leaderTerm}. */
+  public synchronized void recordTerm(long leaderTerm) {
+    term = Math.max(term, leaderTerm);
+  }
+
+  /** Call it before appending the batches that follow a change of the list. */
+  public synchronized void recordRevocations(RevokedIdentities currentRevocations) {
+    revocations = currentRevocations;
   }
 
   /** Returns whether the snapshot interval has passed, or the last revision needs a lost file. */
@@ -246,25 +271,47 @@ public final class ArchiveWriter implements Closeable {
   }
 
   /**
-   * Deletes the files that no state within the retention needs. It writes nothing, so it works on a
-   * full disk. After a crash before the next {@link #saveCatalog}, they count as lost.
+   * Deletes the files that no state within the retention needs, once it has read the snapshot that
+   * replaces them. It writes nothing, so it works on a full disk. After a crash before the next
+   * {@link #saveCatalog}, they count as lost.
    */
-  public synchronized void expireHistory() throws IOException {
+  public void expireHistory() throws IOException {
+    long firstRevision = getFirstSnapshotRevision();
     for (SnapshotEntry base : savedCatalog.snapshots().reversed()) {
-      if (base.revision() > snapshots.getFirst().revision()
+      if (base.revision() > firstRevision
           && isOlderThan(base, schedule.retention())
-          && Catalog.hasLength(disk, directory.resolve(base.getFileName()), base.fileBytes())) {
-        snapshots.removeIf(snapshot -> snapshot.revision() < base.revision());
-        while (segments.size() > 1 && segments.get(1).baseRevision() <= base.revision()) {
-          segments.removeFirst();
-        }
-        deleteUnlistedFiles();
+          && verifyFile(base.getFileName())) {
+        deleteFilesBefore(base);
+        return;
       }
     }
   }
 
+  /** Like {@link #checkFiles}, and reads the files that a restore of the last revision needs. */
+  public void verifyLastRevision() {
+    corruptFileNames.removeIf(createReader()::verifyFile);
+    Catalog catalog = createCatalog();
+    long baseRevision =
+        catalog.snapshots().reversed().stream()
+            .filter(snapshot -> verifyFile(snapshot.getFileName()))
+            .mapToLong(SnapshotEntry::revision)
+            .findFirst()
+            .orElse(Long.MAX_VALUE);
+    for (Segment segment : catalog.segments()) {
+      // Later blocks must not be appended to a damaged last segment.
+      if (segment.lastRevision() > baseRevision || segment.equals(catalog.segments().getLast())) {
+        verifyFile(segment.getFileName());
+      }
+    }
+    checkFiles();
+  }
+
   /** Opens every file, to find those that have been lost or put back. */
   public void checkFiles() {
+    if (clock.getElapsedMillis() >= nextRecheckMillis) {
+      corruptFileNames.removeIf(createReader()::verifyFile);
+      nextRecheckMillis = clock.getElapsedMillis() + RECHECK_INTERVAL_MILLIS;
+    }
     Set<String> names = new TreeSet<>(createCatalog().checkFiles(disk, directory).lostFileNames());
     synchronized (this) {
       names.addAll(corruptFileNames);
@@ -298,6 +345,7 @@ public final class ArchiveWriter implements Closeable {
         confirmedTimeMillis,
         getUptimeMillis(),
         revocations,
+        term,
         snapshots,
         segments,
         lostFileNames);
@@ -311,18 +359,42 @@ public final class ArchiveWriter implements Closeable {
     return getUptimeMillis() - snapshot.uptimeMillis() >= age.toMillis();
   }
 
-  private void verifyLastSegment() throws IOException {
-    if (!segments.isEmpty()) {
-      Segment last = segments.getLast();
-      try {
-        BlockCodec.readBatches(disk, directory, last, last.lastRevision(), (_, _) -> {});
-      } catch (RevmirrorException _) {
-        corruptFileNames.add(last.getFileName());
-      }
-    }
+  private ArchiveReader createReader() {
+    return new ArchiveReader(disk, directory, createCatalog());
   }
 
-  private void recordLoss(String fileName) {
+  private synchronized long getFirstSnapshotRevision() {
+    return snapshots.isEmpty() ? 0 : snapshots.getFirst().revision();
+  }
+
+  /**
+   * Returns whether a listed file is intact. It reads without the lock, so that batches continue.
+   */
+  private boolean verifyFile(String fileName) {
+    ArchiveReader reader = createReader();
+    long fileBytes = reader.catalog().getFileBytesByName().getOrDefault(fileName, 0L);
+    if (corruptFileNames.contains(fileName)
+        || !Catalog.hasLength(disk, directory.resolve(fileName), fileBytes)) {
+      return false;
+    }
+    boolean isIntact = reader.verifyFile(fileName);
+    if (!isIntact) {
+      corruptFileNames.add(fileName);
+      recordLoss(fileName);
+    }
+    return isIntact;
+  }
+
+  private synchronized void deleteFilesBefore(SnapshotEntry base) throws IOException {
+    snapshots.removeIf(snapshot -> snapshot.revision() < base.revision());
+    while (segments.size() > 1 && segments.get(1).baseRevision() <= base.revision()) {
+      segments.removeFirst();
+    }
+    corruptFileNames.retainAll(createCatalog().getFileBytesByName().keySet());
+    deleteUnlistedFiles();
+  }
+
+  private synchronized void recordLoss(String fileName) {
     if (lostFileNames.add(fileName)) {
       LOGGER.error("The backup file {} is missing or damaged", directory.resolve(fileName));
     }

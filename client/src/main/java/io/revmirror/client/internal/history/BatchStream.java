@@ -11,6 +11,7 @@ import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.RevokedIdentities;
+import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.cluster.Welcome;
 import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.read.ProbeReply;
@@ -26,10 +27,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -41,8 +44,11 @@ import org.jspecify.annotations.Nullable;
  * consumer that blocks only stops the reading of its socket.
  */
 public final class BatchStream implements RpcListener, AutoCloseable {
-  /** When a probe was sent, the store had no commit after {@code revision}. */
-  public record Confirmation(long revision, long sendNanos, RevokedIdentities revocations) {}
+  /**
+   * When a probe was sent, the store had no commit after {@code revision}, and had reached {@code
+   * term}.
+   */
+  public record Confirmation(long revision, long sendNanos, long term) {}
 
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(3);
   private static final long UNAVAILABLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
@@ -54,15 +60,17 @@ public final class BatchStream implements RpcListener, AutoCloseable {
   private final Predicate<ChangeBatch> consumer;
   private final CompletableFuture<@Nullable Void> completion = new CompletableFuture<>();
   private @Nullable UUID clusterId;
-  private long leaderTerm;
+  private volatile long leaderTerm;
   private long lastReplyNanos;
   private volatile long revision;
+  private OptionalLong historyHash = OptionalLong.empty();
   private boolean hasStarted;
   private volatile @Nullable Failure streamFailure;
   private volatile RevokedIdentities pushedRevocations = RevokedIdentities.NONE;
   private volatile @Nullable Confirmation confirmation;
   private String clientName = "watch";
   private LongSupplier progressSupplier = () -> revision;
+  private Consumer<RevokedIdentities> revocationListener = _ -> {};
 
   /**
    * Creates a stream that ends when {@code consumer} returns false.
@@ -110,6 +118,27 @@ public final class BatchStream implements RpcListener, AutoCloseable {
     progressSupplier = revisionSupplier;
   }
 
+  /**
+   * Makes the stream fail with {@code HISTORY_MISMATCH} unless {@code afterRevision} has {@code
+   * expectedHash} in the store. Call it before {@link #start}.
+   */
+  public void requireHistoryHash(long expectedHash) {
+    historyHash = OptionalLong.of(expectedHash);
+  }
+
+  /**
+   * Sets who receives the revoked identities, before each batch and whenever the stream is current.
+   * Call it before {@link #start}.
+   */
+  public void setRevocationListener(Consumer<RevokedIdentities> listener) {
+    revocationListener = listener;
+  }
+
+  /** Returns the highest term in which a node knew a leader. */
+  public long getLeaderTerm() {
+    return leaderTerm;
+  }
+
   /** Returns null before the first probe reply. */
   public @Nullable Confirmation getConfirmation() {
     return confirmation;
@@ -147,6 +176,11 @@ public final class BatchStream implements RpcListener, AutoCloseable {
     }
     if (message instanceof BatchFrame(ChangeBatch batch)) {
       try {
+        if (historyHash.isPresent()) {
+          ArchiveWriter.requireSuccessor(batch, revision, historyHash.getAsLong());
+          historyHash = OptionalLong.of(batch.getHistoryHash());
+        }
+        revocationListener.accept(pushedRevocations);
         if (!consumer.test(batch)) {
           close();
         }
@@ -158,6 +192,8 @@ public final class BatchStream implements RpcListener, AutoCloseable {
       streamFailure = failure;
     } else if (message instanceof RevokedIdentities revocations) {
       pushedRevocations = revocations;
+    } else if (message instanceof Topology topology) {
+      raiseLeaderTerm(topology);
     }
   }
 
@@ -199,8 +235,14 @@ public final class BatchStream implements RpcListener, AutoCloseable {
   }
 
   private void raiseLeaderTerm(Welcome welcome) {
-    if (welcome.clusterId().equals(clusterId) && welcome.topology().leaderId() != 0) {
-      leaderTerm = Math.max(leaderTerm, welcome.topology().term());
+    if (welcome.clusterId().equals(clusterId)) {
+      raiseLeaderTerm(welcome.topology());
+    }
+  }
+
+  private synchronized void raiseLeaderTerm(Topology topology) {
+    if (topology.leaderId() != 0) {
+      leaderTerm = Math.max(leaderTerm, topology.term());
     }
   }
 
@@ -239,6 +281,9 @@ public final class BatchStream implements RpcListener, AutoCloseable {
     long currentRevision = sendProbe(connection).revision();
     raiseLeaderTerm(connection.getWelcome());
     if (!hasStarted) {
+      if (revision > currentRevision && historyHash.isPresent()) {
+        throw ArchiveWriter.createMismatchFailure(revision);
+      }
       if (revision > currentRevision) {
         throw Failures.fromCode(
             ErrorCode.FUTURE_REVISION,
@@ -265,8 +310,24 @@ public final class BatchStream implements RpcListener, AutoCloseable {
       requireAtLeast("revision", reply.revision(), minRevision);
     }
     lastReplyNanos = environment.nanoTime();
-    confirmation = new Confirmation(reply.revision(), sendNanos, pushedRevocations);
+    recordConfirmation(reply, sendNanos);
     return reply;
+  }
+
+  private synchronized void recordConfirmation(ProbeReply reply, long sendNanos) {
+    if (completion.isDone()) {
+      return;
+    }
+    if (reply.revision() == revision) {
+      // An idle store sends no batch that would reveal another history.
+      if (reply.historyHash() != historyHash.orElse(reply.historyHash())) {
+        throw ArchiveWriter.createMismatchFailure(revision);
+      }
+      revocationListener.accept(pushedRevocations);
+    }
+    if (hasStarted || reply.revision() >= revision) {
+      confirmation = new Confirmation(reply.revision(), sendNanos, leaderTerm);
+    }
   }
 
   private void requireRetryable(List<RpcException> errors) {

@@ -8,6 +8,7 @@ import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.DiskFile;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.cluster.RevokedIdentities;
+import io.revmirror.protocol.cluster.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param confirmedTimeMillis a local time before which the store had no later commit
  * @param uptimeMillis the total duration of all runs on the monotonic clock, by which files age
  * @param revocations the latest that the cluster reported, or null if 0.3.0 wrote the catalog
+ * @param term a leader's term in which the cluster had this history, or 0 if none is known
  * @param snapshots in revision order. The first segment, and each one after a gap, has one.
  * @param segments in revision order. Two that are not contiguous enclose a gap.
  * @param lostFileNames the listed files that were found missing or damaged. It is not stored, so a
@@ -40,6 +42,7 @@ public record Catalog(
     long confirmedTimeMillis,
     long uptimeMillis,
     @Nullable RevokedIdentities revocations,
+    long term,
     List<SnapshotEntry> snapshots,
     List<Segment> segments,
     Set<String> lostFileNames) {
@@ -64,6 +67,7 @@ public record Catalog(
         confirmedTimeMillis,
         uptimeMillis,
         revocations,
+        term,
         snapshots,
         segments,
         names);
@@ -135,7 +139,27 @@ public record Catalog(
         .toList();
   }
 
-  boolean isIntact(SnapshotEntry snapshot) {
+  /**
+   * Returns the last revision before the first range after {@code revision} that was never saved.
+   */
+  long findContiguousEnd(long revision) {
+    return listUnsavedRanges().stream()
+        .mapToLong(gap -> gap.firstRevision() - 1)
+        .filter(beforeGap -> beforeGap >= revision)
+        .min()
+        .orElse(getLastRevision());
+  }
+
+  /**
+   * Returns whether a vouch may have lost the commit of {@code revision}, in a cluster that is at
+   * {@code currentTerm}. The recorded {@code term} says nothing about the commits before a gap.
+   */
+  public boolean mayHaveLostRevision(long revision, long currentTerm) {
+    long confirmedTerm = findContiguousEnd(revision) == getLastRevision() ? term : 0;
+    return currentTerm / Topology.TERMS_PER_VOUCH > confirmedTerm / Topology.TERMS_PER_VOUCH;
+  }
+
+  private boolean isIntact(SnapshotEntry snapshot) {
     return !lostFileNames.contains(snapshot.getFileName());
   }
 

@@ -81,6 +81,7 @@ public final class CatalogFile {
             .writeVarLong(catalog.uptimeMillis());
     if (catalog.revocations() != null) {
       catalog.revocations().writeTo(fields);
+      fields.writeVarLong(catalog.term());
     }
     byte[] body = fields.toByteArray();
     ByteWriter writer = new ByteWriter().writeInt(MAGIC).writeInt(FORMAT_VERSION);
@@ -128,6 +129,7 @@ public final class CatalogFile {
         confirmedTimeMillis,
         uptimeMillis,
         revocations,
+        fields.hasRemaining() ? fields.readVarLong() : 0,
         snapshots,
         segments,
         Set.of());

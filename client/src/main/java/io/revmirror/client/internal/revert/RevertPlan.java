@@ -13,13 +13,13 @@ import io.revmirror.client.history.model.SkippedRow;
 import io.revmirror.client.internal.history.ArchiveReader;
 import io.revmirror.client.internal.history.ArchiveWriter;
 import io.revmirror.client.internal.history.ChangeFilter;
-import io.revmirror.client.internal.history.SnapshotEntry;
 import io.revmirror.client.internal.transaction.WriteValidation;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.row.RowSlice;
+import io.revmirror.engine.snapshot.SnapshotManifest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -62,36 +62,46 @@ public final class RevertPlan {
     this.reasonPrefix = reasonPrefix;
   }
 
-  /** Reads the backup up to its end, or up to the first gap after the selected revisions. */
+  /**
+   * Reads the backup up to its end, or up to the first gap or damage after the selected revisions.
+   *
+   * @param selection must have a last revision
+   */
   public static RevertPlan readArchive(
       ArchiveReader archive, ChangeSelection selection, String reasonPrefix) throws IOException {
-    RevertPlan plan = new RevertPlan(selection, reasonPrefix);
-    archive
-        .<Set<ByteBuffer>>scanChanges(
+    List<Set<ByteBuffer>> keySets =
+        archive.scanChanges(
             selection,
             HashSet::new,
             (keys, cursor) -> {
               if (cursor.isRowChange()) {
                 keys.add(ByteBuffer.wrap(cursor.copyKey()));
               }
-            })
-        .forEach(keys -> keys.forEach(plan::addKey));
-    long baseRevision = archive.getBaseRevision(selection);
-    SnapshotEntry snapshot = archive.findSnapshot(baseRevision);
-    archive.forEachRow(snapshot, plan::loadSnapshotRow);
-    plan.revision = snapshot.revision();
-    long lastRevision =
-        archive.catalog().listGaps().stream()
-            .mapToLong(gap -> gap.firstRevision() - 1)
-            .filter(beforeGap -> beforeGap > baseRevision)
-            .min()
-            .orElse(archive.catalog().getLastRevision());
-    archive.forEachBatch(snapshot.revision(), lastRevision, plan::applyBatch);
+            });
+    RevertPlan plan =
+        archive.readSnapshotFor(
+            archive.getBaseRevision(selection),
+            snapshot -> {
+              RevertPlan candidate = new RevertPlan(selection, reasonPrefix);
+              keySets.forEach(keys -> keys.forEach(candidate::addKey));
+              SnapshotManifest manifest = archive.forEachRow(snapshot, candidate::loadSnapshotRow);
+              candidate.revision = manifest.revision();
+              candidate.historyHash = OptionalLong.of(manifest.historyHash());
+              return candidate;
+            });
+    archive.forEachBatch(
+        plan.revision, selection.getLastRevision().orElseThrow(), plan::applyBatch);
+    archive.forEachReadableBatch(plan.revision, plan::applyBatch);
     return plan;
   }
 
   public synchronized long getRevision() {
     return revision;
+  }
+
+  /** Returns the history hash of {@link #getRevision}, unless {@link #compareRows} has moved it. */
+  public synchronized OptionalLong getHistoryHash() {
+    return historyHash;
   }
 
   public synchronized void applyBatch(ChangeBatch batch) {
@@ -133,8 +143,12 @@ public final class RevertPlan {
     historyHash = OptionalLong.of(batch.getHistoryHash());
   }
 
-  /** Moves to the revision of {@code view} by comparing rows, without the commits in between. */
-  public synchronized void compareRows(View view) {
+  /**
+   * Moves to the revision of {@code view} by comparing rows, without the commits in between.
+   *
+   * @param mayHaveOtherHistory whether an equal revision may belong to another commit
+   */
+  public synchronized void compareRows(View view, boolean mayHaveOtherHistory) {
     List<RevertedRow> rows = sortedRows.values().stream().filter(RevertedRow::needsWrite).toList();
     NavigableMap<byte[], Row<byte[]>> page = new TreeMap<>(Keys.ORDER);
     boolean isLastPage = false;
@@ -147,6 +161,13 @@ public final class RevertPlan {
         isLastPage = page.size() < SCAN_PAGE_ROWS;
       }
       compareRow(row, page.get(row.key));
+      if (mayHaveOtherHistory) {
+        row.skipRow(
+            SkippedRow.Cause.UNVERIFIABLE,
+            "the history since revision "
+                + row.revision
+                + " has a gap, and a vouch may have lost that revision");
+      }
     }
     revision = view.getRevision();
     historyHash = OptionalLong.empty();
@@ -250,7 +271,8 @@ public final class RevertPlan {
           "the history since its deletion at revision " + row.revision + " has a gap");
     } else if (stored == null) {
       row.applyOtherChange(null, () -> true, () -> "deleted after revision " + row.revision);
-    } else if (stored.modRevision() != row.revision) {
+    } else if (stored.modRevision() != row.revision
+        || !Arrays.equals(stored.value(), row.currentValue)) {
       row.applyOtherChange(
           stored.value(), () -> true, () -> "changed at revision " + stored.modRevision());
     }
