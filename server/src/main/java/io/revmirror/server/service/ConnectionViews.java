@@ -63,8 +63,7 @@ final class ConnectionViews {
     if (viewsById.size() >= MAX_VIEW_COUNT && !viewsById.containsKey(request.viewId())) {
       receiver.accept(
           new Failure(
-              ErrorCode.LIMIT_EXCEEDED,
-              "a connection may hold at most " + MAX_VIEW_COUNT + " views"));
+              ErrorCode.OVERLOADED, "a connection may hold at most " + MAX_VIEW_COUNT + " views"));
       return;
     }
     CompletableFuture<EngineView> view =

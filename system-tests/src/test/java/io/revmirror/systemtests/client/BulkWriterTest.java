@@ -4,6 +4,7 @@ import static io.revmirror.systemtests.client.ClientFixture.DEVICES;
 import static io.revmirror.systemtests.client.ClientFixture.TEXT;
 import static io.revmirror.systemtests.client.ClientFixture.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.revmirror.client.BulkWriter;
 import io.revmirror.client.Row;
@@ -41,6 +42,13 @@ class BulkWriterTest {
   @AfterAll
   static void stopCluster() {
     fixture.close();
+  }
+
+  @Test
+  void flushWithoutWritesReturnsARevisionThatCanPropagate() {
+    try (BulkWriter writer = client.openBulkWriter()) {
+      assertThatCode(() -> client.waitForPropagation(writer.flush())).doesNotThrowAnyException();
+    }
   }
 
   @Test

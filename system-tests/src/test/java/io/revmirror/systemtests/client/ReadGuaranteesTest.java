@@ -18,6 +18,8 @@ import io.revmirror.client.StoreClient;
 import io.revmirror.client.View;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.read.CatalogReply;
 import io.revmirror.systemtests.client.ClientFixture.ClientKind;
 import io.revmirror.systemtests.client.ClientFixture.Device;
 import java.io.IOException;
@@ -26,6 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -130,6 +133,63 @@ class ReadGuaranteesTest {
           assertThat(readText(writer, "permission")).contains("revoked");
         }
       }
+    }
+  }
+
+  @Test
+  void snapshotIsNotPinnedIfEveryReplyIsTooOld() {
+    try (Client client = fixture.connectInterceptedClient(ClientKind.STORE_CLIENT)) {
+      fixture.interceptedEnvironment.setInterceptor(
+          message -> {
+            if (message instanceof CatalogReply) {
+              fixture.interceptedEnvironment.advanceClock(Duration.ofMillis(2100));
+            }
+            return message;
+          });
+
+      assertFailsWith(ErrorCode.STALE, client::pinSnapshot);
+    } finally {
+      fixture.interceptedEnvironment.setInterceptor(message -> message);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void endedViewAnswersNothing(ClientKind kind) {
+    View ended =
+        fixture
+            .connectClient(kind)
+            .read(
+                view -> {
+                  assertThat(view.listIndexes()).isNotEmpty();
+                  return view;
+                })
+            .value();
+
+    assertThatThrownBy(ended::listIndexes).isInstanceOf(IllegalStateException.class);
+    assertThatThrownBy(ended::getRevision).isInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  void readBeyondTheViewsOfAConnectionWaitsForOneToEnd() {
+    try (Client client = fixture.connectInterceptedClient(ClientKind.STORE_CLIENT)) {
+      List<Snapshot> snapshots = Stream.generate(client::pinSnapshot).limit(8192).toList();
+      CompletableFuture<Failure> refusal = new CompletableFuture<>();
+      fixture.interceptedEnvironment.setInterceptor(
+          message -> {
+            if (message instanceof Failure failure) {
+              refusal.complete(failure);
+            }
+            return message;
+          });
+
+      var read = client.readFreshAsync(view -> view.count(BY_OWNER, "acme"));
+      assertThat(refusal).succeedsWithin(ClientFixture.TIMEOUT);
+      snapshots.getFirst().close();
+
+      assertThat(read.join().value()).isEqualTo(3);
+    } finally {
+      fixture.interceptedEnvironment.setInterceptor(message -> message);
     }
   }
 

@@ -10,6 +10,7 @@ import io.revmirror.client.ReadResult;
 import io.revmirror.client.Snapshot;
 import io.revmirror.client.Transaction;
 import io.revmirror.client.TransactionOptions;
+import io.revmirror.client.UnavailableException;
 import io.revmirror.client.View;
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Futures;
@@ -18,6 +19,7 @@ import io.revmirror.client.internal.read.ReadBackend;
 import io.revmirror.client.internal.read.SourceView;
 import io.revmirror.client.internal.read.StalenessBound;
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.security.CertificateStatus;
 import java.time.Instant;
 import java.util.Optional;
@@ -86,10 +88,23 @@ abstract class AbstractClient implements Client {
 
   @Override
   public final Snapshot pinSnapshot() {
+    try {
+      return openSnapshot();
+    } catch (UnavailableException e) {
+      // A request that waited through an election cannot show that its reply is recent (P8).
+      if (e.getCode() != ErrorCode.STALE || !getBackend().hasBlockingViews()) {
+        throw e;
+      }
+      return openSnapshot();
+    }
+  }
+
+  private Snapshot openSnapshot() {
     SourceView view = getBackend().openView(waitForRevisionFloor(0));
     try {
       // A store client's view has no revision until it is first used.
       long _ = view.getRevision();
+      view.checkStaleness();
       return new DefaultSnapshot(view);
     } catch (RuntimeException e) {
       view.close();

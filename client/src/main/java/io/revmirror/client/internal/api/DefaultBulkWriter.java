@@ -5,6 +5,7 @@ import io.revmirror.client.Client;
 import io.revmirror.client.OutcomeUnknownException;
 import io.revmirror.client.Table;
 import io.revmirror.client.TransactionOptions;
+import io.revmirror.engine.Engine;
 import io.revmirror.engine.model.TransactionId;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -76,7 +77,7 @@ final class DefaultBulkWriter extends BulkWriter {
     while (!commitsInFlight.isEmpty()) {
       waitForOldestCommit();
     }
-    return revision.get();
+    return Math.max(revision.get(), Engine.INITIAL_REVISION);
   }
 
   @Override

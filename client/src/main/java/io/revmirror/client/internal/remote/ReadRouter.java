@@ -2,6 +2,7 @@ package io.revmirror.client.internal.remote;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Sends read requests to store nodes. Thread-safe; futures complete on the event loop. */
 @SuppressWarnings("CollectionUndefinedEquality") // Futures are tracked by identity.
@@ -118,6 +120,7 @@ final class ReadRouter {
     private final long deadlineNanos = startNanos + context.getConfig().readTimeoutNanos();
     private final List<NodeLink> pendingLinks = new ArrayList<>();
     private long hedgeNanos;
+    private @Nullable RpcException lastFailure;
 
     ViewOpening(
         long viewId, Message request, Class<R> replyType, CompletableFuture<OpenedView<R>> future) {
@@ -130,10 +133,7 @@ final class ReadRouter {
     void advance() {
       delayMonitor.recordRead(context.getNanoTime() - startNanos);
       if (context.hasPassed(deadlineNanos)) {
-        future.completeExceptionally(
-            cluster.getLeader() == null
-                ? cluster.createNoQuorumFailure()
-                : Failures.fromCode(ErrorCode.TIMEOUT, "no node answered within the read timeout"));
+        future.completeExceptionally(createTimeoutFailure());
       } else if (pendingLinks.isEmpty() || context.hasPassed(hedgeNanos)) {
         pendingLinks.forEach(NodeLink::markSuspected);
         cluster.rankNodes(seed).stream()
@@ -141,6 +141,15 @@ final class ReadRouter {
             .findFirst()
             .ifPresent(this::sendRequest);
       }
+    }
+
+    private RevmirrorException createTimeoutFailure() {
+      if (cluster.getLeader() == null) {
+        return cluster.createNoQuorumFailure();
+      }
+      return lastFailure != null && lastFailure.getCode() == ErrorCode.OVERLOADED
+          ? Failures.fromRpc(lastFailure)
+          : Failures.fromCode(ErrorCode.TIMEOUT, "no node answered within the read timeout");
     }
 
     private void sendRequest(NodeLink link) {
@@ -162,6 +171,7 @@ final class ReadRouter {
             connection.push(new CloseView(viewId));
             pendingLinks.remove(link);
             if (isNodeFailure(failure)) {
+              lastFailure = failure;
               link.markSuspected();
             } else {
               future.completeExceptionally(Failures.fromRpc(failure));

@@ -50,7 +50,7 @@ public final class RemoteBackend implements ReadBackend {
 
   @Override
   public SourceView openView(long minRevision) {
-    return new RemoteView(this, router, lastViewId.incrementAndGet(), minRevision);
+    return createView(minRevision);
   }
 
   @Override
@@ -58,11 +58,15 @@ public final class RemoteBackend implements ReadBackend {
     return true;
   }
 
-  /** A view older than the bound is still current if the store has no later revision. Blocks. */
+  /**
+   * A view older than the bound is still current if the store has no later revision, by a reply
+   * that is itself within the bound. Blocks.
+   */
   void checkStaleness(long viewRevision, long openedNanos) {
-    if (context.getNanoTime() - openedNanos > StalenessBound.MAX_STALENESS_NANOS) {
-      try (SourceView current = openView(viewRevision)) {
-        if (current.getRevision() != viewRevision) {
+    if (exceedsStalenessBound(openedNanos)) {
+      try (RemoteView current = createView(viewRevision)) {
+        if (current.getRevision() != viewRevision
+            || exceedsStalenessBound(current.getOpenedNanos())) {
           throw StalenessBound.createStaleFailure(viewRevision);
         }
       }
@@ -77,5 +81,13 @@ public final class RemoteBackend implements ReadBackend {
           "minRevision " + minRevision + " is above the store's revision " + revision);
     }
     raiseRevisionFloor(revision);
+  }
+
+  private RemoteView createView(long minRevision) {
+    return new RemoteView(this, router, lastViewId.incrementAndGet(), minRevision);
+  }
+
+  private boolean exceedsStalenessBound(long openedNanos) {
+    return context.getNanoTime() - openedNanos > StalenessBound.MAX_STALENESS_NANOS;
   }
 }

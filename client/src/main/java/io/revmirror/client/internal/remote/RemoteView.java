@@ -71,6 +71,7 @@ final class RemoteView implements SourceView {
 
   @Override
   public long getRevision() {
+    requireOpen();
     if (revision == 0) {
       getCatalog();
     }
@@ -85,6 +86,7 @@ final class RemoteView implements SourceView {
 
   @Override
   public IndexCatalog getCatalog() {
+    requireOpen();
     if (catalog == null) {
       catalog =
           sendRequest(new CatalogRequest(viewId), CatalogReply.class, CatalogReply::revision)
@@ -190,6 +192,11 @@ final class RemoteView implements SourceView {
       connection.push(new CloseView(viewId));
     }
     isClosed = true;
+  }
+
+  /** Returns when the request that opened this view was sent. */
+  long getOpenedNanos() {
+    return openedNanos;
   }
 
   private <R extends Message> R sendRequest(
