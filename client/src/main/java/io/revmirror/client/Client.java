@@ -69,8 +69,9 @@ public interface Client extends AutoCloseable {
    * <p>On return the commit is saved on a majority of nodes, and every later read in this process
    * includes it. An exception from {@code body} discards its writes and propagates. Whatever the
    * call returns or throws holds at a revision that includes every commit saved before it. So on a
-   * mirror a body that writes nothing, or throws, waits for the store like {@link #readFresh}, and
-   * runs once more if the store has moved on. Use {@link #read} for local reads.
+   * mirror a body that writes nothing, throws, or asks for the revision or the indexes waits for
+   * the store like {@link #readFresh}, and runs once more if the store has moved on. Use {@link
+   * #read} for local reads.
    *
    * @throws ConflictException if attempts still conflict at the commit timeout
    * @throws RejectedException if a guard, a unique index or a limit rejects the commit

@@ -6,7 +6,9 @@ import java.util.function.Consumer;
 
 /**
  * One attempt of a transaction. Gets, queries and counts include its earlier writes. The commit is
- * rejected if a row, absent key, key range or index entry that it read has changed.
+ * rejected if a row, absent key, key range or index entry that it read has changed. If it has
+ * listed the indexes, or a query has failed for its index, the creation, drop or change of state of
+ * any index counts too.
  *
  * <p>Guards ({@code require...}) and {@link #increment} are evaluated by the leader at the commit's
  * own revision. They read nothing, so they never conflict.
@@ -92,7 +94,8 @@ public interface Transaction extends View {
   /**
    * Passes the id of this attempt to {@code action} before anything is sent. Store the id durably
    * there, and {@link Client#resolveCommit} can settle the outcome even if this process dies. If
-   * {@code action} throws, nothing is committed.
+   * {@code action} throws, this attempt is not committed, and the exception counts as one of the
+   * body.
    *
    * <p>The store keeps the outcome for 24 hours if the process dies before, or within 10 s after,
    * the end of the call. Otherwise the id resolves for as long as its history is retained.

@@ -12,7 +12,10 @@ import java.util.function.Consumer;
  */
 public interface View {
 
-  /** Returns the revision that every read of this view reflects. */
+  /**
+   * Returns the revision that every read of this view reflects. A transaction that calls this on a
+   * mirror waits for the store before it commits, as {@link Client#transact} describes.
+   */
   long getRevision();
 
   /** Returns the value at a raw key. */

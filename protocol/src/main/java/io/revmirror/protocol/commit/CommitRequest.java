@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  *     {@link Committed} may be delayed
  * @param reason see {@link CommitOrigin#reason}
  * @param admission null from a client of the previous version
+ * @param readsCatalog whether the creation, drop or change of state of any index after {@code
+ *     readRevision} is a conflict
  */
 public record CommitRequest(
     TransactionId transactionId,
@@ -37,8 +39,40 @@ public record CommitRequest(
     boolean allowsDelayedReply,
     RetryTiming timing,
     String reason,
-    @Nullable Admission admission)
+    @Nullable Admission admission,
+    boolean readsCatalog)
     implements Message {
+  /** Creates a request that has not read the catalog. */
+  public CommitRequest(
+      TransactionId transactionId,
+      long acknowledgedSequence,
+      List<Long> unresolvedSequences,
+      long readRevision,
+      List<byte[]> readKeys,
+      List<ReadRange> readRanges,
+      List<Guard> guards,
+      List<Write> writes,
+      long grantToken,
+      boolean allowsDelayedReply,
+      RetryTiming timing,
+      String reason,
+      @Nullable Admission admission) {
+    this(
+        transactionId,
+        acknowledgedSequence,
+        unresolvedSequences,
+        readRevision,
+        readKeys,
+        readRanges,
+        guards,
+        writes,
+        grantToken,
+        allowsDelayedReply,
+        timing,
+        reason,
+        admission,
+        false);
+  }
 
   public static CommitRequest readFrom(ByteReader reader) {
     return new CommitRequest(
@@ -54,7 +88,8 @@ public record CommitRequest(
         reader.readBoolean(),
         RetryTiming.readFrom(reader),
         readReason(reader),
-        reader.hasRemaining() ? Admission.readFrom(reader) : null);
+        reader.hasRemaining() ? Admission.readFrom(reader) : null,
+        reader.hasRemaining() && reader.readBoolean());
   }
 
   private static String readReason(ByteReader reader) {
@@ -87,6 +122,13 @@ public record CommitRequest(
   public void writeExtensionTo(ByteWriter writer) {
     if (admission != null) {
       admission.writeTo(writer);
+    }
+  }
+
+  @Override
+  public void writeSecondExtensionTo(ByteWriter writer) {
+    if (admission != null) {
+      writer.writeBoolean(readsCatalog);
     }
   }
 }

@@ -8,7 +8,7 @@ import io.revmirror.protocol.Message;
 /**
  * The commit was rejected because something that it read has changed.
  *
- * @param space 0 for a row, otherwise an index id
+ * @param space 0 for a row, otherwise an index id or {@link #CATALOG_SPACE}
  * @param key the row key or index position that changed
  * @param revision the revision at or after which a retry must read. With {@link
  *     RetryTiming#acceptsPendingRevision}, it may never commit if the leader changes.
@@ -17,6 +17,9 @@ import io.revmirror.protocol.Message;
 public record Conflict(int space, byte[] key, long revision, long grantToken) implements Message {
   public static final long NO_GRANT = 0;
 
+  /** The space of a conflict with {@link CommitRequest#readsCatalog}. No index has this id. */
+  public static final int CATALOG_SPACE = (1 << 28) - 1;
+
   public static Conflict readFrom(ByteReader reader) {
     return new Conflict(
         reader.readVarInt(), reader.readBytes(), reader.readVarLong(), reader.readVarLong());
@@ -24,6 +27,9 @@ public record Conflict(int space, byte[] key, long revision, long grantToken) im
 
   /** Returns {@code key} as text, with its space. */
   public String describeKey() {
+    if (space == CATALOG_SPACE) {
+      return "the list of indexes";
+    }
     return (space == Keys.ROW_SPACE ? "key " : "index " + space + " at position ")
         + Keys.toDisplayString(key);
   }

@@ -57,6 +57,17 @@ public record CatalogChange(@Nullable IndexDefinition dropped, @Nullable IndexDe
     return dropped == null && stored == null;
   }
 
+  /** Returns whether this only advances the backfill of an index of {@code catalog}. */
+  boolean isProgressIn(IndexCatalog catalog) {
+    if (dropped != null || stored == null) {
+      return false;
+    }
+    IndexDefinition previous = catalog.findById(stored.id());
+    return previous != null
+        && previous.state() == stored.state()
+        && previous.getQueryState() == stored.getQueryState();
+  }
+
   IndexCatalog applyTo(IndexCatalog catalog) {
     IndexCatalog remaining = dropped != null ? catalog.withoutIndex(dropped.id()) : catalog;
     return stored != null ? remaining.withIndex(stored) : remaining;

@@ -50,6 +50,7 @@ public final class PendingState {
   private final MemberUpdateWindow updateWindow;
   private final ConflictWindow memberWindow;
   private IndexCatalog catalog;
+  private long catalogRevision;
   private IndexDeriver deriver;
   private @Nullable EngineView view;
   private Consumer<ChangeSet> commitObserver = _ -> {};
@@ -63,6 +64,7 @@ public final class PendingState {
     this.rows = changes.getRows();
     this.dependencies = null;
     this.catalog = engine.getWriterView().getCatalog();
+    this.catalogRevision = engine.getRevision();
     this.deriver = new IndexDeriver(catalog);
     this.backfillQueue = new BackfillQueue(catalog);
     this.updateWindow = new MemberUpdateWindow(engine.getRevision());
@@ -76,6 +78,7 @@ public final class PendingState {
     this.rows = dependencies.recordReads(changes.getRows());
     this.dependencies = dependencies;
     this.catalog = source.catalog;
+    this.catalogRevision = source.catalogRevision;
     this.deriver = source.deriver;
     this.updateWindow = source.updateWindow;
     this.memberWindow = source.memberWindow;
@@ -129,6 +132,9 @@ public final class PendingState {
     }
     commitObserver.accept(commit);
     if (!commit.catalogChange().isEmpty()) {
+      if (!commit.catalogChange().isProgressIn(catalog)) {
+        catalogRevision = commit.revision();
+      }
       catalog = commit.catalogChange().applyTo(catalog);
       deriver = new IndexDeriver(catalog);
     }
@@ -178,6 +184,11 @@ public final class PendingState {
                 + "; until the upgrade from 0.3.0 completes, it needs seconds and Z or an offset with a colon");
       }
     }
+  }
+
+  /** Returns a revision after which no index was created or dropped, or changed its state. */
+  long getCatalogRevision() {
+    return catalogRevision;
   }
 
   BackfillQueue getBackfillQueue() {

@@ -6,6 +6,8 @@ import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.commit.Conflict;
+import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.server.state.ConflictWindow;
 import io.revmirror.server.state.RangeSet;
@@ -61,6 +63,10 @@ public final class ReadValidator {
           "the client has seen revision %d, but the store is at revision %d; it was replaced or has lost commits"
               .formatted(readRevision, pending.getRevision()));
     }
+    RecentChange catalogChange = findCatalogChange(request);
+    if (catalogChange != null) {
+      return catalogChange;
+    }
     int readCount = request.readKeys().size() + request.readRanges().size();
     if (readCount == 0) {
       return null;
@@ -84,7 +90,7 @@ public final class ReadValidator {
       if (space == Keys.ROW_SPACE) {
         change = findRowChange(ranges, readRevision, windows, onComparison);
       } else if (isDropped(ReadRange.getIndexId(space))) {
-        change = createDropChange(space);
+        change = createCatalogChange(space);
       } else if (ReadRange.isUpdateSpace(space)) {
         change =
             pending
@@ -105,6 +111,25 @@ public final class ReadValidator {
   public boolean areRowsUnchanged(List<byte[]> keys, long revision) {
     List<ConflictWindow> windows = state.findConflictWindows(revision);
     return !windows.isEmpty() && findKeyChange(keys, revision, windows) == null;
+  }
+
+  /**
+   * A count guard depends on the catalog too: the client took its index id from the read revision,
+   * and another index may have that name by now.
+   */
+  private @Nullable RecentChange findCatalogChange(CommitRequest request) {
+    if (request.readsCatalog() && pending.getCatalogRevision() > request.readRevision()) {
+      return createCatalogChange(Conflict.CATALOG_SPACE);
+    }
+    for (Guard guard : request.guards()) {
+      if (guard instanceof Guard.IndexCountAtMost atMost && isDropped(atMost.indexId())) {
+        return createCatalogChange(atMost.indexId());
+      }
+      if (guard instanceof Guard.IndexCountAtLeast atLeast && isDropped(atLeast.indexId())) {
+        return createCatalogChange(atLeast.indexId());
+      }
+    }
+    return null;
   }
 
   private @Nullable RecentChange findKeyChange(
@@ -144,7 +169,9 @@ public final class ReadValidator {
 
   private boolean isDropped(int indexId) {
     IndexCatalog catalog = pending.getCatalog();
-    return indexId < catalog.nextIndexId() && catalog.findById(indexId) == null;
+    return indexId != Keys.ROW_SPACE
+        && indexId < catalog.nextIndexId()
+        && catalog.findById(indexId) == null;
   }
 
   private @Nullable RecentChange completeScan(ReadScan scan) {
@@ -154,7 +181,7 @@ public final class ReadValidator {
         continue;
       }
       if (isDropped(ReadRange.getIndexId(space))) {
-        drop = createDropChange(space);
+        drop = createCatalogChange(space);
       } else if (ReadRange.isUpdateSpace(space)) {
         requireUpdates(space, scan.getUpdateRevision());
       } else {
@@ -164,7 +191,7 @@ public final class ReadValidator {
     return drop != null ? drop : scan.findNewestChange();
   }
 
-  private RecentChange createDropChange(int space) {
+  private RecentChange createCatalogChange(int space) {
     return new RecentChange(space, new byte[0], pending.getRevision());
   }
 

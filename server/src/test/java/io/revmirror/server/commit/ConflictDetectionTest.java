@@ -30,6 +30,35 @@ class ConflictDetectionTest {
   }
 
   @Test
+  void readOfTheCatalogConflictsWithTheEndOfABuildButNotWithItsProgress() {
+    TestTransaction load = session.beginTransaction();
+    for (int index = 0; index < 5000; index++) {
+      load.putRow("listed/" + index, "{'owner':'a'}");
+    }
+    load.expectCommit();
+    IndexSpec spec = IndexSpec.of("listed", "listed/", IndexField.ofJson("/owner"));
+    var _ = session.beginTransaction().addWrite(new Write.CreateIndex(spec)).submit();
+    while (leader.getView().getCatalog().findByName("listed") == null) {
+      leader.commitNext();
+    }
+    long readRevision = leader.getView().getRevision();
+    while (leader.getView().getRevision() == readRevision) {
+      leader.commitNext();
+    }
+
+    var duringBuild =
+        session.beginTransactionAt(readRevision).readCatalog().putRow("a", "").submit();
+    session.beginTransaction().putRow("b", "").expectCommit();
+
+    assertThat(duringBuild.resultNow()).isInstanceOf(Committed.class);
+    assertThat(leader.getView().getCatalog().findByName("listed").isReady()).isTrue();
+    session.beginTransactionAt(readRevision).readCatalog().putRow("a", "").expectConflict();
+    leader.restartFromCheckpoint();
+    session.beginTransactionAt(readRevision).readCatalog().putRow("a", "").expectConflict();
+    session.beginTransaction().readCatalog().putRow("a", "").expectCommit();
+  }
+
+  @Test
   void rejectsWriteSkewOnceTheOtherCommitIsDurable() {
     var first = session.beginTransaction().readKey("a").readKey("b").putRow("a", "off").submit();
     var second = session.beginTransaction().readKey("a").readKey("b").putRow("b", "off").submit();

@@ -37,6 +37,7 @@ final class TestTransaction {
   private long acknowledgedSequence;
   private RetryTiming timing = RetryTiming.UNKNOWN;
   private Admission admission;
+  private boolean readsCatalog;
   private long grantToken = Conflict.NO_GRANT;
   private List<Long> unresolvedSequences = List.of();
 
@@ -69,6 +70,11 @@ final class TestTransaction {
 
   TestTransaction useGrant(Conflict conflict) {
     grantToken = conflict.grantToken();
+    return this;
+  }
+
+  TestTransaction readCatalog() {
+    readsCatalog = true;
     return this;
   }
 
@@ -164,6 +170,7 @@ final class TestTransaction {
         false,
         timing,
         "",
-        admission);
+        admission,
+        readsCatalog);
   }
 }

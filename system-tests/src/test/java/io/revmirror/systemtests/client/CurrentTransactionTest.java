@@ -12,6 +12,7 @@ import io.revmirror.client.Mirror;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Transaction;
 import io.revmirror.client.TransactionOptions;
+import io.revmirror.client.UnavailableException;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.protocol.ErrorCode;
@@ -20,8 +21,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.NoSuchElementException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -85,6 +88,78 @@ class CurrentTransactionTest {
   }
 
   @Test
+  void writerSeesACurrentRevision() {
+    AtomicLong savedRevision = new AtomicLong();
+    CommitResult<Long> result =
+        runOnStaleView(
+            () -> savedRevision.set(writer.put(TEXT, "other", "saved").revision()),
+            txn -> {
+              txn.put(TEXT, "key", "value");
+              return txn.getRevision();
+            });
+
+    assertThat(result.value()).isGreaterThanOrEqualTo(savedRevision.get());
+  }
+
+  @Test
+  void exceptionOfABeforeCommitActionFromAStaleViewIsNotThrown() {
+    runOnStaleView(
+        () -> writer.put(TEXT, "key", "saved"),
+        txn -> {
+          Optional<String> value = txn.get(TEXT, "key");
+          txn.put(TEXT, "copy", value.orElse("absent"));
+          txn.beforeCommit(_ -> assertThat(value).isPresent());
+          return null;
+        });
+
+    assertThat(writer.read(view -> view.get(TEXT, "copy")).value()).contains("saved");
+  }
+
+  @Test
+  void retryableExceptionFromAStaleViewIsNotThrown() {
+    var failure = new UnavailableException(ErrorCode.INDEX_NOT_READY, "the key is absent");
+
+    assertThat(
+            runOnStaleView(
+                    () -> writer.put(TEXT, "key", "saved"),
+                    txn -> txn.get(TEXT, "key").orElseThrow(() -> failure))
+                .value())
+        .isEqualTo("saved");
+  }
+
+  @Test
+  void ordinaryCommitNeedsNoCurrentView() {
+    CommitResult<Long> result =
+        runOnStaleView(
+            () -> writer.put(TEXT, "other", "saved"),
+            txn -> {
+              txn.put(TEXT, "key", "value");
+              txn.validateWrittenKeys();
+              txn.beforeCommit(_ -> {});
+              return txn.count(BY_OWNER, "acme");
+            });
+
+    assertThat(result.attemptCount()).isEqualTo(1);
+  }
+
+  @Test
+  void countGuardAppliesToTheIndexThatReplacedTheOneInTheView() {
+    runOnStaleView(
+        () -> {
+          writer.dropIndex(BY_OWNER.getName());
+          fixture.createIndex(
+              IndexSpec.of(BY_OWNER.getName(), "devices/", IndexField.ofJson("/owner")));
+        },
+        txn -> {
+          txn.put(DEVICES, "truck", new Device("acme", 1));
+          txn.requireCountAtMost(BY_OWNER.select("acme"), 1);
+          return null;
+        });
+
+    assertThat(writer.read(view -> view.count(BY_OWNER, "acme")).value()).isEqualTo(1);
+  }
+
+  @Test
   void bodyRunsOnceIfTheStoreIsIdle() {
     assertThat(mirror.transact(txn -> txn.get(TEXT, "absent")).attemptCount()).isEqualTo(1);
     assertThatThrownBy(() -> mirror.transact(txn -> txn.get(TEXT, "absent").orElseThrow()))
@@ -111,7 +186,7 @@ class CurrentTransactionTest {
     AtomicBoolean isFirstAttempt = new AtomicBoolean(true);
     return mirror.transact(
         txn -> {
-          long _ = txn.getRevision();
+          var _ = txn.get(TEXT, "unrelated");
           if (isFirstAttempt.getAndSet(false)) {
             CompletableFuture.runAsync(commit).join();
           }

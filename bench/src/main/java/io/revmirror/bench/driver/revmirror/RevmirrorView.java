@@ -9,6 +9,7 @@ import io.revmirror.client.Query;
 import io.revmirror.client.Row;
 import io.revmirror.client.Table;
 import io.revmirror.client.View;
+import io.revmirror.client.internal.transaction.ReadRevisionSource;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -32,7 +33,7 @@ class RevmirrorView implements TargetView {
 
   @Override
   public long getRevision() {
-    return view.getRevision();
+    return ReadRevisionSource.getReadRevision(view);
   }
 
   @Override

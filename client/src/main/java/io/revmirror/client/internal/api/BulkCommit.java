@@ -132,7 +132,8 @@ final class BulkCommit {
     }
     // The job's own revision saves a store client the round trip that opens a view.
     long knownRevision = attemptNumber == 1 ? jobRevision.get() : 0;
-    transaction.validateWrittenKeys(knownRevision > 0 ? knownRevision : transaction.getRevision());
+    transaction.validateWrittenKeys(
+        knownRevision > 0 ? knownRevision : transaction.getReadRevision());
     return part.size();
   }
 }

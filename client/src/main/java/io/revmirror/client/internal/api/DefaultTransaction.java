@@ -6,6 +6,7 @@ import io.revmirror.client.Query;
 import io.revmirror.client.Table;
 import io.revmirror.client.Transaction;
 import io.revmirror.client.internal.transaction.RangeDeletions;
+import io.revmirror.client.internal.transaction.ReadRevisionSource;
 import io.revmirror.client.internal.transaction.TransactionBuffer;
 import io.revmirror.client.internal.transaction.WriteValidation;
 import io.revmirror.engine.model.IndexSpec;
@@ -17,12 +18,17 @@ import java.util.function.Consumer;
 
 /** The typed writes and guards of one attempt. Arrays from the caller are copied. */
 final class DefaultTransaction extends DefaultView
-    implements Transaction, WriteValidation, RangeDeletions {
+    implements Transaction, WriteValidation, RangeDeletions, ReadRevisionSource {
   private final TransactionBuffer buffer;
 
   DefaultTransaction(TransactionBuffer buffer) {
     super(buffer);
     this.buffer = buffer;
+  }
+
+  @Override
+  public long getReadRevision() {
+    return buffer.getRevision();
   }
 
   @Override
@@ -93,7 +99,7 @@ final class DefaultTransaction extends DefaultView
 
   @Override
   public void validateWrittenKeys() {
-    validateWrittenKeys(getRevision());
+    validateWrittenKeys(getReadRevision());
   }
 
   /** Validates from {@code committedRevision} on, which needs no view. */

@@ -29,6 +29,7 @@ class DefaultView implements View {
 
   @Override
   public final long getRevision() {
+    getSource().recordRevisionRead();
     return getSource().getRevision();
   }
 

@@ -26,7 +26,15 @@ record ResolvedQuery(int space, KeyRange range) {
   private static final KeyRange EMPTY_RANGE = new KeyRange(new byte[0], new byte[0]);
 
   static ResolvedQuery resolveQuery(DefaultQuery<?> query, RowSource source) {
-    return resolveWithoutCursor(query, source).applyCursor(query, source);
+    try {
+      return resolveWithoutCursor(query, source).applyCursor(query, source);
+    } catch (RuntimeException e) {
+      // A transaction that catches this has learned about the index, but has read no range of it.
+      if (query.selector instanceof DefaultQuery.IndexSelector) {
+        source.recordCatalogRead();
+      }
+      throw e;
+    }
   }
 
   private ResolvedQuery applyCursor(DefaultQuery<?> query, RowSource source) {
@@ -56,9 +64,6 @@ record ResolvedQuery(int space, KeyRange range) {
 
   private static IndexDefinition getReadyIndex(RowSource source, String indexName) {
     IndexDefinition index = source.getCatalog().findByName(indexName);
-    if (index == null || !index.isReady()) {
-      source.recordCatalogRead();
-    }
     if (index == null) {
       throw new RejectedException(
           ErrorCode.INDEX_NOT_FOUND, "index " + indexName + " does not exist");

@@ -4,9 +4,11 @@ import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.commit.Admission;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.rpc.RpcConnection;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +20,9 @@ import java.util.concurrent.CompletableFuture;
 final class ClientSession {
   private static final int MAX_UNRESOLVED_SEQUENCES = 1024;
 
+  private record EndedAttempt(
+      TransactionId transactionId, TransactionFuture<?> callResult, boolean isAnnounced) {}
+
   private final long sessionId;
   private final UUID clusterId;
 
@@ -26,6 +31,10 @@ final class ClientSession {
 
   private final Set<Long> unresolvedSequences = new LinkedHashSet<>();
   private final AnnouncedAttempts announcedAttempts = new AnnouncedAttempts();
+
+  /** The attempts with a known outcome that their calls may yet report as unknown. */
+  private final Queue<EndedAttempt> unreportedAttempts = new ArrayDeque<>();
+
   private long lastSequence;
   private boolean isExpired;
 
@@ -69,12 +78,27 @@ final class ClientSession {
     }
   }
 
+  /**
+   * Ends an attempt whose outcome this client knows. The application may not, because {@code
+   * callResult} can time out before or after the outcome arrives.
+   */
+  void endKnownAttempt(
+      TransactionId transactionId, TransactionFuture<?> callResult, boolean isAnnounced) {
+    EndedAttempt attempt = new EndedAttempt(transactionId, callResult, isAnnounced);
+    if (callResult.mayReportUnknown(transactionId)) {
+      unreportedAttempts.add(attempt);
+    } else {
+      releaseAttempt(attempt);
+    }
+  }
+
   /** Ends an attempt whose outcome is known, and whose id the application has received. */
   void endAnnouncedAttempt(TransactionId transactionId, CompletableFuture<?> callResult) {
     announcedAttempts.addAttempt(transactionId.sequence(), callResult);
   }
 
   void countTick() {
+    releaseReportedAttempts();
     announcedAttempts.countTick(openSequences::remove);
   }
 
@@ -85,6 +109,7 @@ final class ClientSession {
       long grantToken,
       boolean allowsDelayedReply,
       Admission admission) {
+    releaseReportedAttempts();
     return new CommitRequest(
         transactionId,
         openSequences.firstEntry().getKey() - 1,
@@ -98,11 +123,27 @@ final class ClientSession {
         allowsDelayedReply,
         payload.timing(),
         payload.reason(),
-        admission);
+        admission,
+        payload.readsCatalog());
   }
 
   /** Records that the store has replicated the unresolved sequences of {@code request}. */
   void onCommitted(CommitRequest request) {
     request.unresolvedSequences().forEach(unresolvedSequences::remove);
+  }
+
+  private void releaseReportedAttempts() {
+    while (!unreportedAttempts.isEmpty() && unreportedAttempts.element().callResult().isDone()) {
+      releaseAttempt(unreportedAttempts.remove());
+    }
+  }
+
+  private void releaseAttempt(EndedAttempt attempt) {
+    boolean isReportedUnknown = attempt.callResult().mayReportUnknown(attempt.transactionId());
+    if (attempt.isAnnounced() && !isReportedUnknown) {
+      endAnnouncedAttempt(attempt.transactionId(), attempt.callResult());
+    } else {
+      endAttempt(attempt.transactionId(), !isReportedUnknown);
+    }
   }
 }

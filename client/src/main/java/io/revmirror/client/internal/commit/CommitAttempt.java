@@ -125,6 +125,7 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
     registration = new Registration(session, session.beginAttempt(slots::onDeferred));
     if (idAnnouncer != null) {
       isAnnouncing = true;
+      slots.suspendSlots();
       Futures.addCallback(
           idAnnouncer.apply(registration.transactionId()),
           (_, failure) -> loop.execute(() -> onAnnounced(failure)));
@@ -133,6 +134,7 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
 
   private void onAnnounced(@Nullable Throwable failure) {
     isAnnouncing = false;
+    slots.resumeSlots();
     if (failure == null) {
       advance();
     } else {
@@ -256,10 +258,12 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
       return;
     }
     streamedOutcomes.cancelExpectation(registration.transactionId());
-    if (idAnnouncer != null && !mayCommit) {
-      registration.session().endAnnouncedAttempt(registration.transactionId(), callResult);
+    if (mayCommit) {
+      registration.session().endAttempt(registration.transactionId(), /* isOutcomeKnown= */ false);
     } else {
-      registration.session().endAttempt(registration.transactionId(), !mayCommit);
+      registration
+          .session()
+          .endKnownAttempt(registration.transactionId(), callResult, idAnnouncer != null);
     }
   }
 }

@@ -16,6 +16,7 @@ public record CommitPayload(
     long readRevision,
     List<byte[]> readKeys,
     List<ReadRange> readRanges,
+    boolean readsCatalog,
     List<Guard> guards,
     List<Write> writes,
     int byteCount,

@@ -36,6 +36,7 @@ final class SendWindow {
     private long admissionTick;
     private boolean isCounted;
     private boolean isSent;
+    private boolean isSuspended;
 
     private Slot(long size, long timeoutNanos) {
       this.size = size;
@@ -54,8 +55,30 @@ final class SendWindow {
       }
     }
 
+    /** Treats a sent slot like that of a running body, until {@link #resume}. */
+    void suspend() {
+      synchronized (SendWindow.this) {
+        if (isSent && isCounted) {
+          isSent = false;
+          isSuspended = true;
+          admissionTick = tickCount;
+          recentSlots.add(this);
+        }
+      }
+    }
+
+    void resume() {
+      synchronized (SendWindow.this) {
+        if (isSuspended) {
+          isSuspended = false;
+          markSent();
+        }
+      }
+    }
+
     void release() {
       synchronized (SendWindow.this) {
+        isSuspended = false;
         setCounted(false);
         if (waitingSlots.isEmpty()) {
           return;

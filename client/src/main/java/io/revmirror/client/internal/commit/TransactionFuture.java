@@ -19,6 +19,9 @@ public final class TransactionFuture<T> extends CompletableFuture<T> {
   /** The attempt that has committed or still may. */
   private @Nullable TransactionId sentId;
 
+  /** The attempt that a failure has named as unknown. */
+  private @Nullable TransactionId unknownId;
+
   private boolean isAbandoned;
 
   /** Succeeds only if the transaction has had no effect. */
@@ -39,6 +42,7 @@ public final class TransactionFuture<T> extends CompletableFuture<T> {
     synchronized (lock) {
       isAbandoned = true;
       if (sentId != null && failure instanceof TimeoutException) {
+        unknownId = sentId;
         failure.addSuppressed(
             new OutcomeUnknownException(ErrorCode.OUTCOME_UNKNOWN, sentId, "its future timed out"));
       }
@@ -52,6 +56,7 @@ public final class TransactionFuture<T> extends CompletableFuture<T> {
     synchronized (lock) {
       isAbandoned = true;
       pendingId = sentId;
+      unknownId = pendingId != null ? pendingId : unknownId;
     }
     super.completeExceptionally(
         pendingId == null || cause instanceof OutcomeUnknownException
@@ -75,6 +80,13 @@ public final class TransactionFuture<T> extends CompletableFuture<T> {
   void markNotCommitted() {
     synchronized (lock) {
       sentId = null;
+    }
+  }
+
+  /** Returns whether a failure has named the attempt as unknown, or still may. */
+  boolean mayReportUnknown(TransactionId transactionId) {
+    synchronized (lock) {
+      return transactionId.equals(unknownId) || (transactionId.equals(sentId) && !isDone());
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.revmirror.client.internal.commit;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,16 +61,29 @@ public final class TransactionSlots {
 
   /** Called when an attempt has ended. Any thread may repeat the call. */
   public void releaseSlots() {
-    slot.release();
-    SendWindow.Slot current = byteSlot;
-    if (current != null) {
-      current.release();
-    }
+    forEachSlot(SendWindow.Slot::release);
+  }
+
+  /** Called before a {@code beforeCommit} action, which may wait for another commit. */
+  void suspendSlots() {
+    forEachSlot(SendWindow.Slot::suspend);
+  }
+
+  void resumeSlots() {
+    forEachSlot(SendWindow.Slot::resume);
   }
 
   /** Called when the attempt waits for a hot entry. The leader still holds its bytes. */
   void onDeferred() {
     slot.release();
+  }
+
+  private void forEachSlot(Consumer<SendWindow.Slot> action) {
+    action.accept(slot);
+    SendWindow.Slot current = byteSlot;
+    if (current != null) {
+      action.accept(current);
+    }
   }
 
   private static long estimateRequestBytes(CommitPayload payload) {

@@ -18,6 +18,9 @@ final class ReadSet {
    */
   static final int MAX_LISTED_ROW_COUNT = 32;
 
+  /** Omits the empty key, which no row has and every range deletion writes. */
+  private static final KeyRange ROW_KEYS = new KeyRange(new byte[1], null);
+
   private final NavigableSet<byte[]> keys = new TreeSet<>(Keys.ORDER);
   private final Map<Integer, RangeUnion> rangesBySpace = new TreeMap<>();
   private long listedRowCount;
@@ -27,7 +30,12 @@ final class ReadSet {
   }
 
   void addRange(int space, KeyRange range) {
-    rangesBySpace.computeIfAbsent(space, _ -> new RangeUnion()).addRange(range);
+    rangesBySpace
+        .computeIfAbsent(space, _ -> new RangeUnion())
+        .addRange(
+            space == Keys.ROW_SPACE && range.from().length == 0
+                ? range.intersectWith(ROW_KEYS)
+                : range);
   }
 
   /** Adds the unwritten rows of {@code scan}, which are all stored rows at {@code positions}. */

@@ -50,6 +50,7 @@ public final class TransactionBuffer implements SourceView {
 
   private long writeValidationRevision;
   private boolean hasReadCatalog;
+  private boolean hasReadRevision;
   private boolean isClosed;
 
   TransactionBuffer(Supplier<SourceView> viewOpener) {
@@ -74,6 +75,11 @@ public final class TransactionBuffer implements SourceView {
   @Override
   public void recordCatalogRead() {
     hasReadCatalog = true;
+  }
+
+  @Override
+  public void recordRevisionRead() {
+    hasReadRevision = true;
   }
 
   @Override
@@ -217,9 +223,12 @@ public final class TransactionBuffer implements SourceView {
     return writes.isEmpty() && guards.isEmpty();
   }
 
-  /** Returns whether a commit makes the leader check everything that the body has observed. */
+  /**
+   * Returns whether a commit makes the leader check everything that the body has observed. It does
+   * not check the revision, nor the progress of a build in the catalog.
+   */
   boolean isValidatedByCommit() {
-    return !isReadOnly() && !hasReadCatalog;
+    return !isReadOnly() && !hasReadCatalog && !hasReadRevision;
   }
 
   CommitPayload buildPayload(RetryTiming timing, String reason) {
@@ -230,10 +239,18 @@ public final class TransactionBuffer implements SourceView {
     List<ReadRange> readRanges = readSet.getRanges();
     readKeys.forEach(key -> limits.addItem(key.length));
     readRanges.forEach(readRange -> limits.addItem(RequestLimits.getRangeBytes(readRange.range())));
-    boolean hasReads = !readKeys.isEmpty() || !readRanges.isEmpty();
+    boolean hasReads = !readKeys.isEmpty() || !readRanges.isEmpty() || hasReadCatalog;
     long readRevision = hasReads && base != null ? base.getRevision() : writeValidationRevision;
     return new CommitPayload(
-        readRevision, readKeys, readRanges, guards, writes, limits.getByteCount(), timing, reason);
+        readRevision,
+        readKeys,
+        readRanges,
+        hasReadCatalog,
+        guards,
+        writes,
+        limits.getByteCount(),
+        timing,
+        reason);
   }
 
   @Override

@@ -40,9 +40,10 @@ import org.jspecify.annotations.Nullable;
  * result, and the event loop. Only one step runs at a time, and each hand-off orders their memory
  * accesses.
  *
- * <p>Safety (P11): the leader validates the reads of an attempt that writes. Any other outcome is
- * reported only if its view includes every commit saved before the call; otherwise the body runs
- * again on such a view.
+ * <p>Safety (P11): the leader validates the read set before it commits or rejects the writes. Any
+ * other outcome, and one of a body that has observed more than its read set, is reported only if
+ * its view includes every commit saved before the call; otherwise the body runs again on such a
+ * view.
  */
 final class TransactionRun<T extends @Nullable Object> {
   private static final int MAX_EXPIRED_VIEW_RERUNS = 3;
@@ -68,6 +69,9 @@ final class TransactionRun<T extends @Nullable Object> {
 
   /** The revision of this attempt's view, or 0 if it has none or a fresh one. */
   private long unconfirmedRevision;
+
+  /** Whether the {@code beforeCommit} action of this attempt has thrown. */
+  private volatile boolean hasActionFailed;
 
   private int attemptCount;
   private int expiredViewCount;
@@ -157,6 +161,7 @@ final class TransactionRun<T extends @Nullable Object> {
     attemptCount++;
     trace.beginBody();
     unconfirmedRevision = 0;
+    hasActionFailed = false;
     Runnable nextStep;
     boolean needsFreshView;
     try (TransactionBuffer buffer = new TransactionBuffer(() -> openView(minViewRevision))) {
@@ -164,13 +169,19 @@ final class TransactionRun<T extends @Nullable Object> {
       needsFreshView = !buffer.isValidatedByCommit();
     } catch (Throwable failure) {
       nextStep = () -> onBodyFailed(failure);
-      needsFreshView = !(failure instanceof UnavailableException);
+      needsFreshView = !isViewFailure(failure);
     }
     if (needsFreshView && unconfirmedRevision != 0) {
       confirmView(nextStep);
     } else {
       nextStep.run();
     }
+  }
+
+  /** Such a failure reports nothing about the rows or the indexes. */
+  private static boolean isViewFailure(Throwable failure) {
+    return failure instanceof UnavailableException refusal
+        && (refusal.getCode() == ErrorCode.STALE || refusal.getCode() == ErrorCode.VIEW_EXPIRED);
   }
 
   private SourceView openView(long minViewRevision) {
@@ -240,8 +251,17 @@ final class TransactionRun<T extends @Nullable Object> {
             result,
             action == null
                 ? null
-                : id -> CompletableFuture.runAsync(() -> action.accept(id), executor));
+                : id -> CompletableFuture.runAsync(() -> runAction(action, id), executor));
     return () -> submitAttempt(value, submission);
+  }
+
+  private void runAction(Consumer<TransactionId> action, TransactionId transactionId) {
+    try {
+      action.accept(transactionId);
+    } catch (Throwable e) {
+      hasActionFailed = true;
+      throw e;
+    }
   }
 
   private void submitAttempt(T value, CommitSubmission submission) {
@@ -271,7 +291,7 @@ final class TransactionRun<T extends @Nullable Object> {
       slots.releaseSlots();
     }
     switch (outcome) {
-      case null -> scheduleFailure(requireNonNull(failure));
+      case null -> onAttemptFailed(requireNonNull(failure));
       case AttemptResult.Saved saved -> {
         finalStep =
             () -> {
@@ -306,6 +326,16 @@ final class TransactionRun<T extends @Nullable Object> {
             limitToDeadline(runner.backend.waitForPendingRevision(conflict.revision())),
             (_, _) -> rerunUnlessExpired(() -> createConflictFailure(conflict)));
       }
+    }
+  }
+
+  private void onAttemptFailed(Throwable failure) {
+    if (hasActionFailed && unconfirmedRevision != 0) {
+      // Nothing is sent until the action has succeeded, so the body may run again.
+      trace.endAttempt(TransactionId.NONE, null);
+      confirmView(() -> failTransaction(failure));
+    } else {
+      scheduleFailure(failure);
     }
   }
 

@@ -27,6 +27,7 @@ import io.revmirror.protocol.commit.SessionOpened;
 import io.revmirror.protocol.commit.Write;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
@@ -41,6 +42,7 @@ class CommitAttemptTest {
           0,
           List.of(),
           List.of(),
+          false,
           List.of(),
           List.of(new Write.Delete(Keys.fromString("key"))),
           3,
@@ -50,7 +52,7 @@ class CommitAttemptTest {
   @AutoClose private final ScriptedCluster cluster = new ScriptedCluster(3);
   private final CommitSender sender =
       new CommitSender(cluster.context, cluster.connections, new StreamedOutcomes(null));
-  private final TransactionFuture<Object> callResult = new TransactionFuture<>();
+  private TransactionFuture<Object> callResult = new TransactionFuture<>();
   private CompletableFuture<AttemptResult> attempt;
 
   @BeforeEach
@@ -246,7 +248,7 @@ class CommitAttemptTest {
     cluster.runTwoTicks();
     CommitPayload large =
         new CommitPayload(
-            0, List.of(), List.of(), List.of(), List.of(), 4 << 20, RetryTiming.UNKNOWN, "");
+            0, List.of(), List.of(), false, List.of(), List.of(), 4 << 20, RetryTiming.UNKNOWN, "");
     TransactionSlots first = sender.requestSlots(SECONDS.toNanos(10));
     assertThat(first.tryMarkSent(large)).isTrue();
     TransactionSlots second = sender.requestSlots(SECONDS.toNanos(10));
@@ -256,6 +258,72 @@ class CommitAttemptTest {
     first.releaseSlots();
     cluster.runTwoTicks();
     assertThat(second.tryMarkSent(large)).isTrue();
+  }
+
+  @Test
+  void idThatTimedOutBeforeItsCommitIsRetained() {
+    submitAttempt(null);
+    callResult.completeExceptionally(new TimeoutException());
+    sendReply(1, CommitRequest.class, new Committed(5));
+
+    assertThat(sendNextTransaction().unresolvedSequences()).containsExactly(1L);
+  }
+
+  @Test
+  void idThatTimedOutBeforeItsConflictIsRetained() {
+    submitAttempt(null);
+    callResult.completeExceptionally(new TimeoutException());
+    sendReply(1, CommitRequest.class, new Conflict(0, new byte[1], 5, Conflict.NO_GRANT));
+
+    assertThat(sendNextTransaction().unresolvedSequences()).containsExactly(1L);
+  }
+
+  @Test
+  void idThatIsReportedAsUnknownAfterItsCommitIsRetained() {
+    submitAttempt(null);
+    sendReply(1, CommitRequest.class, new Committed(5));
+    TransactionFuture<Object> firstResult = callResult;
+    assertThat(sendNextTransaction().acknowledgedSequence()).isZero();
+
+    firstResult.abortWith(new TimeoutException());
+
+    assertThat(sendNextTransaction().unresolvedSequences()).containsExactly(1L);
+  }
+
+  @Test
+  void idWhoseResultWasReturnedIsAcknowledged() {
+    submitAttempt(null);
+    sendReply(1, CommitRequest.class, new Committed(5));
+    callResult.complete("saved");
+
+    CommitRequest next = sendNextTransaction();
+
+    assertThat(next.acknowledgedSequence()).isEqualTo(1);
+    assertThat(next.unresolvedSequences()).isEmpty();
+  }
+
+  @Test
+  void slowAnnouncementLeavesTheWindowUntilItsRequestIsSent() {
+    cluster.getNode(1).pushMessage(new CommitWindow(1, 0));
+    CompletableFuture<Boolean> announcement = new CompletableFuture<>();
+    submitAttempt(_ -> announcement);
+    TransactionSlots inner = sender.requestSlots(SECONDS.toNanos(10));
+    cluster.runTwoTicks();
+    assertThat(inner.getAdmission()).isCompleted();
+    inner.releaseSlots();
+
+    announcement.complete(true);
+    cluster.runTwoTicks();
+    CompletableFuture<?> laterAdmission = sender.requestSlots(SECONDS.toNanos(10)).getAdmission();
+    cluster.runTwoTicks();
+
+    assertThat(laterAdmission).isNotDone();
+  }
+
+  private CommitRequest sendNextTransaction() {
+    callResult = new TransactionFuture<>();
+    submitAttempt(null);
+    return cluster.getMessages(CommitRequest.class).getLast();
   }
 
   private void submitAttempt(@Nullable Function<TransactionId, CompletableFuture<?>> idAnnouncer) {

@@ -92,7 +92,7 @@ class TransactionBufferTest {
 
       assertThat(buffer.buildPayload(RetryTiming.UNKNOWN, "").readRanges())
           .map(read -> read.range())
-          .containsExactly(KeyRange.ALL);
+          .containsExactly(new KeyRange(new byte[1], null));
       assertThat(buffer.getObservedValue(Keys.fromString("a"))).isEqualTo(Keys.fromString("a"));
       assertThat(buffer.getObservedValue(Keys.fromString("b"))).isNull();
     }

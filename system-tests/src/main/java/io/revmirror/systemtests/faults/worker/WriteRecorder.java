@@ -6,6 +6,7 @@ import io.revmirror.client.OutcomeUnknownException;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.Transaction;
 import io.revmirror.client.UnavailableException;
+import io.revmirror.client.internal.transaction.ReadRevisionSource;
 import io.revmirror.systemtests.faults.history.CountGuard;
 import io.revmirror.systemtests.faults.history.Event;
 import io.revmirror.systemtests.faults.history.HistoryFile;
@@ -152,7 +153,7 @@ final class WriteRecorder {
 
   private void runAttempt(Transaction transaction, Plan plan, List<String> receiptKeys) {
     List<Observation> reads = schema.runSelections(transaction, plan.reads());
-    long readRevision = reads.isEmpty() ? 0 : transaction.getRevision();
+    long readRevision = reads.isEmpty() ? 0 : ReadRevisionSource.getReadRevision(transaction);
     List<Observation> comparisons =
         plan.expectedRows().stream().map(expected -> requireRow(transaction, expected)).toList();
     for (CountGuard guard : plan.countGuards()) {

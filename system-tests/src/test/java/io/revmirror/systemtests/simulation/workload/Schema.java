@@ -5,6 +5,7 @@ import io.revmirror.client.Row;
 import io.revmirror.client.Table;
 import io.revmirror.client.Transaction;
 import io.revmirror.client.View;
+import io.revmirror.client.internal.transaction.ReadRevisionSource;
 import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
@@ -54,7 +55,7 @@ final class Schema {
         results.put(query, result);
       }
     }
-    return new ViewRecord(host, view.getRevision(), results);
+    return new ViewRecord(host, ReadRevisionSource.getReadRevision(view), results);
   }
 
   static void applyWrite(Transaction transaction, ItemWrite write) {
