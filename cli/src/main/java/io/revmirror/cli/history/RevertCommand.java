@@ -62,6 +62,12 @@ public final class RevertCommand extends Subcommand {
       description = "Restore only the rows that remain in this file of --save-plan.")
   @Nullable Path planFile;
 
+  @Option(
+      names = "--include-possibly-revoked",
+      description =
+          "Also restore the rows that a later commit may have revoked. Review them first.")
+  boolean includesPossiblyRevoked;
+
   @Override
   protected void run() throws IOException {
     if (!options.hasBothBounds()) {
@@ -87,6 +93,9 @@ public final class RevertCommand extends Subcommand {
             options.createSelection(archive),
             getInvocation().getEndpoints(),
             getInvocation().getTlsConfig())) {
+      if (includesPossiblyRevoked) {
+        revert.includePossiblyRevokedRows();
+      }
       if (reviewedRows != null) {
         revert.retainRows(reviewedRows);
       }
@@ -137,6 +146,12 @@ public final class RevertCommand extends Subcommand {
       output.printf(
           "%s; %d are skipped, and %d need no change%n",
           formatSummary(outcome), outcome.skippedRows().size(), outcome.unchangedCount());
+    }
+    if (outcome.skippedRows().stream()
+        .anyMatch(row -> row.getCause() == SkippedRow.Cause.POSSIBLY_REVOKED)) {
+      getErrorOutput()
+          .println(
+              "some rows are skipped as possibly revoked; after a review, --include-possibly-revoked restores them");
     }
   }
 

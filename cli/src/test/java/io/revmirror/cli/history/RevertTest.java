@@ -88,7 +88,7 @@ class RevertTest extends BackupFixture {
     assertThat(expectedCount).isGreaterThan(50);
 
     String words =
-        "revert --prefix=a --identity=loopback --with-reason=job --from-revision=%d --to-revision=%d"
+        "revert --include-possibly-revoked --prefix=a --identity=loopback --with-reason=job --from-revision=%d --to-revision=%d"
             .formatted(firstRevision, lastRevision);
     assertThat(runOnBackup(words).waitForJson(0).get("pending_count").asLong())
         .isEqualTo(expectedCount);

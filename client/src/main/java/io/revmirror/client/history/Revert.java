@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Undoes selected changes on a live cluster, as ordinary guarded commits. A row gets back the value
  * that it had before its last uninterrupted sequence of selected changes. A row with any later
- * change is skipped, also if that change happens while the revert runs.
+ * change is skipped, also if that change happens while the revert runs. So is a row that a later
+ * commit may have revoked.
  *
  * <p>A revert is not atomic. After a failure, prepare and apply the same selection again. It holds
  * each selected key with two values on the heap. Methods block, and are for one thread at a time.
@@ -119,6 +120,14 @@ public final class Revert implements AutoCloseable {
   public Stream<PendingRow> streamPendingRows() {
     waitUntilCurrent();
     return plan.streamPendingRows(client.read(View::listIndexes).value());
+  }
+
+  /**
+   * Treats the rows that would be skipped as {@code POSSIBLY_REVOKED} as pending. Review them
+   * first, or limit them with {@link #retainRows}.
+   */
+  public void includePossiblyRevokedRows() {
+    plan.includePossiblyRevokedRows();
   }
 
   /**

@@ -10,13 +10,19 @@ public final class SkippedRow {
     CHANGED,
     /**
      * A selected change deleted it, and neither the backup nor the cluster has all commits since.
-     * It may have been created and deleted again.
+     * It may have been created and deleted again. Any row gets this cause if a vouch may have lost
+     * its change meanwhile.
      */
     UNVERIFIABLE,
     /** The store refuses its earlier value, for example because of a unique index. */
     REJECTED,
     /** It is not among the reviewed rows. */
-    EXCLUDED
+    EXCLUDED,
+    /**
+     * A later commit removed adjacent rows or index members, and might have removed this row too if
+     * the selected changes had not hidden it.
+     */
+    POSSIBLY_REVOKED
   }
 
   private final byte[] rawKey;

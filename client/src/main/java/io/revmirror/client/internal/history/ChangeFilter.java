@@ -36,9 +36,12 @@ public final class ChangeFilter {
             ? cursor.hasKeyPrefix(keyPrefix)
             : cursor.isAbsentDeletion()
                 && !cursor.copyKeyRange().intersectWith(KeyRange.ofPrefix(keyPrefix)).isEmpty();
-    if (!hasSelectedKey
-        || cursor.getRevision() < firstRevision
-        || cursor.getRevision() > lastRevision) {
+    return hasSelectedKey && matchesCommit(cursor);
+  }
+
+  /** Like {@link #matchesChange}, for the current commit and any key. */
+  public boolean matchesCommit(ChangeCursor cursor) {
+    if (cursor.getRevision() < firstRevision || cursor.getRevision() > lastRevision) {
       return false;
     }
     if (identity == null && reason == null && minTime == null && maxTime == null) {

@@ -16,6 +16,7 @@ import io.revmirror.client.internal.history.ChangeFilter;
 import io.revmirror.client.internal.transaction.WriteValidation;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeCursor;
+import io.revmirror.engine.batch.ChangeType;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.row.RowSlice;
@@ -52,8 +53,10 @@ public final class RevertPlan {
 
   private final Map<ByteBuffer, RevertedRow> rowsByKey = new HashMap<>();
   private final NavigableMap<byte[], RevertedRow> sortedRows = new TreeMap<>(Keys.ORDER);
+  private final RevocationDetector detector = new RevocationDetector(rowsByKey.values());
   private final ChangeFilter filter;
   private final String reasonPrefix;
+  private boolean includesPossiblyRevoked;
   private long revision;
   private OptionalLong historyHash = OptionalLong.empty();
 
@@ -69,13 +72,16 @@ public final class RevertPlan {
    */
   public static RevertPlan readArchive(
       ArchiveReader archive, ChangeSelection selection, String reasonPrefix) throws IOException {
-    List<Set<ByteBuffer>> keySets =
+    List<Map<ByteBuffer, Boolean>> deletionFlagsByKey =
         archive.scanChanges(
             selection,
-            HashSet::new,
-            (keys, cursor) -> {
+            HashMap::new,
+            (flags, cursor) -> {
               if (cursor.isRowChange()) {
-                keys.add(ByteBuffer.wrap(cursor.copyKey()));
+                flags.merge(
+                    ByteBuffer.wrap(cursor.copyKey()),
+                    cursor.getType() == ChangeType.DELETE_ROW,
+                    Boolean::logicalOr);
               }
             });
     RevertPlan plan =
@@ -83,8 +89,9 @@ public final class RevertPlan {
             archive.getBaseRevision(selection),
             snapshot -> {
               RevertPlan candidate = new RevertPlan(selection, reasonPrefix);
-              keySets.forEach(keys -> keys.forEach(candidate::addKey));
+              deletionFlagsByKey.forEach(flags -> flags.forEach(candidate::addKey));
               SnapshotManifest manifest = archive.forEachRow(snapshot, candidate::loadSnapshotRow);
+              manifest.catalog().definitions().forEach(candidate.detector::putIndex);
               candidate.revision = manifest.revision();
               candidate.historyHash = OptionalLong.of(manifest.historyHash());
               return candidate;
@@ -113,14 +120,26 @@ public final class RevertPlan {
     BooleanSupplier mayBeRevert =
         () ->
             cursor.getOrigin().map(origin -> origin.reason().startsWith(reasonPrefix)).orElse(true);
-    Supplier<String> description =
+    BooleanSupplier isOtherWriter =
         () ->
-            (cursor.isAbsentDeletion() ? "deleted again" : "changed")
-                + " at revision "
+            !filter.matchesCommit(cursor)
+                && cursor
+                    .getOrigin()
+                    .map(
+                        origin ->
+                            !origin.identity().isEmpty()
+                                && !origin.reason().startsWith(reasonPrefix))
+                    .orElse(true);
+    Supplier<String> commitDescription =
+        () ->
+            "at revision "
                 + cursor.getRevision()
                 + cursor.getOrigin().map(origin -> " by " + origin.identity()).orElse("");
+    Supplier<String> description =
+        () -> (cursor.isAbsentDeletion() ? "deleted again " : "changed ") + commitDescription.get();
     while (cursor.nextCommit()) {
       while (cursor.getRevision() > revision && cursor.nextChange()) {
+        detector.addChange(cursor);
         RevertedRow row =
             cursor.isRowChange()
                 ? rowsByKey.get(
@@ -129,6 +148,7 @@ public final class RevertPlan {
                 : null;
         if (row != null && filter.matchesChange(cursor)) {
           row.applySelectedChange(cursor.getRevision(), cursor.copyValue());
+          detector.watchRow(row);
         } else if (row != null) {
           row.applyOtherChange(cursor.copyValue(), mayBeRevert, description);
         } else if (cursor.isAbsentDeletion()) {
@@ -138,6 +158,7 @@ public final class RevertPlan {
           }
         }
       }
+      detector.endCommit(isOtherWriter, commitDescription);
     }
     revision = batch.getRevision();
     historyHash = OptionalLong.of(batch.getHistoryHash());
@@ -169,6 +190,7 @@ public final class RevertPlan {
                 + " has a gap, and a vouch may have lost that revision");
       }
     }
+    detector.applyGap(view.listIndexes());
     revision = view.getRevision();
     historyHash = OptionalLong.empty();
   }
@@ -177,12 +199,19 @@ public final class RevertPlan {
   public synchronized RevertResult createResult(long commitRevision) {
     List<SkippedRow> skippedRows =
         sortedRows.values().stream()
-            .filter(row -> row.state == RevertedRow.State.SKIPPED)
-            .map(row -> requireNonNull(row.skip))
+            .filter(row -> row.state == RevertedRow.State.SKIPPED || isWithheld(row))
+            .map(
+                row ->
+                    isWithheld(row)
+                        ? new SkippedRow(
+                            row.key,
+                            SkippedRow.Cause.POSSIBLY_REVOKED,
+                            requireNonNull(row.revocationMessage))
+                        : requireNonNull(row.skip))
             .toList();
     long revertedCount =
         rowsByKey.values().stream()
-            .filter(row -> row.state == RevertedRow.State.REVERTED || row.needsWrite())
+            .filter(row -> row.state == RevertedRow.State.REVERTED || isRestorable(row))
             .count();
     return new RevertResult(
         Math.max(revision, commitRevision),
@@ -196,8 +225,12 @@ public final class RevertPlan {
     List<EntryFinder> finders = indexes.stream().map(EntryFinder::new).toList();
     // An iterator over a stream that sorts would buffer the descriptions of all rows.
     List<RowRestore> restores =
-        sortedRows.values().stream().filter(RevertedRow::needsWrite).map(RowRestore::new).toList();
+        sortedRows.values().stream().filter(this::isRestorable).map(RowRestore::new).toList();
     return restores.stream().map(restore -> restore.describeRow(finders));
+  }
+
+  public synchronized void includePossiblyRevokedRows() {
+    includesPossiblyRevoked = true;
   }
 
   /** Skips all other rows, or throws without a change if a row is not one of this plan. */
@@ -222,7 +255,7 @@ public final class RevertPlan {
   /** Returns the writes that remain, with the newest change first. */
   synchronized List<RowRestore> listRestores() {
     return rowsByKey.values().stream()
-        .filter(RevertedRow::needsWrite)
+        .filter(this::isRestorable)
         .map(RowRestore::new)
         .sorted(
             Comparator.<RowRestore>comparingLong(restore -> -restore.expectedRevision)
@@ -234,7 +267,9 @@ public final class RevertPlan {
   synchronized List<RowRestore> addWrites(Transaction transaction, List<RowRestore> restores) {
     List<RowRestore> pending =
         restores.stream()
-            .filter(restore -> restore.row.state == RevertedRow.State.PENDING)
+            .filter(
+                restore ->
+                    restore.row.state == RevertedRow.State.PENDING && !isWithheld(restore.row))
             .toList();
     pending.forEach(restore -> restore.addTo(transaction));
     ((WriteValidation) transaction).validateWrittenKeys(revision);
@@ -249,12 +284,24 @@ public final class RevertPlan {
     restores.forEach(restore -> restore.row.skipRow(SkippedRow.Cause.REJECTED, message));
   }
 
+  private boolean isWithheld(RevertedRow row) {
+    return row.revocationMessage != null && !includesPossiblyRevoked && row.needsWrite();
+  }
+
+  private boolean isRestorable(RevertedRow row) {
+    return row.needsWrite() && !isWithheld(row);
+  }
+
   @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole array.
-  private void addKey(ByteBuffer key) {
+  private void addKey(ByteBuffer key, boolean isDeleted) {
+    if (isDeleted) {
+      detector.addDeletedKey(key.array());
+    }
     sortedRows.put(key.array(), rowsByKey.computeIfAbsent(key, _ -> new RevertedRow(key.array())));
   }
 
   private void loadSnapshotRow(RowSlice stored) {
+    detector.loadSnapshotRow(stored);
     RevertedRow row =
         rowsByKey.get(ByteBuffer.wrap(stored.buffer(), stored.keyOffset(), stored.keyLength()));
     if (row != null) {

@@ -30,6 +30,9 @@ final class RevertedRow {
 
   @Nullable SkippedRow skip;
 
+  /** Why a commit since the first of the selected changes may have revoked the row, or null. */
+  @Nullable String revocationMessage;
+
   RevertedRow(byte[] key) {
     this.key = key;
   }
@@ -37,6 +40,7 @@ final class RevertedRow {
   void applySelectedChange(long changeRevision, byte @Nullable [] value) {
     if (state != State.PENDING) {
       targetValue = currentValue;
+      revocationMessage = null;
     }
     state = State.PENDING;
     currentValue = value;
@@ -60,6 +64,12 @@ final class RevertedRow {
   void applyAbsentDeletion(Supplier<String> description) {
     if (currentValue == null && needsWrite()) {
       skipRow(SkippedRow.Cause.CHANGED, description.get());
+    }
+  }
+
+  void markPossiblyRevoked(String message) {
+    if (needsWrite() && revocationMessage == null) {
+      revocationMessage = message;
     }
   }
 

@@ -1,0 +1,205 @@
+package io.revmirror.client.internal.revert;
+
+import io.revmirror.engine.batch.ChangeCursor;
+import io.revmirror.engine.model.FieldType;
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.IndexKeyBuilder;
+import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.IndexTrees;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.row.RowSlice;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Marks the pending rows that a later commit may have revoked, had the selected changes not hidden
+ * them from it. Only a native prefix deletion records its range, so the scope of any other commit
+ * is inferred from what it removed:
+ *
+ * <ul>
+ *   <li>A deleted row stands for every key range around it that no row survived.
+ *   <li>A removed index member stands for all entries with its first field. If the commit deletes
+ *       rows and that field is an integer or an instant, which queries select by range, it stands
+ *       for the whole index.
+ * </ul>
+ *
+ * <p>Guarded by its {@link RevertPlan}.
+ */
+final class RevocationDetector {
+  private record Removal(WatchedIndex index, byte[] position) {}
+
+  private final Collection<RevertedRow> rows;
+  private final AdjacentRows adjacentRows = new AdjacentRows();
+  private final NavigableMap<byte[], RevertedRow> absentRows = new TreeMap<>(Keys.ORDER);
+  private final Map<Integer, WatchedIndex> indexesById = new HashMap<>();
+
+  // The changes of the current commit.
+  private final List<byte[]> createdKeys = new ArrayList<>();
+  private final List<byte[]> deletedKeys = new ArrayList<>();
+  private final List<Removal> removals = new ArrayList<>();
+  private boolean hasRecordedRange;
+
+  /** {@code rows} is a view of all rows of the plan. */
+  RevocationDetector(Collection<RevertedRow> rows) {
+    this.rows = rows;
+  }
+
+  /** Takes a key that a selected change deletes. Call it before {@link #loadSnapshotRow}. */
+  void addDeletedKey(byte[] key) {
+    adjacentRows.addDeletedKey(key);
+  }
+
+  void loadSnapshotRow(RowSlice stored) {
+    if (adjacentRows.hasDeletedKeys()) {
+      adjacentRows.addRow(
+          Arrays.copyOfRange(
+              stored.buffer(), stored.keyOffset(), stored.keyOffset() + stored.keyLength()));
+    }
+  }
+
+  void putIndex(IndexDefinition definition) {
+    WatchedIndex previous = indexesById.get(definition.id());
+    if (!IndexTrees.isNullTreeId(definition.id())
+        && (previous == null || !previous.spec.equals(definition.spec()))) {
+      WatchedIndex index = new WatchedIndex(definition);
+      indexesById.put(definition.id(), index);
+      rows.stream().filter(RevertedRow::needsWrite).forEach(index::watchRow);
+    }
+  }
+
+  /** Takes {@code row} after each of its selected changes. */
+  void watchRow(RevertedRow row) {
+    absentRows.remove(row.key);
+    if (row.needsWrite()) {
+      if (row.currentValue == null) {
+        absentRows.put(row.key, row);
+      }
+      indexesById.values().forEach(index -> index.watchRow(row));
+    }
+  }
+
+  /** Takes every change of the current commit, whether selected or not. */
+  void addChange(ChangeCursor cursor) {
+    switch (cursor.getType()) {
+      case PUT_ROW -> {
+        if (cursor.getVersion() == 1 && adjacentRows.hasDeletedKeys()) {
+          createdKeys.add(cursor.copyKey());
+        }
+      }
+      case DELETE_ROW -> deletedKeys.add(cursor.copyKey());
+      case REMOVE_INDEX_MEMBER -> addRemoval(cursor);
+      case DELETE_ABSENT_RANGE -> hasRecordedRange = true;
+      case PUT_INDEX -> putIndex(cursor.getIndexDefinition());
+      case DROP_INDEX -> indexesById.remove(cursor.getIndexId());
+      case ADD_INDEX_MEMBER, DELETE_ABSENT_KEY -> {}
+    }
+  }
+
+  /**
+   * Ends the current commit.
+   *
+   * @param isOtherWriter whether the commit is neither selected, nor the store's, nor this revert's
+   * @param description the revision and the identity of the commit
+   */
+  void endCommit(BooleanSupplier isOtherWriter, Supplier<String> description) {
+    deletedKeys.forEach(adjacentRows::removeRow);
+    boolean hasCandidates =
+        !removals.isEmpty() || (!deletedKeys.isEmpty() && !absentRows.isEmpty());
+    if (hasCandidates && !hasRecordedRange && isOtherWriter.getAsBoolean()) {
+      markRows("possibly revoked " + description.get());
+    }
+    createdKeys.forEach(adjacentRows::addRow);
+    createdKeys.clear();
+    deletedKeys.clear();
+    removals.clear();
+    hasRecordedRange = false;
+  }
+
+  /** Takes a range of unknown commits, after which {@code currentIndexes} exist. */
+  void applyGap(List<IndexDefinition> currentIndexes) {
+    currentIndexes.forEach(this::putIndex);
+    for (WatchedIndex index : indexesById.values()) {
+      index.markAllRows("possibly revoked in a gap of the history");
+    }
+  }
+
+  private void addRemoval(ChangeCursor cursor) {
+    WatchedIndex index = indexesById.get(IndexTrees.getIndexId(cursor.getIndexId()));
+    if (index != null && !index.rowsByFirstField.isEmpty()) {
+      int offset = cursor.getPositionOffset();
+      removals.add(
+          new Removal(
+              index,
+              Arrays.copyOfRange(cursor.getBuffer(), offset, offset + cursor.getPositionLength())));
+    }
+  }
+
+  private void markRows(String message) {
+    for (Removal removal : removals) {
+      removal.index.markRows(removal.position, !deletedKeys.isEmpty(), message);
+    }
+    for (byte[] key : deletedKeys) {
+      Collection<RevertedRow> adjacent = adjacentRows.selectAdjacent(absentRows, key).values();
+      if (!adjacent.isEmpty()) {
+        String cause = message + ", which deleted the adjacent key " + Keys.toDisplayString(key);
+        adjacent.forEach(row -> row.markPossiblyRevoked(cause));
+        adjacent.clear();
+      }
+    }
+  }
+
+  /** The unmarked rows that a restore would add to entries of one index. */
+  private static final class WatchedIndex {
+    private final IndexSpec spec;
+    private final EntryFinder finder;
+    private final Map<@Nullable Object, List<RevertedRow>> rowsByFirstField = new HashMap<>();
+
+    WatchedIndex(IndexDefinition definition) {
+      spec = definition.spec();
+      finder = new EntryFinder(definition);
+    }
+
+    void watchRow(RevertedRow row) {
+      finder
+          .findJoinedEntries(new RowRestore(row))
+          .forEach(
+              entry ->
+                  rowsByFirstField
+                      .computeIfAbsent(entry.values().getFirst(), _ -> new ArrayList<>(1))
+                      .add(row));
+    }
+
+    void markRows(byte[] removedPosition, boolean deletesRows, String message) {
+      FieldType type = spec.fields().getFirst().type();
+      if (deletesRows && (type == FieldType.INTEGER || type == FieldType.INSTANT)) {
+        markAllRows(message);
+      } else {
+        Object firstField = IndexKeyBuilder.decodeValues(spec, removedPosition).getFirst();
+        markJoiningRows(rowsByFirstField.remove(firstField), message);
+      }
+    }
+
+    void markAllRows(String message) {
+      if (!rowsByFirstField.isEmpty()) {
+        rowsByFirstField.values().forEach(joiningRows -> markJoiningRows(joiningRows, message));
+        rowsByFirstField.clear();
+      }
+    }
+
+    private void markJoiningRows(@Nullable List<RevertedRow> joiningRows, String message) {
+      if (joiningRows != null) {
+        String cause = message + ", through the index " + spec.name();
+        joiningRows.forEach(row -> row.markPossiblyRevoked(cause));
+      }
+    }
+  }
+}
