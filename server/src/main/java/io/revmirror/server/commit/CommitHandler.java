@@ -101,6 +101,7 @@ final class CommitHandler {
           LockRanges.selectRanges(request, read, expectedChanges, readValidator, heldLease),
           LockRanges.needsAllReads(request) ? getSortedReads(request, scan) : null,
           change,
+          heldLease,
           receiver);
     } else {
       leases.replyWithoutLease(change, receiver);
@@ -173,8 +174,10 @@ final class CommitHandler {
     /** Serves one decision, because its cost grows with the changes since its creation. */
     private @Nullable ReadScan readScan;
 
-    /** False for a lease holder, and for a commit that has already waited for a lock. */
-    private boolean mayDefer;
+    /** See {@link LeaseManager#tryDeferWrite}. */
+    private int deferralCount;
+
+    private @Nullable Long firstDeferralNanos;
 
     CommitOperation(
         Requester requester,
@@ -228,7 +231,7 @@ final class CommitHandler {
       if (!hasRedeemedLease) {
         hasRedeemedLease = true;
         heldLease = leases.redeemLease(request);
-        mayDefer = !heldLease;
+        deferralCount = heldLease ? 1 : 0;
       }
       Message sessionReply = checkSession(request);
       if (sessionReply != null) {
@@ -268,9 +271,10 @@ final class CommitHandler {
 
     /** Postpones a commit that would waste another transaction's lease. It is validated again. */
     private void commitOrDefer(ChangeSet changes) {
-      boolean isDeferred = mayDefer && leases.tryDeferWrite(request, changes, this);
-      mayDefer = false;
-      if (isDeferred) {
+      long waitedNanos =
+          firstDeferralNanos == null ? 0 : nanoClock.getAsLong() - firstDeferralNanos;
+      if (leases.tryDeferWrite(request, changes, this, deferralCount++, waitedNanos)) {
+        firstDeferralNanos = nanoClock.getAsLong() - waitedNanos;
         receiver.onDeferred();
         return;
       }

@@ -17,9 +17,11 @@ import io.revmirror.server.state.RecentChange;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.PendingState;
 import io.revmirror.server.validation.SortedReads;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -38,6 +40,10 @@ import org.jspecify.annotations.Nullable;
  * lease expires, other commits that would change what the holder read are deferred. They run before
  * the next turn, so neither side starves. The {@link SlowHolderPolicy} limits long leases. Leases
  * affect only the order of validation, never its result.
+ *
+ * <p>Locks on overlapping ranges do not exclude each other, and a commit normally waits for one
+ * lease at most. So the next lease of a holder that has conflicted anyway is <em>escalated</em>: it
+ * also defers other holders, which keep their locks meanwhile, and commits that have waited once.
  */
 public final class LeaseManager {
   private static final int MAX_WAITER_COUNT = 1 << 16;
@@ -48,6 +54,9 @@ public final class LeaseManager {
 
   /** The waiters that hold no lock yet. */
   private final Set<LockWaiter> waiters = new LinkedHashSet<>();
+
+  /** The holders whose lease has ended and whose locks are about to be released, by token. */
+  private final Map<Long, LockRequest> endedHolders = new HashMap<>();
 
   private final LeaseTable leases;
   private final PendingState pending;
@@ -76,13 +85,18 @@ public final class LeaseManager {
     this.startNanos = environment.nanoTime();
   }
 
-  /** Replies to a conflict once it has locked {@code ranges}, or at once with OVERLOADED. */
+  /**
+   * Replies to a conflict once it has locked {@code reads}, or at once with OVERLOADED. With {@code
+   * heldLease}, {@code request} has conflicted although its lease was current.
+   */
   public void scheduleRetry(
       CommitRequest request,
-      NavigableSet<ReadRange> ranges,
+      NavigableSet<ReadRange> reads,
       @Nullable SortedReads allReads,
       RecentChange change,
+      boolean heldLease,
       ReplyReceiver receiver) {
+    NavigableSet<ReadRange> ranges = heldLease ? reads : locks.alignRanges(reads);
     LockQueue queue = locks.openLongestQueue(ranges);
     boolean hasWaitedBefore = request.grantToken() != Conflict.NO_GRANT;
     if (waiters.size() + leases.getSize() >= MAX_WAITER_COUNT
@@ -99,6 +113,7 @@ public final class LeaseManager {
             ranges,
             allReads,
             change,
+            heldLease,
             receiver,
             queue);
     waiters.add(waiter);
@@ -106,9 +121,7 @@ public final class LeaseManager {
     // Only this waiter can begin a turn now, and nothing it read changed after that revision.
     promoteNextWaiter(queue, change.revision());
     if (waiters.contains(waiter)) {
-      long timeoutNanos =
-          Math.min(MAX_WAIT_NANOS, estimate.deadlineNanos() - estimate.arrivalNanos());
-      waiter.setTimeout(coreLoop.schedule(timeoutNanos, () -> onWaitTimeout(waiter)));
+      waiter.setTimeout(coreLoop.schedule(getMaxWaitNanos(estimate), () -> onWaitTimeout(waiter)));
       receiver.onDeferred();
     }
   }
@@ -136,11 +149,39 @@ public final class LeaseManager {
 
   /**
    * Returns true if {@code changes} would waste a lease. {@code write} then runs when that ends.
+   *
+   * @param deferralCount how often the commit has been deferred, plus one if it has held a lease
+   * @param waitedNanos the time since it was first deferred, or 0
    */
-  public boolean tryDeferWrite(CommitRequest request, ChangeSet changes, Operation write) {
+  public boolean tryDeferWrite(
+      CommitRequest request,
+      ChangeSet changes,
+      Operation write,
+      int deferralCount,
+      long waitedNanos) {
     RetryEstimate estimate = RetryEstimate.fromRequest(request, getElapsedNanos());
-    policy.recordCommit(estimate);
-    return locks.tryDeferWrite(write, estimate, changes);
+    if (deferralCount == 0) {
+      policy.recordCommit(estimate);
+    }
+    LockRequest holder = endedHolders.get(request.grantToken());
+    if (deferralCount > 1 || (holder != null && holder.waiter().isEscalated)) {
+      return false;
+    }
+    long maxWaitNanos = getMaxWaitNanos(estimate) - waitedNanos;
+    return locks.tryDeferWrite(
+        changes,
+        queue -> {
+          if (!queue.canDeferWrite(maxWaitNanos)
+              || (deferralCount > 0 && !queue.hasEscalatedHolder())) {
+            return false;
+          }
+          queue.deferWrite(write, estimate);
+          if (holder != null) {
+            endedHolders.remove(request.grantToken());
+            queue.deferWrite(Operation.of(() -> releaseLocks(holder), _ -> {}), estimate);
+          }
+          return true;
+        });
   }
 
   /** Refuses every waiting transaction and deferred write. */
@@ -250,9 +291,20 @@ public final class LeaseManager {
       }
       queue.drainDeferredWrites().forEach(priorityQueue);
     }
-    // No new request runs before the priority queue is empty, so none is deferred in between.
-    priorityQueue.accept(Operation.of(() -> releaseLocks(holder), _ -> {}));
+    endedHolders.put(token, holder);
+    priorityQueue.accept(Operation.of(() -> releaseUnlessDeferred(token), _ -> {}));
     return true;
+  }
+
+  private void releaseUnlessDeferred(long token) {
+    LockRequest holder = endedHolders.remove(token);
+    if (holder != null) {
+      releaseLocks(holder);
+    }
+  }
+
+  private static long getMaxWaitNanos(RetryEstimate estimate) {
+    return Math.min(MAX_WAIT_NANOS, estimate.deadlineNanos() - estimate.arrivalNanos());
   }
 
   private void startCooldown(LockQueue queue, long cooldownNanos) {

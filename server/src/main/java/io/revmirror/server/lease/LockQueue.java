@@ -33,6 +33,9 @@ final class LockQueue {
   /** The key of this queue in the {@link LockTable}. */
   final SpaceKey start;
 
+  /** The end of the range that opened this queue, or null if that was a key. */
+  final @Nullable SpaceKey end;
+
   private final ArrayDeque<LockWaiter> parkedWaiters = new ArrayDeque<>(0);
   private final ArrayDeque<LockWaiter> waiters = new ArrayDeque<>(2);
   private final ArrayDeque<LockRequest> lockRequests = new ArrayDeque<>(2);
@@ -48,8 +51,12 @@ final class LockQueue {
   /** What the lock's holder read, or null while the lock is free. */
   private @Nullable KeyRange lockedRange;
 
-  LockQueue(SpaceKey start) {
+  /** Whether the lock's holder has yet to end its lease, so that writes can wait for that. */
+  private boolean acceptsDeferredWrites;
+
+  LockQueue(SpaceKey start, @Nullable SpaceKey end) {
     this.start = start;
+    this.end = end;
   }
 
   int getLength() {
@@ -147,6 +154,11 @@ final class LockQueue {
 
   void acquireLock(KeyRange readRange) {
     lockedRange = readRange;
+    acceptsDeferredWrites = true;
+  }
+
+  boolean hasEscalatedHolder() {
+    return lockedRange != null && lockRequests.element().waiter().isEscalated;
   }
 
   /** Returns whether a change at {@code position} would make the holder conflict again. */
@@ -159,14 +171,19 @@ final class LockQueue {
     return lockedRange == null ? null : lockRequests.element().waiter().allReads;
   }
 
-  /** Returns false if the holder's lease could outlast the timeout of {@code write}. */
-  boolean tryDeferWrite(Operation write, RetryEstimate estimate) {
-    long leaseNanos = lockRequests.element().waiter().estimate.getLeaseNanos();
-    return leaseNanos < estimate.deadlineNanos() - estimate.arrivalNanos()
-        && deferredWrites.add(new DeferredWrite(write, estimate));
+  /** Returns whether the holder's lease is current, and cannot last {@code maxWaitNanos}. */
+  boolean canDeferWrite(long maxWaitNanos) {
+    return acceptsDeferredWrites
+        && lockRequests.element().waiter().estimate.getLeaseNanos() < maxWaitNanos;
   }
 
+  void deferWrite(Operation write, RetryEstimate estimate) {
+    deferredWrites.add(new DeferredWrite(write, estimate));
+  }
+
+  /** No write is deferred from now until the next holder acquires the lock. */
   List<Operation> drainDeferredWrites() {
+    acceptsDeferredWrites = false;
     List<Operation> released = deferredWrites.stream().map(DeferredWrite::operation).toList();
     deferredWrites.clear();
     return released;

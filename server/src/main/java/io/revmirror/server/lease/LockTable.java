@@ -3,15 +3,20 @@ package io.revmirror.server.lease;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.commit.ReadRange;
-import io.revmirror.server.scheduler.Operation;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.SortedReads;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link LockQueue} of every key or range that has waiters, a holder or a cooldown. */
@@ -23,9 +28,36 @@ final class LockTable {
   /** The queues whose locks extend beyond their start, which a hash lookup would miss. */
   private final TreeMap<SpaceKey, LockQueue> rangeLocks = new TreeMap<>();
 
+  private final Set<LockQueue> escalatedRangeLocks = new LinkedHashSet<>();
+  private final Map<SpaceKey, LockQueue> rangeQueuesByEnd = new HashMap<>();
+
   /** Returns the queue of {@code range}, which is created if there is none. */
   LockQueue openQueue(ReadRange range) {
-    return queues.computeIfAbsent(getStart(range), LockQueue::new);
+    LockQueue queue =
+        queues.computeIfAbsent(getStart(range), start -> new LockQueue(start, findEnd(range)));
+    if (queue.end != null) {
+      rangeQueuesByEnd.putIfAbsent(queue.end, queue);
+    }
+    return queue;
+  }
+
+  /**
+   * Moves the start of each range without a queue to that of a queue with its end, if there is one.
+   * Limited reverse scans of one range differ in their starts, but must wait in one queue.
+   */
+  NavigableSet<ReadRange> alignRanges(NavigableSet<ReadRange> ranges) {
+    NavigableSet<ReadRange> aligned = new TreeSet<>(LockRanges.BY_START);
+    for (ReadRange range : ranges) {
+      LockQueue queue =
+          queues.containsKey(getStart(range)) ? null : rangeQueuesByEnd.get(findEnd(range));
+      aligned.add(
+          queue == null
+              ? range
+              : new ReadRange(
+                  range.space(),
+                  new KeyRange(queue.start.key().bytes(), range.range().toExclusive())));
+    }
+    return aligned;
   }
 
   LockQueue openLongestQueue(Collection<ReadRange> ranges) {
@@ -44,35 +76,43 @@ final class LockTable {
 
   void acquireLock(LockQueue queue, KeyRange range) {
     queue.acquireLock(range);
-    if (!range.equals(KeyRange.ofKey(range.from()))) {
+    if (!isSingleKey(range)) {
       rangeLocks.put(queue.start, queue);
+      if (queue.hasEscalatedHolder()) {
+        escalatedRangeLocks.add(queue);
+      }
     }
   }
 
   void releaseLock(LockQueue queue) {
     queue.releaseLock();
     rangeLocks.remove(queue.start);
+    escalatedRangeLocks.remove(queue);
   }
 
   void removeIfIdle(LockQueue queue) {
     if (queue.isIdle()) {
       queues.remove(queue.start, queue);
+      rangeQueuesByEnd.remove(queue.end, queue);
     }
   }
 
-  /** Queues {@code write} behind a holder that would conflict with {@code changes}, if any. */
-  boolean tryDeferWrite(Operation write, RetryEstimate estimate, ChangeSet changes) {
+  /**
+   * Offers {@code deferral} the queues whose holders would conflict with {@code changes}, until it
+   * accepts one. Returns whether it has.
+   */
+  boolean tryDeferWrite(ChangeSet changes, Predicate<LockQueue> deferral) {
     LockQueue largeHolder = queues.get(ALL_READS_START);
     SortedReads reads = largeHolder == null ? null : largeHolder.findLockedReads();
-    if (largeHolder != null && reads != null && changes.changesPosition(reads::containsPosition)) {
-      return largeHolder.tryDeferWrite(write, estimate);
+    if (largeHolder != null
+        && reads != null
+        && changes.changesPosition(reads::containsPosition)
+        && deferral.test(largeHolder)) {
+      return true;
     }
     return !queues.isEmpty()
         && changes.changesPosition(
-            (space, position) -> {
-              LockQueue queue = findLockedQueue(new SpaceKey(space, position));
-              return queue != null && queue.tryDeferWrite(write, estimate);
-            });
+            (space, position) -> tryDeferAt(new SpaceKey(space, position), deferral));
   }
 
   void refuseDeferredWrites(Failure refusal) {
@@ -81,18 +121,37 @@ final class LockTable {
     }
   }
 
-  private @Nullable LockQueue findLockedQueue(SpaceKey position) {
-    byte[] bytes = position.key().bytes();
+  /**
+   * Of the range locks that are not escalated, it tries only the nearest, which bounds its cost.
+   */
+  private boolean tryDeferAt(SpaceKey position, Predicate<LockQueue> deferral) {
+    Predicate<LockQueue> defers =
+        queue ->
+            queue.start.space() == position.space()
+                && queue.isLocked(position.key().bytes())
+                && deferral.test(queue);
+    for (LockQueue escalated : escalatedRangeLocks) {
+      if (defers.test(escalated)) {
+        return true;
+      }
+    }
     LockQueue queue = queues.get(position);
-    if (queue != null && queue.isLocked(bytes)) {
-      return queue;
+    if (queue != null && defers.test(queue)) {
+      return true;
     }
     Map.Entry<SpaceKey, LockQueue> nearest = rangeLocks.floorEntry(position);
-    return nearest != null
-            && nearest.getKey().space() == position.space()
-            && nearest.getValue().isLocked(bytes)
-        ? nearest.getValue()
-        : null;
+    return nearest != null && defers.test(nearest.getValue());
+  }
+
+  private static boolean isSingleKey(KeyRange range) {
+    return range.equals(KeyRange.ofKey(range.from()));
+  }
+
+  private static @Nullable SpaceKey findEnd(ReadRange range) {
+    byte[] end = range.range().toExclusive();
+    return isSingleKey(range.range())
+        ? null
+        : new SpaceKey(range.space(), end == null ? new byte[0] : end);
   }
 
   private static SpaceKey getStart(ReadRange range) {

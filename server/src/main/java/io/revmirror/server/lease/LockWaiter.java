@@ -21,6 +21,9 @@ final class LockWaiter {
   /** The change that it conflicted with. */
   final RecentChange change;
 
+  /** Whether it has conflicted although its last lease was current. */
+  final boolean isEscalated;
+
   final ReplyReceiver receiver;
 
   /** The queue in which it waits to be promoted. */
@@ -35,6 +38,7 @@ final class LockWaiter {
       NavigableSet<ReadRange> ranges,
       @Nullable SortedReads allReads,
       RecentChange change,
+      boolean isEscalated,
       ReplyReceiver receiver,
       LockQueue queue) {
     this.sessionId = sessionId;
@@ -42,6 +46,7 @@ final class LockWaiter {
     this.ranges = ranges;
     this.allReads = allReads;
     this.change = change;
+    this.isEscalated = isEscalated;
     this.receiver = receiver;
     this.queue = queue;
     this.initialPromotionCount = queue.getPromotionCount();

@@ -1,0 +1,21 @@
+# A transaction that read a range or an index entry never committed while one row in it was hot.
+
+Found by a model testing transactions and indexes.
+
+**Symptom.** Beside four threads that updated one row, a body of 20 ms that read the 40 rows of its owner ended with `CONFLICT` after about 400 attempts.
+
+**Cause.** A lock queue is identified by the start of its range, so leases on a key and on a range that contains it ran together, and a holder was
+never deferred. A narrow range lock also hid a wider one.
+
+**Fix.** The lease after a wasted one is escalated: it defers other holders and commits that have already waited once, and it is found whatever
+other locks are nearer. A deferred holder keeps its locks. Otherwise its whole queue would get leases at one revision, and all but one would conflict.
+
+| Rejected by reasoning | Why |
+|---|---|
+| Also lock the row that conflicted | With several hot rows, each attempt loses to another one |
+| Make all overlapping locks exclude each other | A key's lock does not know the row's index positions, and every commit would pay for the search |
+
+**Cost.** Writers of the hot row wait for the reader's body, as they do if it reads the row by key. Leases that are not wasted behave as before.
+
+**Test.** `OverlappingLeaseTest`. Six of its seven cases with a reader failed without the fix; the one with a body of 1 ms passed.
+On real processes, both readers then committed at their third attempt.

@@ -1,0 +1,167 @@
+package io.revmirror.server.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.commit.Committed;
+import io.revmirror.protocol.commit.Conflict;
+import io.revmirror.protocol.commit.RetryTiming;
+import io.revmirror.protocol.commit.Write;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Retries whose reads overlap without being equal, in simulated steps of a millisecond. */
+class OverlappingLeaseTest {
+  private static final int LATENCY_MILLIS = 2;
+  private static final KeyRange ROWS = KeyRange.ofPrefix(Keys.fromString("d/"));
+  private static final String VALUE = "{'owner':'acme'}";
+
+  private final TestLeader leader = new TestLeader(CommitConfig.DEFAULT);
+  private final TestSession session = new TestSession(leader);
+  private final Map<Integer, List<Runnable>> actionsByMillis = new HashMap<>();
+  private int nowMillis;
+
+  /** Threads that each repeat one transaction. */
+  private final class Workers {
+    final int bodyMillis;
+    final Consumer<TestTransaction> body;
+    int attemptCount;
+    int commitCount;
+
+    Workers(int threadCount, int bodyMillis, Consumer<TestTransaction> body) {
+      this.bodyMillis = bodyMillis;
+      this.body = body;
+      for (int index = 0; index < threadCount; index++) {
+        scheduleAction(nowMillis + index % 7, () -> runAttempt(null));
+      }
+    }
+
+    private void runAttempt(Conflict conflict) {
+      attemptCount++;
+      TestTransaction request = session.beginTransaction();
+      body.accept(request);
+      if (conflict != null) {
+        request.useGrant(conflict);
+      }
+      request.reportTiming(new RetryTiming(1000 * bodyMillis, 1000 * LATENCY_MILLIS, 9000, false));
+      scheduleAction(
+          nowMillis + bodyMillis + LATENCY_MILLIS,
+          () -> {
+            var _ = request.submit().thenAccept(this::onReply);
+          });
+    }
+
+    private void onReply(Message reply) {
+      commitCount += reply instanceof Committed ? 1 : 0;
+      scheduleAction(
+          nowMillis + 1, () -> runAttempt(reply instanceof Conflict conflict ? conflict : null));
+    }
+  }
+
+  @AfterEach
+  void closeLeader() {
+    leader.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "prefix, 1, 20",
+    "prefix, 5, 20",
+    "prefix, 5, 1",
+    "index, 1, 20",
+    "index, 5, 5",
+    "keys, 5, 20"
+  })
+  void readerOfManyRowsCommitsBesideHotKeys(String readKind, int hotKeyCount, int bodyMillis) {
+    IndexSpec spec = IndexSpec.of("by_owner", "d/", IndexField.ofJson("/owner"));
+    session.beginTransaction().addWrite(new Write.CreateIndex(spec)).expectCommit();
+    IndexDefinition index = leader.getView().getCatalog().findByName(spec.name());
+    List<Workers> writers = new ArrayList<>();
+    for (int keyIndex = 0; keyIndex < hotKeyCount; keyIndex++) {
+      String key = "d/" + keyIndex;
+      writers.add(new Workers(8, 0, txn -> txn.readKey(key).putRow(key, VALUE)));
+    }
+    runUntil(100);
+
+    Workers reader =
+        new Workers(
+            1,
+            bodyMillis,
+            txn -> {
+              switch (readKind) {
+                case "prefix" -> txn.readRange(Keys.ROW_SPACE, ROWS);
+                case "index" -> txn.readRows(index, "acme");
+                default -> {
+                  for (int keyIndex = 0; keyIndex < 100; keyIndex++) {
+                    txn.readKey("d/" + keyIndex);
+                  }
+                }
+              }
+              txn.putRow("total", "");
+            });
+    runUntil(2100);
+
+    assertThat(reader.commitCount).isGreaterThan(10);
+    assertThat(reader.attemptCount).isLessThanOrEqualTo(3 * (reader.commitCount + 1));
+    for (Workers writer : writers) {
+      assertThat(writer.commitCount).isGreaterThan(100);
+      assertThat(writer.attemptCount).isLessThanOrEqualTo(2 * (writer.commitCount + 8));
+    }
+  }
+
+  @Test
+  void readerOfAWideRangeCommitsBesideAHotNarrowOne() {
+    KeyRange narrow = KeyRange.ofPrefix(Keys.fromString("d/5/"));
+    new Workers(8, 0, txn -> txn.readRange(Keys.ROW_SPACE, narrow).putRow("d/5/1", ""));
+    new Workers(2, 0, txn -> txn.putRow("d/6", ""));
+    Workers reader =
+        new Workers(1, 20, txn -> txn.readRange(Keys.ROW_SPACE, ROWS).putRow("d/5/total", ""));
+    runUntil(2000);
+
+    assertThat(reader.commitCount).isGreaterThan(10);
+    assertThat(reader.attemptCount).isLessThanOrEqualTo(3 * (reader.commitCount + 1));
+  }
+
+  @Test
+  void appendersThatReadTheLastRowRetryOneAtATime() {
+    int threadCount = 50;
+    Workers appenders =
+        new Workers(
+            threadCount,
+            0,
+            txn -> {
+              long rowCount = leader.getView().getRowCount();
+              byte[] lastKey = Keys.fromString("d/%06d".formatted(rowCount));
+              txn.readRange(Keys.ROW_SPACE, new KeyRange(lastKey, ROWS.toExclusive()))
+                  .putRow("d/%06d".formatted(rowCount + 1), "");
+            });
+    runUntil(2000);
+
+    assertThat(appenders.commitCount).isGreaterThan(400);
+    assertThat(appenders.attemptCount)
+        .isLessThanOrEqualTo(2 * (appenders.commitCount + threadCount));
+  }
+
+  private void scheduleAction(int timeMillis, Runnable action) {
+    actionsByMillis.computeIfAbsent(timeMillis, _ -> new ArrayList<>()).add(action);
+  }
+
+  private void runUntil(int endMillis) {
+    for (; nowMillis < endMillis; nowMillis++) {
+      actionsByMillis.getOrDefault(nowMillis, List.of()).forEach(Runnable::run);
+      leader.commitAll(); // It ends by advancing the time by a millisecond.
+    }
+  }
+}
