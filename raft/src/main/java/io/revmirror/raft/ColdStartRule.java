@@ -88,6 +88,10 @@ final class ColdStartRule {
 
   void reset() {
     unreachableIds = List.of();
+    withdrawVouch();
+  }
+
+  void withdrawVouch() {
     absentIds = List.of();
     vouched = false;
   }

@@ -319,17 +319,30 @@ public final class RaftNode {
    * Records an operator's statement that {@code absentIds} are stopped and that the other nodes'
    * disks hold every committed entry. A cold start then proceeds without those nodes, and with any
    * number of damaged disks. If the statement is false, committed entries are lost. Call it on
-   * every remaining node; it lasts until this node finds a leader or restarts.
+   * every remaining node; it lasts until this node finds a leader, restarts or withdraws it.
    *
    * @throws RefusedException if a leader is active, or no majority of voters would remain
    */
   public void vouch(List<Integer> absentIds, long currentTimeMillis) {
-    if (role.hasActiveLeader()) {
+    requireNoActiveLeader();
+    context.coldStart().vouch(absentIds, currentTimeMillis, getMembership());
+  }
+
+  public void withdrawVouch() {
+    context.coldStart().withdrawVouch();
+  }
+
+  public boolean hasActiveLeader() {
+    return role.hasActiveLeader();
+  }
+
+  /** Throws {@link RefusedException} if a leader is active, so that a vouch has no use. */
+  public void requireNoActiveLeader() {
+    if (hasActiveLeader()) {
       throw new RefusedException(
           RefusedException.Reason.INVALID_ARGUMENT,
           "no cold start is pending: node " + getLeaderId() + " is the leader");
     }
-    context.coldStart().vouch(absentIds, currentTimeMillis, getMembership());
   }
 
   private Leader requireLeader() {

@@ -30,7 +30,7 @@ final class VouchCommand extends AdminCommand {
   void runWithClient(AdminClient admin) {
     Duration timeout = toTimeout(timeoutSeconds);
     absentIds.forEach(AdminCommand::requireNodeId);
-    List<Integer> vouchedIds = admin.vouch(absentIds).join();
+    List<Integer> vouchedIds = admin.vouch(absentIds, timeout).join();
     int leaderId = admin.waitForLeader(timeout).join().id();
     printResult(
         new Result(vouchedIds, leaderId),

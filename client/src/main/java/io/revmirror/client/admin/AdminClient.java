@@ -5,6 +5,7 @@ import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.Success;
 import io.revmirror.protocol.admin.VerifyReply;
+import io.revmirror.protocol.admin.VouchRequest;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.security.TlsConfig;
 import java.nio.file.Path;
@@ -72,7 +73,7 @@ public abstract class AdminClient implements AutoCloseable {
    */
   public abstract CompletableFuture<Success> removeMember(int nodeId, Duration timeout);
 
-  /** Adds {@code newMember}, then removes the current member {@code oldNodeId}. */
+  /** Adds {@code newMember}, then removes the member {@code oldNodeId} if it still is one. */
   public abstract CompletableFuture<Success> replaceMember(
       int oldNodeId, Member newMember, Duration timeout);
 
@@ -99,9 +100,15 @@ public abstract class AdminClient implements AutoCloseable {
   /**
    * Lets the reachable nodes elect a leader without {@code absentIds}, and yields the ids of those
    * nodes. The caller asserts that the absent nodes are stopped and that the remaining disks hold
-   * every commit; if they do not, commits are lost.
+   * every commit; if they do not, commits are lost. If no leader has been elected within {@code
+   * timeout}, the nodes withdraw the vouch.
    */
-  public abstract CompletableFuture<List<Integer>> vouch(List<Integer> absentIds);
+  public abstract CompletableFuture<List<Integer>> vouch(List<Integer> absentIds, Duration timeout);
+
+  /** Like {@link #vouch(List, Duration)}, with a timeout of 30 s. */
+  public final CompletableFuture<List<Integer>> vouch(List<Integer> absentIds) {
+    return vouch(absentIds, Duration.ofMillis(VouchRequest.DEFAULT_TIMEOUT_MILLIS));
+  }
 
   /** Makes every member recompute its digest and indexes. It fails unless all members do. */
   public abstract CompletableFuture<List<VerifyReply>> verify(Duration timeout);

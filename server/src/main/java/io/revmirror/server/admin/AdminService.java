@@ -1,7 +1,6 @@
 package io.revmirror.server.admin;
 
 import io.revmirror.protocol.Message;
-import io.revmirror.protocol.Success;
 import io.revmirror.protocol.admin.AddMemberRequest;
 import io.revmirror.protocol.admin.AdminRequest;
 import io.revmirror.protocol.admin.CheckpointRequest;
@@ -16,6 +15,7 @@ import io.revmirror.protocol.admin.TransferLeadershipRequest;
 import io.revmirror.protocol.admin.VerifyRequest;
 import io.revmirror.protocol.admin.VouchRequest;
 import io.revmirror.protocol.commit.Committed;
+import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.raft.RefusedException;
 import io.revmirror.server.consensus.CoreLoop;
 import io.revmirror.server.consensus.FailureReplies;
@@ -27,8 +27,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Executes operator requests on the core loop. Its public methods are thread-safe. */
 public final class AdminService {
@@ -37,13 +35,12 @@ public final class AdminService {
    */
   public static final long REQUEST_COST_BYTES = 128 << 10;
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(AdminService.class);
-
   private final RaftDriver driver;
   private final CoreLoop coreLoop;
   private final StatusReporter statusReporter;
   private final MembershipOperations membership;
   private final ReplicaVerifier verifier;
+  private final VouchOperation vouchOperation;
   private volatile Supplier<CommitLatency> latencySupplier = () -> CommitLatency.NONE;
 
   public AdminService(
@@ -52,6 +49,7 @@ public final class AdminService {
     coreLoop = driver.getContext().coreLoop();
     statusReporter = new StatusReporter(driver, mirrorSupplier);
     membership = new MembershipOperations(driver);
+    vouchOperation = new VouchOperation(driver);
     verifier = new ReplicaVerifier(driver, worker);
   }
 
@@ -70,12 +68,19 @@ public final class AdminService {
     latencySupplier = supplier;
   }
 
+  /** Must be called before the handshake of {@code connection} is answered. */
+  public RequestFence createFence(Connection connection) {
+    return new RequestFence(driver.getHandle(), connection);
+  }
+
   /** Passes exactly one reply to {@code receiver}, unless the node stops. */
-  public void handleRequest(AdminRequest request, Consumer<Message> receiver) {
+  public void handleRequest(AdminRequest request, RequestFence fence, Consumer<Message> receiver) {
     coreLoop.execute(
         () -> {
           try {
-            executeRequest(request, receiver);
+            if (!fence.refuseIfOutdated(request, receiver)) {
+              executeRequest(request, fence, receiver);
+            }
           } catch (RefusedException | CommitException e) {
             receiver.accept(FailureReplies.fromException(e));
           }
@@ -91,7 +96,8 @@ public final class AdminService {
             () -> receiver.accept(statusReporter.createStatus(latencySupplier.get())));
   }
 
-  private void executeRequest(AdminRequest request, Consumer<Message> receiver) {
+  private void executeRequest(
+      AdminRequest request, RequestFence fence, Consumer<Message> receiver) {
     switch (request) {
       case StatusRequest _ -> reportStatus(receiver);
       case VerifyRequest _ -> verifier.verifyReplica(receiver);
@@ -101,22 +107,13 @@ public final class AdminService {
             driver.getLeadership().requirePipeline().proposeMark(mark).thenApply(Committed::new),
             receiver);
       }
-      case AddMemberRequest add -> receiver.accept(membership.addMember(add.member()));
+      case AddMemberRequest add -> membership.addMember(add.member(), receiver);
       case RemoveMemberRequest remove -> receiver.accept(membership.removeMember(remove.nodeId()));
-      case RevocationRequest revocation -> receiver.accept(membership.updateRevocation(revocation));
+      case RevocationRequest revocation -> membership.updateRevocation(revocation, receiver);
       case TransferLeadershipRequest transfer ->
           receiver.accept(membership.transferLeadership(transfer.nodeId()));
       case SafeToStopRequest check -> receiver.accept(membership.checkSafeToStop(check.nodeId()));
-      case VouchRequest vouch -> {
-        driver
-            .getRaft()
-            .vouch(vouch.absentIds(), driver.getContext().environment().currentTimeMillis());
-        LOGGER.warn(
-            "An operator allowed node {} a cold start without nodes {}",
-            driver.getContext().getNodeId(),
-            vouch.absentIds());
-        receiver.accept(new Success());
-      }
+      case VouchRequest vouch -> vouchOperation.startVouch(vouch, fence, receiver);
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.revmirror.server.admin;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
@@ -8,22 +10,27 @@ import io.revmirror.protocol.Success;
 import io.revmirror.protocol.admin.RevocationRequest;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.raft.RaftNode;
+import io.revmirror.raft.model.LogPosition;
 import io.revmirror.raft.model.Membership;
 import io.revmirror.server.consensus.RaftDriver;
+import io.revmirror.server.validation.CommitException;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Changes who belongs to the cluster and who leads it. Confined to the core loop of the leader.
  *
- * <p>Each call takes the next step toward its target and answers {@code NOT_READY} until the target
- * is committed. The leader keeps no state between calls, so a failover in between loses nothing.
+ * <p>Each call takes the next step toward its target, and succeeds only once the target is
+ * committed. The leader keeps no state between calls, so a failover in between loses nothing.
  */
 final class MembershipOperations {
   private static final int MAX_REVOKED_COUNT = 1024;
   private static final int MAX_NAME_LENGTH = 256;
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
   private final RaftDriver driver;
   private final RaftNode raft;
@@ -35,7 +42,25 @@ final class MembershipOperations {
     nodeId = driver.getContext().getNodeId();
   }
 
-  Message addMember(Member member) {
+  /**
+   * Succeeds only after a membership entry of its own, even for an existing member, for the reasons
+   * given at {@link #updateRevocation}.
+   */
+  void addMember(Member member, Consumer<Message> receiver) {
+    Message reply = advanceAddition(member);
+    if (reply instanceof Success) {
+      long index = raft.setRevokedNames(raft.getMembership().revokedNames());
+      replyWhenApplied(
+          "the addition of node " + member.id(),
+          membership -> membership.findMember(member.id()) != null,
+          new LogPosition(index, raft.getTerm()),
+          receiver);
+    } else {
+      receiver.accept(reply);
+    }
+  }
+
+  private Message advanceAddition(Member member) {
     Membership committed = getCommittedMembership();
     Failure conflict = findConflict(member);
     if (conflict != null) {
@@ -69,29 +94,59 @@ final class MembershipOperations {
     return new Failure(ErrorCode.NOT_READY, "the removal of node " + id + " has not committed yet");
   }
 
-  Message updateRevocation(RevocationRequest request) {
+  /**
+   * Appends a membership entry even if the list stays the same, and answers once it is applied. The
+   * entry proves that this node still leads, and makes {@link RequestFence} refuse earlier
+   * requests.
+   */
+  void updateRevocation(RevocationRequest request, Consumer<Message> receiver) {
     String name = request.identityName();
     if (name.isEmpty() || name.length() > MAX_NAME_LENGTH) {
-      return new Failure(
+      throw new CommitException(
           ErrorCode.INVALID_REQUEST,
           "an identity name has 1 to " + MAX_NAME_LENGTH + " characters, not " + name.length());
     }
-    boolean isCommitted =
-        getCommittedMembership().revokedNames().contains(name) == request.revoked();
+    driver.getLeadership().requirePipeline();
     Set<String> names = new TreeSet<>(raft.getMembership().revokedNames());
-    if (request.revoked() ? names.add(name) : names.remove(name)) {
-      if (names.size() > MAX_REVOKED_COUNT) {
-        return new Failure(
-            ErrorCode.LIMIT_EXCEEDED,
-            MAX_REVOKED_COUNT
-                + " identities are revoked; reinstate those whose certificates have expired");
-      }
-      raft.setRevokedNames(List.copyOf(names));
-    } else if (isCommitted) {
-      return new Success();
+    if (request.revoked()) {
+      names.add(name);
+    } else {
+      names.remove(name);
     }
-    return new Failure(
-        ErrorCode.NOT_READY, "the change of identity '" + name + "' has not committed yet");
+    if (names.size() > MAX_REVOKED_COUNT) {
+      throw new CommitException(
+          ErrorCode.LIMIT_EXCEEDED,
+          MAX_REVOKED_COUNT
+              + " identities are revoked; reinstate those whose certificates have expired");
+    }
+    long index = raft.setRevokedNames(List.copyOf(names));
+    replyWhenApplied(
+        "the change of identity '" + name + "'",
+        membership -> membership.revokedNames().contains(name) == request.revoked(),
+        new LogPosition(index, raft.getTerm()),
+        receiver);
+  }
+
+  private void replyWhenApplied(
+      String operation,
+      Predicate<Membership> isInEffect,
+      LogPosition entry,
+      Consumer<Message> receiver) {
+    if (!raft.isLeader()
+        || raft.getTerm() != entry.term()
+        || !isInEffect.test(raft.getMembership())) {
+      receiver.accept(
+          new Failure(
+              ErrorCode.NOT_READY, "a failover or another request interrupted " + operation));
+    } else if (driver.getReplica().getAppliedIndex() >= entry.index()) {
+      receiver.accept(new Success());
+    } else {
+      driver
+          .getContext()
+          .coreLoop()
+          .schedule(
+              POLL_INTERVAL_NANOS, () -> replyWhenApplied(operation, isInEffect, entry, receiver));
+    }
   }
 
   Message transferLeadership(int targetId) {

@@ -70,6 +70,11 @@ public final class RaftHandle {
     return replica.getState().getEngine();
   }
 
+  /** See {@link Replica#getMembershipIndex}. */
+  public long getMembershipIndex() {
+    return replica.getMembershipIndex();
+  }
+
   public long getCompactRevision() {
     return replica.getState().getCompactRevision();
   }

@@ -41,7 +41,7 @@ public final class Replica {
   private EngineWriter engineWriter;
   private long appliedIndex;
   private long publishedIndex;
-  private long membershipIndex;
+  private volatile long membershipIndex;
 
   Replica(
       NodeContext context,
@@ -66,7 +66,7 @@ public final class Replica {
     return appliedIndex;
   }
 
-  /** Returns an applied index at or after the last applied membership change. */
+  /** Returns an applied index at or after the last applied membership change. Thread-safe. */
   public long getMembershipIndex() {
     return membershipIndex;
   }

@@ -1,7 +1,5 @@
 package io.revmirror.server.service;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.revmirror.engine.EngineView;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
@@ -35,6 +33,7 @@ import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.protocol.trace.TraceRequest;
 import io.revmirror.protocol.transfer.QueueMonitor;
 import io.revmirror.server.admin.AdminService;
+import io.revmirror.server.admin.RequestFence;
 import io.revmirror.server.commit.Requester;
 import io.revmirror.server.consensus.RaftHandle;
 import io.revmirror.server.stream.Subscription;
@@ -48,9 +47,6 @@ import org.jspecify.annotations.Nullable;
 /** Authorizes and dispatches the requests of one client. Confined to the loop of its connection. */
 final class ClientConnection {
 
-  /** A request follows its connection's handshake, so this also bounds how late it can arrive. */
-  private static final long MAX_REINSTATEMENT_DELAY_NANOS = SECONDS.toNanos(2);
-
   private final StoreService store;
   private final RaftHandle raft;
   private final CommitDispatcher dispatcher;
@@ -62,7 +58,7 @@ final class ClientConnection {
   private final AccessPolicy accessPolicy;
   private final ConnectionViews views;
   private final ConnectionTimeline timeline = new ConnectionTimeline();
-  private final long acceptedNanos;
+  private final RequestFence fence;
   private volatile @Nullable Subscription subscription;
   private List<String> pushedRevokedNames = List.of();
 
@@ -79,7 +75,7 @@ final class ClientConnection {
     this.requester = Requester.of(clientId, connection.getIdentity());
     this.inFlight = inFlight;
     raft = store.getRaft();
-    acceptedNanos = getNanoTime();
+    fence = store.getAdmin().createFence(connection);
     probes = new ProbeTracker(store, connection, clientName, this::addStreamDemand);
     dispatcher = store.getCommitDispatcher();
     accessPolicy = new AccessPolicy(connection.getIdentity(), store::getCatalog);
@@ -139,20 +135,11 @@ final class ClientConnection {
                   "identity '"
                       + name
                       + "' belongs to the caller or to a member; use another admin certificate, or remove the member first"));
-      case RevocationRequest revocation
-          when !revocation.revoked()
-              && getNanoTime() - acceptedNanos > MAX_REINSTATEMENT_DELAY_NANOS -> {
-        // A delayed request could undo a later revocation. A caller that still waits reconnects.
-        connection.send(
-            requestId,
-            new Failure(ErrorCode.UNAVAILABLE, "a reinstatement needs a new connection"));
-        connection.close();
-      }
       case AdminRequest admin ->
           store
               .getAdmin()
               .handleRequest(
-                  admin, inFlight.beginRequest(requestId, AdminService.REQUEST_COST_BYTES));
+                  admin, fence, inFlight.beginRequest(requestId, AdminService.REQUEST_COST_BYTES));
       case ForwardedPayload payload ->
           store
               .getForwarder()

@@ -114,6 +114,9 @@ class ClusterOperationsTest {
     assertThat(cluster.getNode(4).getService().join().getFeed().getRevision())
         .isGreaterThanOrEqualTo(revision);
     cluster.stopNode(oldId);
+    Member newMember = new Member(4, cluster.getNode(4).getEndpoint(), true);
+    admin.replaceMember(oldId, newMember, TIMEOUT).join();
+    assertFails(admin.replaceMember(9, newMember, TIMEOUT), ErrorCode.PRECONDITION_FAILED);
 
     assertThat(
             DefaultNodeReport.getStatus(admin.waitForLeader(TIMEOUT).join()).topology().members())

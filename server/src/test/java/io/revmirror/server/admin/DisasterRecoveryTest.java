@@ -13,8 +13,13 @@ import io.revmirror.client.admin.AdminClient;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.Success;
+import io.revmirror.protocol.admin.StatusRequest;
+import io.revmirror.protocol.admin.VouchRequest;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.server.NodeConfig;
+import io.revmirror.server.RawClient;
 import io.revmirror.server.RestoredClusterId;
 import io.revmirror.server.StoreNode;
 import io.revmirror.server.embedded.EmbeddedCluster;
@@ -23,12 +28,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -113,6 +120,32 @@ class DisasterRecoveryTest {
         .hasMessageContaining("revmirror vouch");
     admin.vouch(List.of()).join();
     waitForSavedValue();
+  }
+
+  @Test
+  void vouchSucceedsIfALeaderIsElectedDuringItsDelay() throws Exception {
+    cluster.stopNode(1);
+    destroyDisks(2, 3);
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      cluster.startNode(nodeId).getService().join();
+    }
+    VouchRequest request = new VouchRequest(List.of());
+    try (RawClient client = new RawClient(cluster.getEndpoints().getFirst())) {
+      List<CompletableFuture<Message>> replies = new ArrayList<>();
+      do {
+        Thread.sleep(20);
+        replies.add(client.sendAsync(request));
+        client.sendRequest(new StatusRequest());
+      } while (!replies.getFirst().isDone());
+
+      // Only the last request can have arrived after the first one took effect.
+      assertThat(replies.subList(0, Math.max(1, replies.size() - 1)))
+          .extracting(CompletableFuture::join)
+          .containsOnly(new Success());
+    }
+    waitForSavedValue();
+    cluster.waitUntilReady();
+    assertThatThrownBy(admin.vouch(List.of())::join).hasMessageContaining("no cold start");
   }
 
   @Test

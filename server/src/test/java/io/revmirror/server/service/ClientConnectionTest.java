@@ -12,10 +12,12 @@ import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.admin.AddMemberRequest;
+import io.revmirror.protocol.admin.AdminRequest;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.admin.RemoveMemberRequest;
 import io.revmirror.protocol.admin.RevocationRequest;
 import io.revmirror.protocol.admin.StatusRequest;
+import io.revmirror.protocol.admin.VouchRequest;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.RaftPayload;
@@ -43,6 +45,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class ClientConnectionTest {
   @TempDir static Path directory;
@@ -80,10 +85,10 @@ class ClientConnectionTest {
     assertThat(client.getErrorCode(new CountRequest(1, 99, KeyRange.ALL)))
         .isEqualTo(ErrorCode.INDEX_NOT_FOUND);
     assertThat(
-            client.getErrorCode(
+            getErrorCodeWithoutDelay(
                 new AddMemberRequest(new Member(2, new Endpoint("not a host", 1), true))))
         .isEqualTo(ErrorCode.INVALID_REQUEST);
-    assertThat(client.getErrorCode(new RemoveMemberRequest(0)))
+    assertThat(getErrorCodeWithoutDelay(new RemoveMemberRequest(0)))
         .isEqualTo(ErrorCode.PRECONDITION_FAILED);
   }
 
@@ -100,6 +105,69 @@ class ClientConnectionTest {
       admin.reinstateIdentity("app", Duration.ofSeconds(60)).join();
       assertThat(listRevokedNames()).isEmpty();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, true", "true, true", "true, false", "false, false"})
+  void delayedRequestDoesNotUndoALaterIdentityChange(boolean wasRevoked, boolean isRevoked) {
+    try (AdminClient admin = AdminClient.create(cluster.getEndpoints(), null)) {
+      setRevoked(admin, wasRevoked);
+      try (RawClient delayed = new RawClient(cluster.getEndpoints().getFirst())) {
+        setRevoked(admin, isRevoked);
+
+        ErrorCode code = delayed.getErrorCode(new RevocationRequest("app", !isRevoked));
+
+        assertThat(code).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(listRevokedNames().contains("app")).isEqualTo(isRevoked);
+      } finally {
+        setRevoked(admin, false);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listMembershipRequests")
+  void requestSentBeforeAMembershipChangeIsRefused(AdminRequest request) {
+    try (AdminClient admin = AdminClient.create(cluster.getEndpoints(), null)) {
+      setRevoked(admin, true);
+      setRevoked(admin, false);
+    }
+    assertThat(client.getErrorCode(request)).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void delayedRemovalDoesNotFollowTheAdditionOfAnExistingMember() {
+    try (AdminClient admin = AdminClient.create(cluster.getEndpoints(), null)) {
+      Member member = new Member(1, cluster.getEndpoints().getFirst(), true);
+      admin.addMember(member, Duration.ofSeconds(60)).join();
+    }
+    assertThat(client.getErrorCode(new RemoveMemberRequest(1))).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  /** Repeats {@code request} on a new connection while the node refuses it as late. */
+  private static ErrorCode getErrorCodeWithoutDelay(AdminRequest request) {
+    return await()
+        .atMost(Duration.ofSeconds(60))
+        .until(
+            () -> {
+              try (RawClient caller = new RawClient(cluster.getEndpoints().getFirst())) {
+                return caller.getErrorCode(request);
+              }
+            },
+            code -> code != ErrorCode.UNAVAILABLE);
+  }
+
+  private static List<AdminRequest> listMembershipRequests() {
+    return List.of(
+        new AddMemberRequest(new Member(1, cluster.getEndpoints().getFirst(), true)),
+        new RemoveMemberRequest(2),
+        new VouchRequest(List.of()));
+  }
+
+  private static void setRevoked(AdminClient admin, boolean isRevoked) {
+    Duration timeout = Duration.ofSeconds(60);
+    (isRevoked ? admin.revokeIdentity("app", timeout) : admin.reinstateIdentity("app", timeout))
+        .join();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.admin;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.admin.AdminClient;
@@ -40,6 +41,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 
 /** The implementation of {@link AdminClient}. */
 public final class DefaultAdminClient extends AdminClient {
@@ -143,19 +145,10 @@ public final class DefaultAdminClient extends AdminClient {
   public CompletableFuture<Success> replaceMember(
       int oldNodeId, Member newMember, Duration timeout) {
     return calls.trackCall(
-        statusQuery
-            .querySelectedCluster()
+        waitForLeader(limitToFailover(timeout))
             .thenCompose(
-                status -> {
-                  if (oldNodeId == newMember.id()
-                      || status.nodes().stream().noneMatch(node -> node.id() == oldNodeId)) {
-                    throw Failures.fromCode(
-                        ErrorCode.PRECONDITION_FAILED,
-                        "the replaced node "
-                            + oldNodeId
-                            + " must be a member other than the new node "
-                            + newMember.id());
-                  }
+                leader -> {
+                  StatusChecks.requireReplaceable(leader, oldNodeId, newMember.id());
                   return addMember(newMember, timeout);
                 })
             .thenCompose(_ -> removeMember(oldNodeId, timeout)));
@@ -207,32 +200,12 @@ public final class DefaultAdminClient extends AdminClient {
   }
 
   @Override
-  public CompletableFuture<List<Integer>> vouch(List<Integer> absentIds) {
+  public CompletableFuture<List<Integer>> vouch(List<Integer> absentIds, Duration timeout) {
+    long deadlineNanos = caller.getDeadlineNanos(timeout);
     return calls.trackCall(
         statusQuery
             .querySelectedCluster()
-            .thenCompose(
-                status -> {
-                  List<Integer> reachableIds =
-                      status.getReachableNodes().stream().map(NodeReport::id).toList();
-                  if (reachableIds.isEmpty()) {
-                    throw Failures.fromCode(ErrorCode.UNAVAILABLE, status.describeUnreadyNodes());
-                  }
-                  if (!Collections.disjoint(reachableIds, absentIds)) {
-                    throw Failures.fromCode(
-                        ErrorCode.PRECONDITION_FAILED,
-                        "absent nodes "
-                            + absentIds
-                            + " include one of the reachable nodes "
-                            + reachableIds);
-                  }
-                  return callNodes(
-                          status.getReachableNodes(),
-                          new VouchRequest(absentIds),
-                          Success.class,
-                          CALL_TIMEOUT_NANOS)
-                      .thenApply(_ -> reachableIds);
-                }));
+            .thenCompose(status -> vouchForNodes(status, absentIds, deadlineNanos)));
   }
 
   @Override
@@ -243,7 +216,11 @@ public final class DefaultAdminClient extends AdminClient {
             .thenCompose(
                 status ->
                     callNodes(
-                        status.nodes(), new VerifyRequest(), VerifyReply.class, timeout.toNanos()))
+                        status.nodes(),
+                        VerifyRequest::new,
+                        VerifyReply.class,
+                        timeout.toNanos(),
+                        caller.getDeadlineNanos(limitToFailover(timeout))))
             .thenApply(StatusChecks::compareDigests));
   }
 
@@ -307,8 +284,7 @@ public final class DefaultAdminClient extends AdminClient {
       Duration timeout) {
     return retryWithStatus(
         caller.getDeadlineNanos(timeout),
-        waitForLeader(Collections.min(List.of(timeout, FAILOVER_TIMEOUT)))
-            .thenApply(StatusChecks::getRevision),
+        waitForLeader(limitToFailover(timeout)).thenApply(StatusChecks::getRevision),
         (status, revision) ->
             caller.callNode(
                 StatusChecks.requireLeader(status).endpoint(),
@@ -331,11 +307,63 @@ public final class DefaultAdminClient extends AdminClient {
                         .thenCompose(status -> step.apply(status, revision))));
   }
 
+  private static Duration limitToFailover(Duration timeout) {
+    return Collections.min(List.of(timeout, FAILOVER_TIMEOUT));
+  }
+
+  private CompletableFuture<List<Integer>> vouchForNodes(
+      ClusterStatus status, List<Integer> absentIds, long deadlineNanos) {
+    List<Integer> reachableIds = status.getReachableNodes().stream().map(NodeReport::id).toList();
+    if (reachableIds.isEmpty()) {
+      throw Failures.fromCode(ErrorCode.UNAVAILABLE, status.describeUnreadyNodes());
+    }
+    if (!Collections.disjoint(reachableIds, absentIds)) {
+      throw Failures.fromCode(
+          ErrorCode.PRECONDITION_FAILED,
+          "absent nodes " + absentIds + " include one of the reachable nodes " + reachableIds);
+    }
+    return callNodes(
+            status.getReachableNodes(),
+            () ->
+                new VouchRequest(
+                    absentIds,
+                    Math.max(0, NANOSECONDS.toMillis(deadlineNanos - environment.nanoTime()))),
+            Success.class,
+            CALL_TIMEOUT_NANOS,
+            deadlineNanos)
+        .thenApply(_ -> reachableIds)
+        .exceptionallyCompose(
+            // A node refuses a delayed or repeated request once the vouch has elected a leader.
+            exception ->
+                statusQuery
+                    .querySelectedCluster()
+                    .thenCompose(
+                        laterStatus ->
+                            StatusChecks.knowsLeader(laterStatus)
+                                    && !StatusChecks.knowsLeader(status)
+                                ? CompletableFuture.completedFuture(reachableIds)
+                                : CompletableFuture.failedFuture(exception)));
+  }
+
+  /** Sends a request to each node, and repeats it after a temporary failure. */
   private <T extends Message> CompletableFuture<List<T>> callNodes(
-      List<NodeReport> nodes, AdminRequest request, Class<T> replyType, long timeoutNanos) {
+      List<NodeReport> nodes,
+      Supplier<AdminRequest> requestFactory,
+      Class<T> replyType,
+      long callTimeoutNanos,
+      long retryDeadlineNanos) {
     return NodeCaller.collectResults(
         nodes.stream()
-            .map(node -> caller.callNode(node.endpoint(), request, replyType, timeoutNanos))
+            .map(
+                node ->
+                    caller.retryUntil(
+                        retryDeadlineNanos,
+                        () ->
+                            caller.callNode(
+                                node.endpoint(),
+                                requestFactory.get(),
+                                replyType,
+                                callTimeoutNanos)))
             .toList());
   }
 

@@ -19,26 +19,30 @@ import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Sends each request on a connection of its own, and repeats operations that fail temporarily. */
+/**
+ * Sends requests to nodes, and repeats operations that fail temporarily.
+ *
+ * <p>Only status requests share connections. Any other has its own, which no other call's timeout
+ * closes, and whose handshake tells the node that the request is recent.
+ */
 final class NodeCaller {
   private static final long CONNECT_TIMEOUT_NANOS = SECONDS.toNanos(2);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(100);
 
   private final Environment environment;
   private final EventLoop loop;
-  private final Map<Hello, RpcConnectionCache> connectionsByHello = new ConcurrentHashMap<>();
+  private final RpcConnectionCache statusConnections;
   private volatile @Nullable UUID clusterId;
 
   NodeCaller(Environment environment, EventLoop loop) {
     this.environment = environment;
     this.loop = loop;
+    statusConnections = createConnections(null);
   }
 
   /** Makes nodes of other clusters refuse all later requests, except those for their status. */
@@ -68,13 +72,7 @@ final class NodeCaller {
 
   <T extends Message> CompletableFuture<T> callNode(
       Endpoint endpoint, Message request, Class<T> replyType, long timeoutNanos) {
-    RpcConnectionCache connections =
-        connectionsByHello.computeIfAbsent(
-            createHello(request instanceof StatusRequest ? null : clusterId),
-            hello ->
-                new RpcConnectionCache(
-                    environment.getNetwork(), loop, hello, CONNECT_TIMEOUT_NANOS));
-    return translateFailure(connections.call(endpoint, request, timeoutNanos))
+    return translateFailure(sendRequest(endpoint, request, timeoutNanos))
         .thenApply(
             reply -> {
               if (reply instanceof Failure failure) {
@@ -82,6 +80,22 @@ final class NodeCaller {
               }
               return replyType.cast(reply);
             });
+  }
+
+  private CompletableFuture<Message> sendRequest(
+      Endpoint endpoint, Message request, long timeoutNanos) {
+    if (request instanceof StatusRequest) {
+      return statusConnections.call(endpoint, request, timeoutNanos);
+    }
+    RpcConnectionCache connection = createConnections(clusterId);
+    return connection
+        .call(endpoint, request, timeoutNanos)
+        .whenComplete((_, _) -> connection.close());
+  }
+
+  private RpcConnectionCache createConnections(@Nullable UUID expectedClusterId) {
+    return new RpcConnectionCache(
+        environment.getNetwork(), loop, createHello(expectedClusterId), CONNECT_TIMEOUT_NANOS);
   }
 
   long getDeadlineNanos(Duration timeout) {

@@ -9,6 +9,7 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.admin.VerifyReply;
 import io.revmirror.protocol.cluster.Member;
+import io.revmirror.protocol.cluster.Topology;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -58,6 +59,28 @@ final class StatusChecks {
         "without node "
             + nodeId
             + ", no majority of the voters is reachable, verified and caught up: ");
+  }
+
+  /** Also passes after the replacement. The leader then reports an old id that never existed. */
+  static void requireReplaceable(NodeReport leader, int oldNodeId, int newNodeId) {
+    Topology topology = requireNonNull(DefaultNodeReport.getStatus(leader)).topology();
+    Member newMember = topology.findMember(newNodeId);
+    boolean isAdded = newMember != null && newMember.voter();
+    if (oldNodeId == newNodeId || (topology.findMember(oldNodeId) == null && !isAdded)) {
+      throw Failures.fromCode(
+          ErrorCode.PRECONDITION_FAILED,
+          "the replaced node "
+              + oldNodeId
+              + " must be a member other than the new node "
+              + newNodeId);
+    }
+  }
+
+  /** Returns whether any node reports a leader, which may not accept commits yet. */
+  static boolean knowsLeader(ClusterStatus status) {
+    return status.nodes().stream()
+        .map(DefaultNodeReport::getStatus)
+        .anyMatch(node -> node != null && node.topology().leaderId() != 0);
   }
 
   static List<Integer> getVoterIds(ClusterStatus status) {

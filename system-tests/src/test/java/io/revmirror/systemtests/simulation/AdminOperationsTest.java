@@ -1,0 +1,111 @@
+package io.revmirror.systemtests.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.admin.AdminClient;
+import io.revmirror.client.internal.admin.DefaultAdminClient;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.testkit.Machine;
+import io.revmirror.testkit.SimulatedProcess;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Administrative operations under faults, in simulated time. */
+class AdminOperationsTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+  private static final long FAULT_NANOS = SECONDS.toNanos(600);
+
+  private final SimulatedFleet fleet;
+  private final SimulatedProcess adminProcess;
+  private final AdminClient admin;
+
+  AdminOperationsTest() throws IOException {
+    fleet = new SimulatedFleet(1, 5, 0, MILLISECONDS.toNanos(2));
+    adminProcess = new Machine("admin", fleet.scheduler, fleet.network).startProcess();
+    admin = new DefaultAdminClient(fleet.getEndpoints(), adminProcess);
+  }
+
+  @AfterEach
+  void closeFleet() {
+    fleet.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7, 8, 9})
+  void verifyOutlastsLostConnections(int delayMillis) {
+    CompletableFuture<?> verification = admin.verify(TIMEOUT);
+    resetAdminConnectionsAfter(delayMillis);
+    waitForResult(verification);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 8, 500})
+  void vouchOutlastsLostConnections(int delayMillis) throws IOException {
+    rebootOnly(1, 2, 3);
+    CompletableFuture<List<Integer>> vouch = admin.vouch(List.of(4, 5));
+    resetAdminConnectionsAfter(delayMillis);
+
+    assertThat(waitForResult(vouch)).containsExactly(1, 2, 3);
+    waitForResult(admin.waitForLeader(TIMEOUT));
+  }
+
+  @Test
+  void vouchEndsWithItsTimeout() throws IOException {
+    rebootOnly(1, 2, 3);
+    waitForResult(admin.vouch(List.of(5), TIMEOUT));
+    assertFails(admin.waitForLeader(TIMEOUT), ErrorCode.NO_QUORUM);
+
+    fleet.startNode(4);
+    assertFails(admin.waitForLeader(TIMEOUT), ErrorCode.NO_QUORUM);
+    waitForResult(admin.vouch(List.of(5), TIMEOUT));
+    waitForResult(admin.waitForLeader(TIMEOUT));
+  }
+
+  @Test
+  void identityChangesSucceedWhileANodeIsSilent() {
+    fleet.getNodeMachine(fleet.getFollowerIds().getFirst()).getProcess().pauseFor(FAULT_NANOS);
+    waitForResult(admin.revokeIdentity("app", TIMEOUT));
+    waitForResult(admin.reinstateIdentity("app", TIMEOUT));
+  }
+
+  /** Cuts the power of all nodes, and starts {@code nodeIds} and the other machines. */
+  private void rebootOnly(int... nodeIds) throws IOException {
+    for (int nodeId = 1; nodeId <= 5; nodeId++) {
+      fleet.getNodeMachine(nodeId).losePower();
+      fleet.getNodeMachine(nodeId).startProcess();
+      fleet.getNodeMachine(nodeId).killProcess();
+    }
+    for (int nodeId : nodeIds) {
+      fleet.startNode(nodeId);
+    }
+    fleet.runInterval(2);
+  }
+
+  /** Each call of {@code resetConnections} resets a random half. */
+  private void resetAdminConnectionsAfter(int delayMillis) {
+    fleet.scheduler.runFor(MILLISECONDS.toNanos(delayMillis));
+    for (int count = 0; count < 20; count++) {
+      fleet.network.resetConnections(adminProcess);
+    }
+  }
+
+  private <T> T waitForResult(CompletableFuture<T> call) {
+    assertThat(fleet.scheduler.runUntil(call::isDone, FAULT_NANOS)).isTrue();
+    return call.join();
+  }
+
+  private void assertFails(CompletableFuture<?> call, ErrorCode expectedCode) {
+    assertThat(fleet.scheduler.runUntil(call::isDone, FAULT_NANOS)).isTrue();
+    assertThat(call).isCompletedExceptionally();
+    assertThat(((RevmirrorException) call.exceptionNow()).getCode()).isEqualTo(expectedCode);
+  }
+}
