@@ -2,6 +2,7 @@ package io.revmirror.server.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Conflict;
@@ -189,6 +190,24 @@ class SlowHolderTest {
     assertThat(latenciesMillis).hasSize(7600);
     assertThat(latenciesMillis.get(7600 * 99 / 100)).isLessThan(15);
     assertThat(slow).anyMatch(series -> !series.latenciesMillis.isEmpty());
+  }
+
+  /** A known issue: journal/bug-distant-mirror-starves.md. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 200})
+  void distantClientCommitsBeforeItsTimeout(int latencyMillis) {
+    List<Series> fast = new ArrayList<>();
+    List<Series> slow = new ArrayList<>();
+    for (int index = 0; index < 10; index++) {
+      fast.add(new Series(0, FAST_LATENCY_MILLIS, "hot" + index).startAtRate(47.5, 30_000));
+      slow.add(new Series(0, latencyMillis, "hot" + index).startAtRate(2.5, 30_000));
+    }
+    runUntil(40_000);
+
+    assertThat(fast).allMatch(series -> series.latenciesMillis.size() == series.startedCount);
+    int commitCount = slow.stream().mapToInt(series -> series.latenciesMillis.size()).sum();
+    ExpectedFailure.assertFails(
+        "distant commits", () -> assertThat(commitCount).as("distant commits").isEqualTo(750));
   }
 
   @Test
