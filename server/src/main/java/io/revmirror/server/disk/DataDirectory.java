@@ -23,6 +23,7 @@ public final class DataDirectory implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final String IDENTITY_FILE = "identity";
   private static final String LOCK_FILE = "lock";
+  private static final String RESTORE_FILE = "restoring";
   private static final String QUARANTINE_SUFFIX = ".damaged";
   private static final String NUMBER_PATTERN = "\\d{12}";
   private static final String DATA_FILE_PATTERN =
@@ -49,6 +50,12 @@ public final class DataDirectory implements Closeable {
   public static DataDirectory open(Disk disk, Path path, NodeIdentity identity) throws IOException {
     DataDirectory directory = new DataDirectory(disk, path, identity);
     try {
+      if (disk.exists(path.resolve(RESTORE_FILE))) {
+        throw new IOException(
+            "data directory "
+                + path
+                + " holds an interrupted restore; repeat the restore, or empty it");
+      }
       directory.claimIdentity();
       for (String name : directory.listDataFiles(SnapshotFileWriter.TEMPORARY_SUFFIX)) {
         disk.delete(path.resolve(name));
@@ -59,6 +66,39 @@ public final class DataDirectory implements Closeable {
     } catch (IOException e) {
       directory.close();
       throw e;
+    }
+  }
+
+  /**
+   * Locks a directory that is unused or holds an interrupted restore, and clears it. Until {@link
+   * #completeRestore}, {@link #open} refuses it.
+   */
+  public static DataDirectory openForRestore(Disk disk, Path path, NodeIdentity identity)
+      throws IOException {
+    Path restoreFile = path.resolve(RESTORE_FILE);
+    DataDirectory directory = new DataDirectory(disk, path, identity);
+    try {
+      if (!disk.exists(restoreFile)) {
+        requireUnused(disk, path);
+      }
+      disk.openForWriting(restoreFile).close();
+      directory.sync();
+      for (String name : disk.listNames(path)) {
+        if (isNodeFile(name)) {
+          disk.delete(path.resolve(name));
+        }
+      }
+      directory.claimIdentity();
+      return directory;
+    } catch (IOException e) {
+      directory.close();
+      throw e;
+    }
+  }
+
+  public static void requireUnused(Disk disk, Path path) throws IOException {
+    if (isUsed(disk, path)) {
+      throw new IOException("data directory " + path + " already holds a node's data");
     }
   }
 
@@ -75,13 +115,18 @@ public final class DataDirectory implements Closeable {
 
   /** Returns whether a node has ever used the directory. */
   public static boolean isUsed(Disk disk, Path path) throws IOException {
-    return disk.exists(path)
-        && disk.listNames(path).stream()
-            .anyMatch(
-                name ->
-                    name.equals(IDENTITY_FILE)
-                        || name.equals(HARD_STATE_FILE)
-                        || name.matches(DATA_FILE_PATTERN));
+    return disk.exists(path) && disk.listNames(path).stream().anyMatch(DataDirectory::isNodeFile);
+  }
+
+  private static boolean isNodeFile(String name) {
+    return name.equals(IDENTITY_FILE)
+        || name.equals(HARD_STATE_FILE)
+        || name.matches(DATA_FILE_PATTERN);
+  }
+
+  public void completeRestore() throws IOException {
+    disk.delete(path.resolve(RESTORE_FILE));
+    sync();
   }
 
   public Disk getDisk() {

@@ -51,23 +51,22 @@ public final class StorageFormat {
       for (int index = 0; index < backup.getManifest().getChunkCount(); index++) {
         backup.readChunk(index);
       }
-      try (DataDirectory directory = openUnusedDirectory(config, disk, identity)) {
+      try (DataDirectory directory =
+          DataDirectory.openForRestore(disk, config.dataDirectory(), identity)) {
         BackupImport.importBackup(
             directory, backup, newRevision, new SnapshotMetadata(position, membership));
         createLog(
             config,
             directory,
             new LogWrite(0, null, initialWrite.hardState(), position, List.of(), null));
+        directory.completeRestore();
       }
     }
   }
 
   private static DataDirectory openUnusedDirectory(
       StorageConfig config, Disk disk, NodeIdentity identity) throws IOException {
-    if (DataDirectory.isUsed(disk, config.dataDirectory())) {
-      throw new IOException(
-          "data directory " + config.dataDirectory() + " already holds a node's data");
-    }
+    DataDirectory.requireUnused(disk, config.dataDirectory());
     return DataDirectory.open(disk, config.dataDirectory(), identity);
   }
 

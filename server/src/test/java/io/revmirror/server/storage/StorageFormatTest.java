@@ -2,9 +2,11 @@ package io.revmirror.server.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.disk.LocalDisk;
+import io.revmirror.engine.disk.SimulatedDisk;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.transfer.DownloadOptions;
 import io.revmirror.protocol.transfer.FileSink;
@@ -15,6 +17,7 @@ import io.revmirror.testkit.SimulatedProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -65,6 +68,38 @@ class StorageFormatTest extends StorageTestBase {
   }
 
   @Test
+  void restoreThatIsKilledAtAnyOperationCanBeRepeated() throws IOException {
+    TestNode node = createNodeWithOnlyABackup();
+    Path dataDirectory = TestNode.SMALL_CONFIG.dataDirectory();
+    SimulatedDisk.Image image = node.disk.copyImage();
+    NodeIdentity firstIdentity = new NodeIdentity(new UUID(7, 7), node.identity.nodeId());
+    for (int operationCount = 0; ; operationCount++) {
+      node.disk.restoreImage(image);
+      node.disk.failAfterOperations(operationCount);
+      Throwable failure = catchThrowable(() -> restoreBackup(node, firstIdentity));
+      node.disk.crashProcess();
+      if (failure == null) {
+        assertThatThrownBy(() -> restoreBackup(node, node.identity))
+            .hasMessageContaining("already holds");
+        return;
+      }
+      // Only the last operation, a sync, can fail after the restore is complete.
+      if (!node.disk.exists(dataDirectory.resolve("hard-state"))
+          || node.disk.exists(dataDirectory.resolve("restoring"))) {
+        if (DataDirectory.isUsed(node.disk, dataDirectory)) {
+          assertThatThrownBy(() -> DataDirectory.open(node.disk, dataDirectory, firstIdentity))
+              .hasMessageContaining("interrupted restore");
+        }
+        restoreBackup(node, node.identity);
+        node.start();
+        assertThat(node.computeDigest()).isEqualTo(history.computeDigest(20));
+        assertThat(node.recovered.hardState().damaged()).isFalse();
+        node.close();
+      }
+    }
+  }
+
+  @Test
   void damagedBackupLeavesTheDirectoryUnused() throws IOException {
     TestNode node = createNodeWithOnlyABackup();
     node.disk.corruptByte(BACKUP_FILE, 100);
@@ -80,6 +115,11 @@ class StorageFormatTest extends StorageTestBase {
                     1000))
         .isInstanceOf(MalformedDataException.class);
     assertThat(DataDirectory.isUsed(node.disk, TestNode.SMALL_CONFIG.dataDirectory())).isFalse();
+  }
+
+  private static void restoreBackup(TestNode node, NodeIdentity identity) throws IOException {
+    StorageFormat.restoreDirectory(
+        TestNode.SMALL_CONFIG, node.disk, identity, TestNode.MEMBERSHIP, BACKUP_FILE, 1000);
   }
 
   private TestNode createNodeWithOnlyABackup() throws IOException {
