@@ -42,7 +42,7 @@ public record CommandRun(
         Stream.concat(Stream.of((words + " --json").split(" ")), Stream.of(arguments)).toArray());
   }
 
-  static String formatEndpointsOption(List<Endpoint> endpoints) {
+  public static String formatEndpointsOption(List<Endpoint> endpoints) {
     return endpoints.stream().map(Endpoint::toString).collect(joining(",", "--endpoints=", ""));
   }
 

@@ -106,7 +106,7 @@ final class BackupCommand extends AdminCommand {
             directory,
             schedule);
     try (backup) {
-      ShutdownDelay.beginDelay(getErrorOutput());
+      ShutdownDelay.beginServiceDelay(getErrorOutput());
       getErrorOutput().println("saving the commits after revision " + backup.getSavedRevision());
       backup.getCompletion().get();
     } catch (InterruptedException | ExecutionException _) {

@@ -35,10 +35,12 @@ public final class CommandRunner {
 
   /** Returns the exit code: 0 on success, 1 for a failure and 2 for invalid usage. */
   public int runCommand(String... arguments) {
+    int exitCode = ExitCode.SOFTWARE;
     try {
-      return commandLine.execute(arguments);
+      exitCode = commandLine.execute(arguments);
+      return exitCode;
     } finally {
-      ShutdownDelay.endDelay();
+      ShutdownDelay.endDelay(exitCode);
     }
   }
 

@@ -68,7 +68,7 @@ public final class BackupDriver {
                 directory,
                 clusterId,
                 BackupSchedule.DEFAULT,
-                new BackupClock(System::currentTimeMillis, System::nanoTime));
+                new BackupClock(System::currentTimeMillis, System::nanoTime, _ -> true));
         Engine empty = OffHeapEngine.createEmpty(1, 0);
         EngineView view = empty.openView()) {
       Path downloadPath = writer.beginDownload();

@@ -6,12 +6,17 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.revmirror.cli.CommandRun;
+import io.revmirror.cli.Main;
+import io.revmirror.cli.cluster.JavaProcess;
 import io.revmirror.client.RejectedException;
+import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.history.BackupArchive;
 import io.revmirror.client.history.ContinuousBackup;
 import io.revmirror.client.history.model.BackupSchedule;
 import io.revmirror.client.history.model.HistoryGap;
 import io.revmirror.client.internal.history.CatalogFile;
+import io.revmirror.client.internal.history.ClockSurvey;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.server.embedded.EmbeddedCluster;
@@ -204,6 +209,46 @@ class ContinuousBackupTest extends BackupFixture {
                       CatalogFile.readCatalog(new LocalDisk(), backupDirectory).revocations())
                   .names())
           .contains("job" + index);
+    }
+  }
+
+  @Test
+  void clockSurveyNeedsTheClockOfEveryMember() throws IOException {
+    try (EmbeddedCluster members = EmbeddedCluster.start(directory.resolve("members"), 3);
+        AdminClient admin = AdminClient.create(members.getEndpoints(), null, null)) {
+      await().atMost(TIMEOUT).until(() -> new ClockSurvey(admin).verifyClocks(1));
+      members.stopNode(3);
+      assertThat(new ClockSurvey(admin).verifyClocks(1)).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void exitCodeAfterSigtermTellsWhetherTheBackupIsIntact(int expectedCode)
+      throws IOException, InterruptedException {
+    backup.close();
+    List<String> arguments =
+        List.of(
+            "backup",
+            "--continuous",
+            backupDirectory.toString(),
+            CommandRun.formatEndpointsOption(cluster.getEndpoints()));
+    Process process =
+        JavaProcess.createBuilder(List.of(), Main.class.getName(), arguments)
+            .redirectErrorStream(true)
+            .start();
+    try {
+      assertThat(
+              process.inputReader().lines().anyMatch(line -> line.startsWith("saving the commits")))
+          .isTrue();
+      if (expectedCode == 1) {
+        cluster.stopNode(1);
+        corruptFile("0000000000000000001.snapshot");
+      }
+      process.toHandle().destroy();
+      assertThat(process.waitFor()).isEqualTo(expectedCode);
+    } finally {
+      process.destroyForcibly();
     }
   }
 

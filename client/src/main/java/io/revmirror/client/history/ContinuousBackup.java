@@ -17,6 +17,7 @@ import io.revmirror.client.internal.history.BackupClock;
 import io.revmirror.client.internal.history.BatchStream;
 import io.revmirror.client.internal.history.Catalog;
 import io.revmirror.client.internal.history.CatalogFile;
+import io.revmirror.client.internal.history.ClockSurvey;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.LocalDisk;
@@ -115,13 +116,21 @@ public final class ContinuousBackup implements AutoCloseable {
       throws IOException {
     ZstdLibrary.requireLoaded();
     UUID clusterId = findClusterId(endpoints, tlsConfig, expectedClusterId, directory);
-    BackupClock clock = new BackupClock(System::currentTimeMillis, System::nanoTime);
-    ArchiveWriter writer =
-        ArchiveWriter.open(new LocalDisk(), directory, clusterId, schedule, clock);
+    AdminClient admin = AdminClient.create(endpoints, tlsConfig, clusterId);
+    BackupClock clock =
+        new BackupClock(
+            System::currentTimeMillis, System::nanoTime, new ClockSurvey(admin)::verifyClocks);
+    ArchiveWriter writer;
+    try {
+      writer = ArchiveWriter.open(new LocalDisk(), directory, clusterId, schedule, clock);
+    } catch (IOException | RuntimeException e) {
+      admin.close();
+      throw e;
+    }
     ContinuousBackup backup =
         new ContinuousBackup(
             SystemEnvironment.create(tlsConfig),
-            AdminClient.create(endpoints, tlsConfig, clusterId),
+            admin,
             new ClusterSelector(endpoints, clusterId),
             writer,
             clock,

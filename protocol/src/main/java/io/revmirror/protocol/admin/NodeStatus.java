@@ -22,6 +22,7 @@ import java.util.UUID;
  * @param certificateExpiryMillis the wall-clock expiry of the node's certificate, or 0 if unknown
  * @param revokedNames the identities that the node refuses
  * @param seenNames the identities that have connected since the node started
+ * @param timeMillis the node's wall clock, or 0 before 0.5.0
  */
 public record NodeStatus(
     UUID clusterId,
@@ -43,7 +44,8 @@ public record NodeStatus(
     int checkpointFailureCount,
     long certificateExpiryMillis,
     List<String> revokedNames,
-    List<String> seenNames)
+    List<String> seenNames,
+    long timeMillis)
     implements Message {
   public static NodeStatus readFrom(ByteReader reader) {
     UUID clusterId = reader.readUuid();
@@ -75,6 +77,7 @@ public record NodeStatus(
         reader.hasRemaining() ? reader.readList(ByteReader::readString) : List.of();
     UpgradeState upgrade =
         reader.hasRemaining() ? reader.readEnum(UpgradeState.values()) : UpgradeState.OUTDATED;
+    long timeMillis = reader.hasRemaining() ? reader.readLong() : 0;
     return new NodeStatus(
         clusterId,
         nodeId,
@@ -95,7 +98,8 @@ public record NodeStatus(
         checkpointFailureCount,
         certificateExpiryMillis,
         revokedNames,
-        seenNames);
+        seenNames,
+        timeMillis);
   }
 
   /** Returns whether the node leads and a majority has confirmed its log. */
@@ -137,5 +141,6 @@ public record NodeStatus(
   @Override
   public void writeSecondExtensionTo(ByteWriter writer) {
     writer.writeEnum(upgrade);
+    writer.writeLong(timeMillis);
   }
 }

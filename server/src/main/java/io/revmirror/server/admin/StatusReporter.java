@@ -117,7 +117,8 @@ final class StatusReporter {
         driver.getStorage().getCheckpointFailureCount(),
         certificate.map(status -> status.expiry().toEpochMilli()).orElse(0L),
         driver.getHandle().getRevokedNames(),
-        List.copyOf(seenNames));
+        List.copyOf(seenNames),
+        driver.getContext().environment().currentTimeMillis());
   }
 
   private void addResourceWarnings(QuotaStatus quota, String refusalCause, List<String> details) {

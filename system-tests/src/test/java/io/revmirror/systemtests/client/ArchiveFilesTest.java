@@ -18,6 +18,7 @@ import io.revmirror.client.internal.history.SnapshotEntry;
 import io.revmirror.client.internal.history.TimeBounds;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
+import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.batch.CommitAuthor;
@@ -63,6 +64,7 @@ class ArchiveFilesTest {
 
   private long elapsedMillis;
   private long localSkewMillis;
+  private boolean haveMemberClocksAgreed = true;
   private LongUnaryOperator leaderSkewMillisByRevision = _ -> 0;
   private LongUnaryOperator localSkewMillisByRevision = _ -> 0;
 
@@ -301,6 +303,32 @@ class ArchiveFilesTest {
     }
   }
 
+  /**
+   * The commit at second 40 arrives at second 60. Its leader's clock may be wrong before or after
+   * it too.
+   */
+  @ParameterizedTest
+  @CsvSource({"-20000, 0, false", "-20000, -20000, true", "20000, 0, false"})
+  void wrongClockDuringAnOutageOfTheBackupSelectsNoRevision(
+      long skewMillis, long previousSkewMillis, boolean isCorrected) throws IOException {
+    SimulatedDisk disk = catchUpAfterOutage(skewMillis, previousSkewMillis, isCorrected);
+    assertThatThrownBy(() -> findRevisionAt(disk, 40_000 + skewMillis / 2))
+        .hasMessageContaining("does not identify a revision");
+  }
+
+  @Test
+  void rightClocksIdentifyTheRevisionsOfAnOutageOfTheBackup() throws IOException {
+    SimulatedDisk disk = catchUpAfterOutage(0, 0, true);
+    assertThat(findRevisionAt(disk, 39_999)).isEqualTo(13);
+    assertThat(findRevisionAt(disk, 40_000)).isEqualTo(15);
+  }
+
+  @Test
+  void clockThatIsWrongOnlyDuringAnOutageOfTheBackupSelectsNoLaterRevision() throws IOException {
+    long revision = findRevisionAt(catchUpAfterOutage(-20_000, 0, true), 30_000);
+    ExpectedFailure.assertFails("15", () -> assertThat(revision).isEqualTo(13));
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {-2, 2})
   void timeRangeSelectsExactlyTheCommitsWithSuchTimes(long leaderSkewDays) throws IOException {
@@ -339,7 +367,7 @@ class ArchiveFilesTest {
             directory,
             original.getClusterId(),
             schedule,
-            new BackupClock(() -> 0, () -> 0))) {
+            new BackupClock(() -> 0, () -> 0, _ -> true))) {
       writer.expireHistory();
       writer.saveCatalog();
     }
@@ -359,6 +387,21 @@ class ArchiveFilesTest {
           .hasMessageContaining("history differs");
       assertThatThrownBy(() -> openWriter(disk)).isInstanceOf(IOException.class);
     }
+  }
+
+  private SimulatedDisk catchUpAfterOutage(
+      long skewMillis, long previousSkewMillis, boolean isCorrected) throws IOException {
+    leaderSkewMillisByRevision =
+        revision -> revision == 15 ? 25_000 + skewMillis : revision == 13 ? previousSkewMillis : 0;
+    SimulatedDisk disk = createBackup();
+    elapsedMillis = 60_000;
+    haveMemberClocksAgreed = isCorrected;
+    try (ArchiveWriter writer = openWriter(disk)) {
+      writer.appendBatch(createBatch(13, writer.getHistoryHash()));
+      confirmRevision(writer, 15);
+      writer.saveCatalog();
+    }
+    return disk;
   }
 
   private static void restoreFile(
@@ -454,7 +497,9 @@ class ArchiveFilesTest {
   private ArchiveWriter openWriter(Disk disk, BackupSchedule schedule) throws IOException {
     BackupClock clock =
         new BackupClock(
-            () -> START_MILLIS + elapsedMillis + localSkewMillis, () -> 1_000_000 * elapsedMillis);
+            () -> START_MILLIS + elapsedMillis + localSkewMillis,
+            () -> 1_000_000 * elapsedMillis,
+            _ -> haveMemberClocksAgreed);
     return ArchiveWriter.open(disk, DIRECTORY, CLUSTER_ID, schedule, clock);
   }
 

@@ -167,6 +167,23 @@ public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
     }
   }
 
+  /** Returns whether the time of the last saved commit is verified, or there is no commit. */
+  boolean isLastTimeVerified() {
+    AtomicBoolean isVerified = new AtomicBoolean(true);
+    for (Segment segment : catalog.segments().reversed()) {
+      if (segment.fileBytes() > 0) {
+        try {
+          readSegment(
+              segment, segment.lastRevision(), (_, timeMillis) -> isVerified.set(timeMillis != 0));
+        } catch (IOException | RevmirrorException _) {
+          return false;
+        }
+        break;
+      }
+    }
+    return isVerified.get();
+  }
+
   /** Returns whether a saved, readable batch shows that {@code snapshot} is of another history. */
   boolean contradictsSnapshot(SnapshotManifest snapshot) {
     long revision = snapshot.revision();

@@ -76,6 +76,7 @@ public final class ArchiveWriter implements Closeable {
   private @Nullable RevokedIdentities revocations;
   private long term;
   private long nextRecheckMillis;
+  private boolean isLastTimeVerified;
   private boolean hasWarnedOfSkew;
 
   /** The last batch in {@code block}. */
@@ -135,6 +136,7 @@ public final class ArchiveWriter implements Closeable {
       }
       ArchiveWriter writer = new ArchiveWriter(disk, directory, lock, catalog, schedule, clock);
       writer.verifyLastRevision();
+      writer.isLastTimeVerified = writer.createReader().isLastTimeVerified();
       writer.deleteUnlistedFiles();
       for (String name : disk.listNames(directory)) {
         if (DOWNLOAD_FILE_NAME.matcher(name).matches()) {
@@ -178,19 +180,21 @@ public final class ArchiveWriter implements Closeable {
     }
     requireSuccessor(batch, getRevision(), getHistoryHash());
     long timeMillis = OriginSection.readTimeMillis(batch).orElse(0);
-    boolean isTimeVerified =
-        timeMillis > 0 && clock.verifyCommitTime(timeMillis, confirmedTimeMillis);
+    isLastTimeVerified =
+        timeMillis > 0
+            && clock.verifyCommitTime(
+                batch.getRevision(), timeMillis, confirmedTimeMillis, isLastTimeVerified);
     if (timeMillis > 0) {
       blockTimesMillis.accept(timeMillis);
     }
-    if (timeMillis > 0 && !isTimeVerified && !hasWarnedOfSkew) {
+    if (timeMillis > 0 && !isLastTimeVerified && !hasWarnedOfSkew) {
       hasWarnedOfSkew = true;
       LOGGER.warn(
-          "The time of revision {} disagrees with this host's clock by over {} ms. The states next to such commits can be selected only by revision; synchronize the clocks.",
+          "The time of revision {} is unverified: a member's clock differs from this host's by over {} ms, or the commit arrived late while a member was unreachable. The states next to such commits can be selected only by revision; synchronize the clocks.",
           batch.getRevision(),
           BackupClock.MAX_SKEW_MILLIS);
     }
-    BlockCodec.writeBatch(block, batch, isTimeVerified);
+    BlockCodec.writeBatch(block, batch, isLastTimeVerified);
     lastBatch = batch;
     if (block.getSize() >= TARGET_BLOCK_BYTES) {
       writeBlock();

@@ -2,6 +2,7 @@ package io.revmirror.client.internal.history;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 
 /**
@@ -14,12 +15,18 @@ public final class BackupClock {
 
   private final LongSupplier wallClockMillis;
   private final LongSupplier monotonicNanos;
+  private final LongPredicate memberClockVerifier;
   private final long startNanos;
 
   /** The wall clock less {@link #getElapsedMillis}, at the start or at the last agreement. */
   private volatile long offsetMillis;
 
-  public BackupClock(LongSupplier wallClockMillis, LongSupplier monotonicNanos) {
+  /** {@code memberClockVerifier} is as {@link ClockSurvey#verifyClocks}. */
+  public BackupClock(
+      LongSupplier wallClockMillis,
+      LongSupplier monotonicNanos,
+      LongPredicate memberClockVerifier) {
+    this.memberClockVerifier = memberClockVerifier;
     this.wallClockMillis = wallClockMillis;
     this.monotonicNanos = monotonicNanos;
     startNanos = monotonicNanos.getAsLong();
@@ -40,13 +47,21 @@ public final class BackupClock {
     return Math.min(wallClockMillis.getAsLong(), offsetMillis + getElapsedMillis()) - ageMillis;
   }
 
-  /** Returns whether a commit after {@code earliestMillis} can have {@code commitTimeMillis}. */
-  boolean verifyCommitTime(long commitTimeMillis, long earliestMillis) {
+  /**
+   * Returns whether {@code commitTimeMillis} is right for the commit of {@code revision}, which
+   * followed {@code earliestMillis}. The local clock cannot check a commit that may have arrived
+   * late, so the members' clocks must have agreed before and after it.
+   */
+  boolean verifyCommitTime(
+      long revision, long commitTimeMillis, long earliestMillis, boolean isPreviousVerified) {
     long nowMillis = wallClockMillis.getAsLong();
     if (Math.abs(commitTimeMillis - nowMillis) <= MAX_SKEW_MILLIS) {
       offsetMillis = nowMillis - getElapsedMillis();
-      return true;
+      return nowMillis - earliestMillis <= MAX_SKEW_MILLIS || memberClockVerifier.test(revision);
     }
-    return commitTimeMillis < nowMillis && commitTimeMillis >= earliestMillis - MAX_SKEW_MILLIS;
+    return commitTimeMillis < nowMillis
+        && commitTimeMillis >= earliestMillis - MAX_SKEW_MILLIS
+        && isPreviousVerified
+        && memberClockVerifier.test(revision);
   }
 }

@@ -99,7 +99,8 @@ class StatusChecksTest {
             0,
             0,
             List.of(),
-            List.of());
+            List.of(),
+            0);
     return new DefaultNodeReport(member.id(), member.endpoint(), role, "", status);
   }
 }
