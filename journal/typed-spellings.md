@@ -43,6 +43,8 @@ every key of the encoding. The record decoder declines a row that lacks a primit
 A member that the mapper does not write stays unchecked: it omits a default under `NON_DEFAULT`, or cannot encode the class. An index
 on such a member is sparse by the application's choice.
 
+The comparison now covers every member, omitted ones included: see [bug-typed-row-missed-by-query.md](bug-typed-row-missed-by-query.md).
+
 ## Cost
 
 `SpellingCost` in the client's tests decodes one row of five members, alternating with and without the check. Medians in ns from three

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.revmirror.client.BulkWriter;
 import io.revmirror.client.ChangeListener;
 import io.revmirror.client.Client;
 import io.revmirror.client.CommitEvent;
@@ -77,6 +79,34 @@ class TypedQueryTest {
         assertFailsWith(
             ErrorCode.INVALID_KEY,
             () -> client.read(view -> view.findKeys(Table.RAW.selectPrefix("b"))));
+      }
+    }
+  }
+
+  @Test
+  void putRefusesARowThatWouldNotDecode(@TempDir Path directory) throws IOException {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    record Account(boolean locked, int level) {}
+    Table<Account> accounts = Table.ofJson("accounts/", Account.class);
+    Account unlocked = new Account(false, 1);
+    try (ClientFixture fixture = new ClientFixture(directory, 1)) {
+      fixture.createIndex(
+          IndexSpec.of("locked", "accounts/", IndexField.ofJson("/locked", FieldType.BOOLEAN)));
+      for (Client client : List.of(fixture.connectStoreClient(), fixture.connectMirror())) {
+        assertThatThrownBy(() -> client.put(accounts, "a", unlocked))
+            .hasMessageContainingAll("accounts/a", "/locked");
+        assertFailsWith(
+            ErrorCode.INVALID_VALUE,
+            () -> client.write(txn -> txn.replace(accounts, "a", unlocked)));
+        try (BulkWriter writer = client.openBulkWriter()) {
+          assertFailsWith(ErrorCode.INVALID_VALUE, () -> writer.put(accounts, "a", unlocked));
+          writer.put(accounts, "b", new Account(true, 0));
+        }
+        client.put(accounts, "c", new Account(true, 0));
+
+        assertThat(client.read(view -> view.find(accounts.selectAll())).value())
+            .map(Row::key)
+            .containsExactly("b", "c");
       }
     }
   }

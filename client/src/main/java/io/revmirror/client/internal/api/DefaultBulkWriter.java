@@ -6,6 +6,7 @@ import io.revmirror.client.OutcomeUnknownException;
 import io.revmirror.client.Table;
 import io.revmirror.client.TransactionOptions;
 import io.revmirror.engine.Engine;
+import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.TransactionId;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -40,6 +41,7 @@ final class DefaultBulkWriter extends BulkWriter {
   private BulkCommit openCommit;
   private long savedCount;
   private @Nullable RuntimeException failure;
+  private @Nullable IndexCatalog catalog;
   private boolean isClosed;
 
   DefaultBulkWriter(Client client, OverloadBackoff backoff, TransactionOptions options) {
@@ -57,7 +59,7 @@ final class DefaultBulkWriter extends BulkWriter {
   @Override
   public <T> void put(Table<T> table, String key, T value) {
     byte[] rawKey = table.toRawKey(key);
-    addWrite(rawKey, DefaultTable.from(table).encodeValue(rawKey, null, value));
+    addWrite(rawKey, DefaultTable.from(table).encodeValue(rawKey, null, value, this::getCatalog));
   }
 
   @Override
@@ -96,6 +98,14 @@ final class DefaultBulkWriter extends BulkWriter {
       flush();
     }
     isClosed = true;
+  }
+
+  /** Reads the indexes once, and only if the check of a typed value needs them. */
+  private IndexCatalog getCatalog() {
+    if (catalog == null) {
+      catalog = client.read(view -> ((DefaultView) view).getSource().getCatalog()).value();
+    }
+    return catalog;
   }
 
   private void addWrite(byte[] key, byte @Nullable [] value) {

@@ -117,10 +117,17 @@ final class DefaultTable<T> extends Table<T> {
     return !(codec instanceof BytesCodec || codec instanceof Utf8Codec);
   }
 
-  byte[] encodeValue(byte[] rawKey, byte @Nullable [] previousBytes, T value) {
+  /** Encodes {@code value}, unless a read under {@code indexes} would refuse the row. */
+  byte[] encodeValue(
+      byte[] rawKey, byte @Nullable [] previousBytes, T value, CatalogSource indexes) {
     requireNonNull(value, "value");
     try {
-      return previousBytes == null ? codec.encode(value) : codec.encodeUpdate(previousBytes, value);
+      byte[] bytes =
+          previousBytes == null ? codec.encode(value) : codec.encodeUpdate(previousBytes, value);
+      if (codec instanceof JsonCodec<T> json) {
+        json.checkEncodedRow(rawKey, bytes, indexes);
+      }
+      return bytes;
     } catch (IOException e) {
       throw createCodecException("encode", rawKey, e);
     }

@@ -41,13 +41,14 @@ final class DefaultTransaction extends DefaultView
     byte[] rawKey = table.toRawKey(key);
     byte[] previousBytes =
         DefaultTable.from(table).usesPreviousValue() ? buffer.getObservedValue(rawKey) : null;
-    buffer.putRow(rawKey, DefaultTable.from(table).encodeValue(rawKey, previousBytes, value));
+    buffer.putRow(
+        rawKey, DefaultTable.from(table).encodeValue(rawKey, previousBytes, value, buffer));
   }
 
   @Override
   public <T> void replace(Table<T> table, String key, T value) {
     byte[] rawKey = table.toRawKey(key);
-    buffer.putRow(rawKey, DefaultTable.from(table).encodeValue(rawKey, null, value));
+    buffer.putRow(rawKey, DefaultTable.from(table).encodeValue(rawKey, null, value, buffer));
   }
 
   @Override

@@ -139,7 +139,7 @@ class DefaultView implements View {
     return getSource().getCatalog().definitions();
   }
 
-  private RowSource getSource() {
+  RowSource getSource() {
     TransactionScope.requireReadable(this);
     return source;
   }

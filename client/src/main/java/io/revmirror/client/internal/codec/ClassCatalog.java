@@ -1,12 +1,13 @@
 package io.revmirror.client.internal.codec;
 
+import java.lang.reflect.Type;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** A thread-safe cache of one mapper's class descriptions. */
 final class ClassCatalog {
   private final JsonBinding<?> binding;
-  private final Map<Class<?>, ClassDescription> descriptions = new ConcurrentHashMap<>();
+  private final Map<Type, ClassDescription> descriptions = new ConcurrentHashMap<>();
 
   ClassCatalog(JsonBinding<?> binding) {
     this.binding = binding;
@@ -17,12 +18,17 @@ final class ClassCatalog {
   }
 
   ClassDescription getDescription(Class<?> type) {
-    return descriptions.computeIfAbsent(type, this::describeClass);
+    return getDescription(type, type);
   }
 
-  private ClassDescription describeClass(Class<?> type) {
+  /** Describes {@code rawClass} with the type arguments of {@code type}. */
+  ClassDescription getDescription(Class<?> rawClass, Type type) {
+    return descriptions.computeIfAbsent(type, _ -> describeClass(rawClass, type));
+  }
+
+  private ClassDescription describeClass(Class<?> rawClass, Type type) {
     try {
-      return isApplicationClass(type) ? binding.describeClass(type) : ClassDescription.EMPTY;
+      return isApplicationClass(rawClass) ? binding.describeClass(type) : ClassDescription.EMPTY;
     } catch (IllegalArgumentException _) {
       // The class is not a valid bean. It has a custom serializer, or encoding reports the error.
       return ClassDescription.EMPTY;

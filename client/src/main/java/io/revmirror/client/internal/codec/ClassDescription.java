@@ -1,6 +1,8 @@
 package io.revmirror.client.internal.codec;
 
+import java.lang.reflect.Type;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,10 +22,18 @@ public record ClassDescription(
    * @param name the member name that the mapper writes
    * @param aliases the other member names that it reads
    * @param valueClass the declared class or, for collections and maps, that of the innermost values
+   * @param valueType the generic type of {@code valueClass}
    * @param referencedClasses all classes in the declared type, and subtypes that the property lists
+   * @param toUnwrappedName for {@code @JsonUnwrapped}, maps a stored name to that in {@code
+   *     valueClass}, or to null
    */
   public record Property(
-      String name, List<String> aliases, Class<?> valueClass, List<Class<?>> referencedClasses) {}
+      String name,
+      List<String> aliases,
+      Class<?> valueClass,
+      Type valueType,
+      List<Class<?>> referencedClasses,
+      @Nullable Function<String, @Nullable String> toUnwrappedName) {}
 
   /** Returns the property that the mapper reads from member {@code memberName}, or null. */
   @Nullable Property findProperty(String memberName) {

@@ -1,6 +1,5 @@
 package io.revmirror.client.internal.codec;
 
-import io.revmirror.client.internal.codec.JsonTree.Scalar;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,14 +19,11 @@ import java.util.stream.Stream;
  */
 final class ElementMatcher {
   private final Map<JsonTree, Deque<StoredPart>> unmatchedByValue = new LinkedHashMap<>();
-  private final List<StoredPart> skippedElements = new ArrayList<>();
   private final List<List<StoredPart>> origins = new ArrayList<>();
 
   ElementMatcher(StoredPart array, List<JsonTree> updated) throws IOException {
     for (StoredPart element : array.getElements()) {
-      if (element.known.equals(Scalar.ABSENT)) {
-        skippedElements.add(element);
-      } else {
+      if (!element.isSkipped()) {
         getUnmatched(element.known).add(element);
       }
     }
@@ -42,11 +38,6 @@ final class ElementMatcher {
 
   List<StoredPart> getRemovedElements() {
     return unmatchedByValue.values().stream().flatMap(Deque::stream).toList();
-  }
-
-  /** Returns the elements that the class does not decode, so the application cannot remove them. */
-  List<StoredPart> getSkippedElements() {
-    return skippedElements;
   }
 
   private void matchByValue(StoredPart array, List<JsonTree> updated) throws IOException {

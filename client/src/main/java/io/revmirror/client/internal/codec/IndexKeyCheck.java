@@ -1,91 +1,209 @@
 package io.revmirror.client.internal.codec;
 
+import io.revmirror.client.internal.codec.JsonTree.ArrayTree;
+import io.revmirror.client.internal.codec.JsonTree.ObjectTree;
+import io.revmirror.client.internal.codec.JsonTree.Scalar;
 import io.revmirror.engine.extract.IndexKeyExtractor;
 import io.revmirror.engine.extract.InvalidValueException;
 import io.revmirror.engine.extract.RowParser;
-import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.StoredRow;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Date;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Requires that a stored row has each index key that the encoding of its decoded value has. See
  * journal/typed-spellings.md.
  */
 final class IndexKeyCheck {
-  private final StoredRow stored;
-  private final StoredRow encoded;
+  /** Bounds the quadratic cost of parsing a decimal. */
+  private static final int MAX_NUMBER_LENGTH = 64;
 
-  IndexKeyCheck(byte[] key, byte[] storedValue, byte[] encodedValue) {
-    this.stored = new StoredRow(key, storedValue, 1, 1, 1);
-    this.encoded = new StoredRow(key, encodedValue, 1, 1, 1);
+  private final QueryValues queryValues;
+  private final byte[] key;
+  private final byte[] storedValue;
+  private final JsonTree encodedTree;
+
+  private IndexKeyCheck(
+      QueryValues queryValues, byte[] key, byte[] storedValue, JsonTree encodedTree) {
+    this.queryValues = queryValues;
+    this.key = key;
+    this.storedValue = storedValue;
+    this.encodedTree = encodedTree;
   }
 
-  /** Checks each indexed member that is at or below one of {@code paths}. */
-  void checkMembers(IndexCatalog catalog, Set<List<String>> paths) throws IOException {
-    for (IndexDefinition index : catalog.definitions()) {
-      if (index.spec().coversKey(stored.key())) {
-        checkIndex(index.spec(), paths);
-      }
-    }
-  }
-
-  /** The other fields that match are included, because fields in one array join by element. */
-  private void checkIndex(IndexSpec spec, Set<List<String>> paths) throws IOException {
-    List<IndexField.Json> checkedFields = new ArrayList<>();
-    List<IndexField> fields = new ArrayList<>();
-    for (IndexField field : spec.fields()) {
-      if (field instanceof IndexField.Json json) {
-        boolean isChecked = paths.stream().anyMatch(path -> IndexedPaths.startsWith(json, path));
-        if (isChecked) {
-          checkedFields.add(json);
-        } else {
-          fields.add(json);
-        }
-      }
-    }
-    // A field without a decoded value is left out, because the class may not know its member.
-    checkedFields.removeIf(field -> extractKeys(spec, List.of(field), encoded).isEmpty());
-    if (checkedFields.isEmpty()) {
+  /** Reads {@code indexes}, which costs a direct client a request, only if the values differ. */
+  static void checkRow(
+      QueryValues queryValues,
+      byte[] key,
+      byte[] storedValue,
+      byte[] encodedValue,
+      CatalogSource indexes)
+      throws IOException {
+    if (Arrays.equals(storedValue, encodedValue)) {
       return;
     }
-    fields.removeIf(
-        field ->
-            extractKeys(spec, List.of(field), encoded).isEmpty() || !hasKeys(spec, List.of(field)));
-    for (IndexField.Json field : checkedFields) {
+    JsonTree encodedTree = parseOrAbsent(encodedValue);
+    if (containsValues(parseOrAbsent(storedValue), encodedTree)) {
+      return;
+    }
+    IndexKeyCheck check = new IndexKeyCheck(queryValues, key, storedValue, encodedTree);
+    for (IndexDefinition index : indexes.getCatalog().definitions()) {
+      if (index.spec().coversKey(key)) {
+        check.checkIndex(index.spec());
+      }
+    }
+  }
+
+  /** A mapper may read or write JSON that no index accepts, such as a repeated member name. */
+  private static JsonTree parseOrAbsent(byte[] json) {
+    try {
+      return JsonText.parseTree(json);
+    } catch (IOException _) {
+      return Scalar.ABSENT;
+    }
+  }
+
+  /** Returns whether {@code stored} has each non-null scalar of {@code encoded} at its location. */
+  private static boolean containsValues(JsonTree stored, JsonTree encoded) {
+    if (encoded instanceof Scalar) {
+      return encoded.isNullOrAbsent() || encoded.equals(stored);
+    }
+    for (int index = 0; index < encoded.elements().size(); index++) {
+      if (!containsValues(stored.getElement(index), encoded.getElement(index))) {
+        return false;
+      }
+    }
+    for (Map.Entry<String, JsonTree> member : encoded.members().entrySet()) {
+      if (!containsValues(stored.getMember(member.getKey()), member.getValue())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Adds one field at a time to the comparison, because fields in one array join by element. */
+  private void checkIndex(IndexSpec spec) throws IOException {
+    List<IndexField> fields = new ArrayList<>();
+    JsonTree converted = encodedTree;
+    for (IndexField field : spec.fields()) {
+      if (!(field instanceof IndexField.Json json) || !isQueriedByValue(json)) {
+        continue;
+      }
+      converted =
+          convertScalars(
+              converted,
+              IndexedPaths.splitPointer(json.pointer()),
+              scalar -> convertScalar(scalar, json));
+      byte[] encodedValue = JsonText.writeTree(converted);
+      Set<ByteBuffer> fieldKeys = extractKeys(spec, List.of(field), encodedValue);
+      // A field without a decoded value is left out, because the class may not know its member.
+      if (fieldKeys == null || fieldKeys.isEmpty()) {
+        continue;
+      }
       fields.add(field);
-      if (!hasKeys(spec, fields)) {
+      Set<ByteBuffer> expectedKeys =
+          fields.size() == 1 ? fieldKeys : extractKeys(spec, fields, encodedValue);
+      Set<ByteBuffer> storedKeys = extractKeys(spec, fields, storedValue);
+      if (expectedKeys != null && storedKeys != null && !storedKeys.containsAll(expectedKeys)) {
         throw new IOException(
             ("member %s is absent, null or spelled differently, so a query of index %s for its"
                     + " decoded value misses the row; correct the row, or declare an optional"
                     + " member with a boxed type and without a default value")
-                .formatted(field.pointer(), spec.name()));
+                .formatted(json.pointer(), spec.name()));
       }
     }
   }
 
-  private boolean hasKeys(IndexSpec spec, List<IndexField> fields) {
-    return extractKeys(spec, fields, stored).containsAll(extractKeys(spec, fields, encoded));
+  /** One instant has many texts, so a query of a string field does not take one. */
+  private boolean isQueriedByValue(IndexField.Json field) {
+    return field.type() != FieldType.STRING
+        || queryValues.findValueClass(field.pointer()) != Instant.class;
   }
 
-  /** A value of another type than its field has no keys. */
-  private static Set<ByteBuffer> extractKeys(
-      IndexSpec index, List<IndexField> fields, StoredRow row) {
+  /** Returns {@code scalar} as a query of {@code field} would pass it. */
+  private Scalar convertScalar(Scalar scalar, IndexField.Json field) {
+    String text = scalar.text();
+    return switch (field.type()) {
+      case STRING -> new Scalar(text, /* isString= */ true);
+      case BOOLEAN ->
+          text.equals("true") || text.equals("false")
+              ? new Scalar(text, /* isString= */ false)
+              : scalar;
+      case INTEGER -> convertToInteger(scalar);
+      case INSTANT ->
+          scalar.isNumber()
+                  && Date.class.isAssignableFrom(queryValues.findValueClass(field.pointer()))
+              ? new Scalar(
+                  new BigDecimal(text).scaleByPowerOfTen(-3).toString(), /* isString= */ false)
+              : scalar;
+    };
+  }
+
+  private static Scalar convertToInteger(Scalar scalar) {
+    try {
+      return scalar.text().length() > MAX_NUMBER_LENGTH
+          ? scalar
+          : new Scalar(
+              Long.toString(new BigDecimal(scalar.text()).longValueExact()), /* isString= */ false);
+    } catch (NumberFormatException | ArithmeticException _) {
+      return scalar;
+    }
+  }
+
+  /** Applies {@code conversion} to the non-null scalars that an index reads at {@code path}. */
+  private static JsonTree convertScalars(
+      JsonTree tree, List<String> path, UnaryOperator<Scalar> conversion) {
+    if (tree instanceof Scalar scalar) {
+      return path.isEmpty() && !scalar.isNullOrAbsent() ? conversion.apply(scalar) : tree;
+    }
+    List<String> remainingPath = path.isEmpty() ? path : path.subList(1, path.size());
+    if (tree instanceof ArrayTree) {
+      List<JsonTree> elements = new ArrayList<>(tree.elements());
+      for (int index = 0; index < elements.size(); index++) {
+        boolean isSelected = !path.isEmpty() && path.getFirst().equals(Integer.toString(index));
+        elements.set(
+            index,
+            convertScalars(elements.get(index), isSelected ? remainingPath : path, conversion));
+      }
+      return new ArrayTree(elements);
+    }
+    Map<String, JsonTree> members = new LinkedHashMap<>(tree.members());
+    if (!path.isEmpty()) {
+      members.computeIfPresent(
+          path.getFirst(), (_, member) -> convertScalars(member, remainingPath, conversion));
+    }
+    return new ObjectTree(members);
+  }
+
+  /** Returns null if the index cannot interpret {@code value}. No ready index has such a row. */
+  private @Nullable Set<ByteBuffer> extractKeys(
+      IndexSpec index, List<IndexField> fields, byte[] value) {
     IndexSpec spec = new IndexSpec(index.name(), index.keyPrefix(), fields, /* unique= */ false);
     try {
       return new IndexKeyExtractor(IndexDefinition.ofReady(1, spec))
-          .extractNewKeys(new RowParser(List.of(spec)).openNewRow(row)).stream()
+              .extractNewKeys(
+                  new RowParser(List.of(spec)).openNewRow(new StoredRow(key, value, 1, 1, 1)))
+              .stream()
               .map(ByteBuffer::wrap)
               .collect(Collectors.toSet());
     } catch (InvalidValueException _) {
-      return Set.of();
+      return null;
     }
   }
 }

@@ -25,7 +25,7 @@ final class IndexedPaths {
   }
 
   /** A numeric segment may select an array element, for which {@code path} has no name. */
-  static boolean startsWith(IndexField.Json field, List<String> path) {
+  private static boolean startsWith(IndexField.Json field, List<String> path) {
     int matchedCount = 0;
     for (String segment : splitPointer(field.pointer())) {
       if (matchedCount < path.size() && segment.equals(path.get(matchedCount))) {

@@ -2,6 +2,7 @@ package io.revmirror.client.internal.codec;
 
 import io.revmirror.client.internal.codec.decoder.MapperInspector;
 import java.io.IOException;
+import java.lang.reflect.Type;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,13 +16,14 @@ public interface JsonBinding<T> {
   /** Decodes exactly one JSON document, ignoring the members that the class does not know. */
   @Nullable T readValue(byte[] json) throws IOException;
 
-  byte[] writeValue(Object value) throws IOException;
+  byte[] writeValue(Object value, MemberScope scope) throws IOException;
 
   /**
-   * Like {@link #writeValue(Object)}, and passes {@code sourceListener} the JSON Pointer of each
-   * object and array with the Java value that it represents.
+   * Like {@link #writeValue(Object, MemberScope)}, and passes {@code sourceListener} the JSON
+   * Pointer of each object and array with the Java value that it represents.
    */
-  byte[] writeValue(Object value, BiConsumer<String, @Nullable Object> sourceListener)
+  byte[] writeValue(
+      Object value, MemberScope scope, BiConsumer<String, @Nullable Object> sourceListener)
       throws IOException;
 
   /** Encodes {@code value} with the annotations of property {@code name} of {@code owner}. */
@@ -32,7 +34,7 @@ public interface JsonBinding<T> {
    *
    * @throws IllegalArgumentException if {@code type} has conflicting accessors
    */
-  ClassDescription describeClass(Class<?> type);
+  ClassDescription describeClass(Type type);
 
   MapperInspector createInspector();
 

@@ -1,14 +1,12 @@
 package io.revmirror.client.internal.codec;
 
 import io.revmirror.client.ValueCodec;
+import io.revmirror.client.internal.codec.ValueEncoder.UnwrittenMember;
 import io.revmirror.client.internal.codec.decoder.RecordDecoder;
 import io.revmirror.client.internal.codec.decoder.SpellingVerifier;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** JSON values bound to a class. An update stores only what the application changed. */
@@ -17,10 +15,14 @@ public final class JsonCodec<T> implements ValueCodec<T> {
   private static final int MAX_PROBE_BYTES = 16 << 20;
 
   private final JsonBinding<T> binding;
+  private final ValueEncoder encoder;
   private final ClassCatalog catalog;
   private final QueryValues queryValues;
   private final @Nullable RecordDecoder<T> recordDecoder;
   private final SpellingVerifier verifier;
+
+  /** A table of {@code JsonNode} reads any row, so that it can correct one. */
+  private final boolean isTreeTable;
 
   /**
    * Creates the codec of {@code type}.
@@ -29,6 +31,8 @@ public final class JsonCodec<T> implements ValueCodec<T> {
    */
   public JsonCodec(Class<T> type, JsonBinding<T> binding) {
     this.binding = binding;
+    this.encoder = new ValueEncoder(binding);
+    this.isTreeTable = binding.getVersion().containsClass(type);
     this.catalog = new ClassCatalog(binding);
     this.queryValues = new QueryValues(type, binding, catalog);
     new AnnotationCheck(binding.getVersion(), catalog).checkClass(type);
@@ -50,28 +54,33 @@ public final class JsonCodec<T> implements ValueCodec<T> {
   /** Decodes the row at {@code key}, and fails if the mapper guesses or a query would miss it. */
   public T decodeRow(byte[] key, byte[] bytes, CatalogSource indexes) throws IOException {
     T decoded = recordDecoder == null ? null : recordDecoder.tryDecode(bytes);
-    return decoded != null ? decoded : readVerifiedValue(key, bytes, indexes);
-  }
-
-  private T readVerifiedValue(byte[] key, byte[] bytes, CatalogSource indexes) throws IOException {
-    T value = readValue(bytes);
-    Set<List<String>> deferredPaths =
-        verifier.verifyDocument(
-            bytes, path -> IndexedPaths.isIndexed(indexes.getCatalog(), key, path));
-    byte[] encoded = deferredPaths.isEmpty() ? null : tryEncode(value);
-    // Comparing the bytes first saves a direct client the request for the catalog.
-    if (encoded != null && !Arrays.equals(encoded, bytes)) {
-      new IndexKeyCheck(key, bytes, encoded).checkMembers(indexes.getCatalog(), deferredPaths);
+    if (decoded == null) {
+      decoded = readValue(bytes);
+      verifyRow(key, bytes, decoded, indexes);
     }
-    return value;
+    return decoded;
   }
 
-  /** Returns null if the mapper cannot write {@code value}, as for a class that is only read. */
-  private byte @Nullable [] tryEncode(T value) {
+  /** Fails if {@link #decodeRow} would refuse {@code bytes} although the mapper reads them. */
+  public void checkEncodedRow(byte[] key, byte[] bytes, CatalogSource indexes) throws IOException {
+    if (isTreeTable || (recordDecoder != null && recordDecoder.tryDecode(bytes) != null)) {
+      return;
+    }
+    T value;
     try {
-      return encode(value);
+      value = readValue(bytes);
     } catch (IOException _) {
-      return null;
+      return; // An application may use a class only for writing.
+    }
+    verifyRow(key, bytes, value, indexes);
+  }
+
+  private void verifyRow(byte[] key, byte[] bytes, T value, CatalogSource indexes)
+      throws IOException {
+    verifier.verifyDocument(bytes, path -> IndexedPaths.isIndexed(indexes.getCatalog(), key, path));
+    byte[] encoded = isTreeTable ? null : encoder.encodeCompletely(value);
+    if (encoded != null) {
+      IndexKeyCheck.checkRow(queryValues, key, bytes, encoded, indexes);
     }
   }
 
@@ -85,7 +94,7 @@ public final class JsonCodec<T> implements ValueCodec<T> {
 
   @Override
   public byte[] encode(T value) throws IOException {
-    return binding.writeValue(value);
+    return encoder.encodeValue(value);
   }
 
   @Override
@@ -93,9 +102,12 @@ public final class JsonCodec<T> implements ValueCodec<T> {
     byte[] updatedBytes = encode(value);
     try {
       T previous = decode(previousBytes);
-      return Arrays.equals(encode(previous), previousBytes)
-          ? updatedBytes
-          : mergeUpdate(previousBytes, encodeTree(previous), encodeTree(value));
+      byte[] mergedBytes =
+          Arrays.equals(encode(previous), previousBytes)
+              ? updatedBytes
+              : mergeUpdate(previousBytes, encoder.encodeTree(previous), encoder.encodeTree(value));
+      checkUnwrittenMembers(value, mergedBytes);
+      return mergedBytes;
     } catch (IOException e) {
       throw new IOException(
           e.getMessage() + "; to overwrite the whole row, use Transaction.replace", e);
@@ -112,12 +124,23 @@ public final class JsonCodec<T> implements ValueCodec<T> {
     JsonTree merged = JsonMerge.mergeUpdate(root, updated);
     return JsonText.writeTree(
         MergeVerifier.verifyMerge(
-            merged, updated, tree -> encodeTree(decode(JsonText.writeTree(tree)))));
+            merged, updated, tree -> encoder.encodeTree(decode(JsonText.writeTree(tree)))));
   }
 
-  private JsonTree encodeTree(T value) throws IOException {
-    Map<String, Object> sources = new HashMap<>();
-    return JsonText.parseTree(binding.writeValue(value, sources::put), sources);
+  /** The merge cannot see a change to a member that the mapper only reads, and would lose it. */
+  private void checkUnwrittenMembers(T value, byte[] mergedBytes) throws IOException {
+    Map<UnwrittenMember, Integer> expected = encoder.countUnwrittenMembers(value);
+    if (expected.isEmpty()) {
+      return;
+    }
+    Map<UnwrittenMember, Integer> actual = encoder.countUnwrittenMembers(decode(mergedBytes));
+    for (Map.Entry<UnwrittenMember, Integer> member : expected.entrySet()) {
+      if (!member.getValue().equals(actual.get(member.getKey()))) {
+        throw new IOException(
+            "the put changes member %s, which the mapper does not write"
+                .formatted(member.getKey().path()));
+      }
+    }
   }
 
   private final class LimitedRoundTrip implements RoundTrip {
@@ -128,11 +151,11 @@ public final class JsonCodec<T> implements ValueCodec<T> {
       byte[] json = JsonText.writeTree(stored);
       byteCount += json.length;
       if (byteCount > MAX_PROBE_BYTES) {
-        throw new IOException(
+        throw new ProbeLimitException(
             "pairing array elements that have no unique member exceeds the limit of %d decoded bytes"
                 .formatted(MAX_PROBE_BYTES));
       }
-      return encodeTree(decode(json));
+      return encoder.encodeTree(decode(json));
     }
   }
 }

@@ -4,7 +4,6 @@ import io.revmirror.client.internal.codec.JsonTree.ArrayTree;
 import io.revmirror.client.internal.codec.JsonTree.ObjectTree;
 import io.revmirror.client.internal.codec.JsonTree.Scalar;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -114,21 +113,21 @@ final class JsonMerge {
         removedForms.addPart(element);
       }
     }
-    List<JsonTree> merged = new ArrayList<>();
+    MergedElements merged = new MergedElements(array, matcher.getRemovedElements());
     for (int index = 0; index < updated.size(); index++) {
       JsonTree value = updated.get(index);
       List<StoredPart> origins = matcher.getOrigins(index);
       if (origins.isEmpty()) {
         hasNewObject |= value.containsObject();
-        merged.add(removedForms.restoreElement(value));
+        merged.addNewElement(removedForms.restoreElement(value));
       }
       for (StoredPart origin : origins) {
-        merged.add(
+        merged.addStoredElement(
+            origin,
             origin.known.equals(value) ? origin.stored : mergeChangedPart(origin, value, false));
       }
     }
-    matcher.getSkippedElements().forEach(element -> merged.add(element.stored));
-    return new ArrayTree(merged);
+    return merged.buildArray();
   }
 
   private void recordRemoval(StoredPart part) throws IOException {

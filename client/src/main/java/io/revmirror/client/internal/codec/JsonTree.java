@@ -21,6 +21,10 @@ sealed interface JsonTree {
     return members().getOrDefault(name, Scalar.ABSENT);
   }
 
+  default JsonTree getElement(int index) {
+    return index < elements().size() ? elements().get(index) : Scalar.ABSENT;
+  }
+
   default JsonTree getId() {
     return getMember(ID_MEMBER);
   }

@@ -5,9 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.revmirror.client.internal.codec.ClassDescription.Property;
 import io.revmirror.client.internal.codec.JsonTree.Scalar;
 import java.io.IOException;
+import java.lang.reflect.Type;
 import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -64,30 +68,62 @@ public final class QueryValues {
     return new StoredBound(value, isTruncated ? !isLower : inclusive);
   }
 
+  /** Returns the declared class of the values at {@code pointer}, or {@code Object}. */
+  Class<?> findValueClass(String pointer) {
+    return membersByPointer
+        .computeIfAbsent(pointer, this::resolvePointer)
+        .<Class<?>>map(member -> member.property().valueClass())
+        .orElse(Object.class);
+  }
+
   private byte[] writeMember(String pointer, Object value) throws IOException {
     Member member = membersByPointer.computeIfAbsent(pointer, this::resolvePointer).orElse(null);
     return member != null && member.property().valueClass().isInstance(value)
         ? binding.writeProperty(member.owner(), member.property().name(), value)
-        : binding.writeValue(value);
+        : binding.writeValue(value, MemberScope.CONFIGURED);
   }
 
   /** Returns the last property on the path. Other segments are map keys and array indexes. */
   private Optional<Member> resolvePointer(String pointer) {
+    Property root = new Property("", List.of(), rootClass, rootClass, List.of(), null);
     Member member = null;
     for (String segment : IndexedPaths.splitPointer(pointer)) {
-      Class<?> type = member == null ? rootClass : member.property().valueClass();
-      member = findMember(type, segment).orElse(member);
+      Property parent = member == null ? root : member.property();
+      member = findMember(parent, segment, new HashSet<>()).orElse(member);
     }
     return Optional.ofNullable(member);
   }
 
-  private Optional<Member> findMember(Class<?> type, String name) {
-    return Stream.concat(Stream.of(type), catalog.getDescription(type).relatedClasses().stream())
-        .filter(type::isAssignableFrom)
-        .flatMap(
-            owner ->
-                Stream.ofNullable(catalog.getDescription(owner).findProperty(name))
-                    .map(property -> new Member(owner, property)))
-        .findFirst();
+  /** Searches the class of {@code parent}, its subtypes, and their unwrapped members. */
+  private Optional<Member> findMember(Property parent, String name, Set<Property> visited) {
+    Class<?> type = parent.valueClass();
+    List<Class<?>> owners =
+        Stream.of(
+                List.<Class<?>>of(type),
+                catalog.getDescription(type).relatedClasses(),
+                parent.referencedClasses())
+            .flatMap(List::stream)
+            .filter(type::isAssignableFrom)
+            .distinct()
+            .toList();
+    for (Class<?> owner : owners) {
+      Type ownerType = owner == type ? parent.valueType() : owner;
+      ClassDescription description = catalog.getDescription(owner, ownerType);
+      Property property = description.findProperty(name);
+      if (property != null && property.toUnwrappedName() == null) {
+        return Optional.of(new Member(owner, property));
+      }
+      for (Property candidate : description.properties()) {
+        String innerName =
+            candidate.toUnwrappedName() == null ? null : candidate.toUnwrappedName().apply(name);
+        if (innerName != null && visited.add(candidate)) {
+          Optional<Member> member = findMember(candidate, innerName, visited);
+          if (member.isPresent()) {
+            return member;
+          }
+        }
+      }
+    }
+    return Optional.empty();
   }
 }

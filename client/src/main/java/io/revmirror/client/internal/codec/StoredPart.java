@@ -4,6 +4,7 @@ import io.revmirror.client.internal.codec.ClassDescription.Property;
 import io.revmirror.client.internal.codec.JsonTree.ArrayTree;
 import io.revmirror.client.internal.codec.JsonTree.ObjectTree;
 import io.revmirror.client.internal.codec.JsonTree.Scalar;
+import io.revmirror.client.internal.codec.RoundTrip.ProbeLimitException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -117,6 +118,13 @@ final class StoredPart {
     return elements;
   }
 
+  /**
+   * Returns whether the class does not decode this element, so the application cannot remove it.
+   */
+  boolean isSkipped() {
+    return known.equals(Scalar.ABSENT);
+  }
+
   /** Returns the name of a member of this object that the class does not know. */
   Optional<String> findUnknownName() {
     return stored.members().keySet().stream()
@@ -124,10 +132,14 @@ final class StoredPart {
         .findFirst();
   }
 
-  /** Returns whether there is, at any depth, an unknown member, enum constant or subtype. */
+  /**
+   * Returns whether there is, at any depth, an unknown or ignored member, enum constant or subtype.
+   */
   boolean hasUnknownData() throws IOException {
     if (hasUnknownData == null) {
-      hasUnknownData = !stored.equals(known) && !stored.isDefaultValue() && detectUnknownData();
+      hasUnknownData =
+          !stored.equals(known)
+              && ((!stored.isDefaultValue() && detectUnknownData()) || isIgnored());
     }
     return hasUnknownData;
   }
@@ -145,6 +157,37 @@ final class StoredPart {
       }
     }
     return false;
+  }
+
+  /** Returns whether the class writes this member but does not read it, as under READ_ONLY. */
+  private boolean isIgnored() throws IOException {
+    if (storedForm.containsKey(NO_NAME)
+        || stored.isNullOrAbsent()
+        || stored.containsObject()
+        || known.isNullOrAbsent()
+        || isSameValue(stored, known)) {
+      return false;
+    }
+    try {
+      return roundTrip.reencodeTree(Scalar.ABSENT).equals(known);
+    } catch (ProbeLimitException e) {
+      throw e;
+    } catch (IOException _) {
+      return false; // The class requires the member.
+    }
+  }
+
+  private static boolean isSameValue(JsonTree first, JsonTree second) {
+    if (first instanceof Scalar firstScalar && second instanceof Scalar secondScalar) {
+      if (firstScalar.text().equals(secondScalar.text())
+          || (firstScalar.isNumber()
+              && secondScalar.isNumber()
+              && Double.parseDouble(firstScalar.text())
+                  == Double.parseDouble(secondScalar.text()))) {
+        return true;
+      }
+    }
+    return first.isDefaultValue() && second.isDefaultValue();
   }
 
   private @Nullable String findKnownName(String storedName) {
@@ -170,7 +213,9 @@ final class StoredPart {
           boolean isMap = known instanceof ObjectTree object && object.isMap();
           Map<String, JsonTree> probe = new LinkedHashMap<>(isMap ? Map.of() : stored.members());
           probe.keySet().removeAll(form.keySet());
-          probe.put(name, value);
+          if (!value.equals(Scalar.ABSENT)) {
+            probe.put(name, value);
+          }
           return roundTrip.reencodeTree(new ObjectTree(probe)).getMember(name);
         };
     return new StoredPart(

@@ -112,7 +112,7 @@ class QueryConversionTest {
     assertThatThrownBy(
             () ->
                 DefaultTable.from(Table.ofJson("", Event.class))
-                    .encodeValue(KEY, null, new Event(Instant.MAX)))
+                    .encodeValue(KEY, null, new Event(Instant.MAX), () -> IndexCatalog.EMPTY))
         .isInstanceOf(RejectedException.class)
         .hasMessageContaining("0000 to 9999");
   }
@@ -122,7 +122,8 @@ class QueryConversionTest {
     assertThatThrownBy(
             () ->
                 DefaultTable.from(Table.ofJson("", FormattedEvent.class))
-                    .encodeValue(KEY, null, new FormattedEvent(NOON, NOON)))
+                    .encodeValue(
+                        KEY, null, new FormattedEvent(NOON, NOON), () -> IndexCatalog.EMPTY))
         .isInstanceOf(RejectedException.class)
         .hasMessageContaining("@JsonFormat");
   }
@@ -192,7 +193,8 @@ class QueryConversionTest {
       throws IOException {
     JsonNode node =
         new ObjectMapper()
-            .readTree(DefaultTable.from(table).encodeValue(KEY, null, value))
+            .readTree(
+                DefaultTable.from(table).encodeValue(KEY, null, value, () -> IndexCatalog.EMPTY))
             .requiredAt(pointer);
     return node.isTextual() ? node.textValue() : Long.valueOf(node.longValue());
   }

@@ -7,8 +7,12 @@ import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.revmirror.client.internal.codec.jackson2.Jackson2Binding;
 import java.io.IOException;
 import java.util.List;
@@ -16,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -299,6 +304,129 @@ class JsonCodecTest {
                 new Jackson2Binding<>(Grant.class)
                     .readValue(TestCodecs.toJson("{'expiresAt':1.5}")))
         .isInstanceOf(IOException.class);
+  }
+
+  static final class Member {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    public boolean active = true;
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    public String plan = "free";
+
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public List<String> roles = List.of("viewer");
+
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public String note;
+  }
+
+  @Test
+  void writesAnOmittedMemberThatWouldDecodeToItsInitialValue() throws IOException {
+    record Club(List<Member> members) {}
+    Member member = new Member();
+    member.active = false;
+    member.roles = List.of();
+    member.plan = null;
+    member.note = "";
+    String expected = "{'active':false,'plan':null,'roles':[]}";
+    String stored = "{'active':true,'plan':'paid','roles':['admin']}";
+
+    assertThat(putValue(stored, member)).isEqualTo(expected);
+    assertThat(putValue(stored.replace("}", ",'x':1}"), member))
+        .isEqualTo(expected.replace("}", ",'x':1}"));
+    assertThat(
+            TestCodecs.toSingleQuoted(
+                TestCodecs.createCodec(version, Club.class).encode(new Club(List.of(member)))))
+        .isEqualTo("{'members':[" + expected + "]}");
+  }
+
+  static final class Subscription {
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    @JsonSetter(nulls = Nulls.SKIP)
+    public String plan = "free";
+  }
+
+  @Test
+  void refusesAnOmittedValueThatTheClassCannotDecode() {
+    Subscription subscription = new Subscription();
+    subscription.plan = null;
+    assertThatThrownBy(() -> putValue("{'plan':'paid'}", subscription))
+        .hasMessageContaining("/plan");
+  }
+
+  @Test
+  void refusesToSetAMemberThatIsNeverWritten() {
+    record Login(String user, @JsonProperty(access = JsonProperty.Access.WRITE_ONLY) String hash) {}
+    assertRefused("{'user':'ann'}", new Login("ann", "new"), "/hash");
+    assertRefused("{'user':'ann','hash':'old'}", new Login("ann", "new"), "/hash");
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type", defaultImpl = Void.class)
+  @JsonSubTypes(@JsonSubTypes.Type(value = Allow.class, name = "allow"))
+  interface Rule {}
+
+  record Allow(String user) implements Rule {}
+
+  record Rules(@JsonSetter(contentNulls = Nulls.SKIP) List<Rule> rules) {}
+
+  @Test
+  void skippedElementKeepsItsPosition() throws IOException {
+    // Each letter is a rule that allows that user, and "-" is one that the class skips.
+    for (String example :
+        List.of(
+            "-a ab -ab",
+            "a-b acb a-cb",
+            "a-b cb c-b",
+            "a-b ac a-c",
+            "a-b b -b",
+            "a- ab a-b",
+            "ab-c bac ba-c",
+            "a-b-c ac a--c")) {
+      String[] parts = example.split(" ", -1);
+      assertThat(putValue(toRulesJson(parts[0]), createRules(parts[1])))
+          .as(example)
+          .isEqualTo(toRulesJson(parts[2]));
+    }
+    assertRefused(toRulesJson("a-b"), createRules("ba"), "reorders array '/rules'");
+  }
+
+  @Test
+  void replacementDoesNotInheritAReadOnlyMember() throws IOException {
+    record Request(
+        String user, @JsonProperty(access = JsonProperty.Access.READ_ONLY) boolean approved) {}
+    record Queue(Request first, List<Request> others) {}
+    String approved = "{'user':'ann','approved':true}";
+    Request bob = new Request("bob", false);
+
+    assertRefused("{'first':" + approved + "}", new Queue(bob, null), "'/first'");
+    assertRefused("{'others':[" + approved + "]}", new Queue(null, List.of(bob)), "'/others/0'");
+    assertThat(putValue("{'first':{'user':'ann','approved':false}}", new Queue(bob, null)))
+        .isEqualTo("{'first':{'user':'bob','approved':false}}");
+  }
+
+  @Test
+  void defaultMapperKeepsTheFractionOfANumberInATree() throws IOException {
+    JsonCodec<JsonNode> codec =
+        new JsonCodec<>(JsonNode.class, new Jackson2Binding<>(JsonNode.class));
+    byte[] stored = TestCodecs.toJson("{'year':2024.0,'expires_at':1900000001.0}");
+    ObjectNode row = (ObjectNode) codec.decode(stored);
+    row.put("year", 2024).set("expiresAt", row.remove("expires_at"));
+    assertThat(TestCodecs.toSingleQuoted(codec.encodeUpdate(stored, row)))
+        .isEqualTo("{'year':2024,'expiresAt':1900000001.0}");
+  }
+
+  private static Rules createRules(String users) {
+    return new Rules(Stream.of(users.split("")).<Rule>map(Allow::new).toList());
+  }
+
+  private static String toRulesJson(String users) {
+    List<String> rules =
+        Stream.of(users.split(""))
+            .map(
+                user ->
+                    user.equals("-") ? "{'type':'deny'}" : "{'type':'allow','user':'" + user + "'}")
+            .toList();
+    return "{'rules':[" + String.join(",", rules) + "]}";
   }
 
   private static Device createDevice(Grant... grants) {

@@ -5,21 +5,35 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
+import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonMerge;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import io.revmirror.client.internal.codec.jackson2.Jackson2Binding;
 import io.revmirror.client.internal.codec.jackson3.Jackson3Binding;
 import io.revmirror.engine.model.FieldType;
@@ -30,10 +44,14 @@ import io.revmirror.engine.model.IndexSpec;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Date;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -382,6 +400,387 @@ class SpellingTest {
       byte[] json = codec.encode(new Profile());
       assertThat(codec.decodeRow(new byte[] {'k'}, json, () -> fail("read the catalog")).plan)
           .isEqualTo("free");
+    }
+  }
+
+  static final class Holder {
+    public UUID user;
+    public Role role;
+    public long level;
+
+    @JsonFormat(shape = JsonFormat.Shape.NUMBER)
+    public Role rank;
+  }
+
+  static final class Delegation {
+    @JsonUnwrapped(prefix = "by_")
+    public Holder issuer;
+  }
+
+  static final class Permit {
+    @JsonUnwrapped public Holder holder;
+
+    @JsonUnwrapped(suffix = "_1")
+    public Delegation delegation;
+  }
+
+  @Test
+  void unwrappedMemberIsCheckedUnderItsStoredName() throws IOException {
+    for (JacksonVersion version : JacksonVersion.values()) {
+      JsonCodec<Permit> codec = TestCodecs.createCodec(version, Permit.class);
+      assertFails(codec, "{'user':'" + UPPER + "'}", null, "/user");
+      assertFails(codec, "{'by_user_1':'" + UPPER + "'}", null, "/by_user_1");
+      assertFails(codec, "{'Level':3}", null, "/level");
+      assertFails(codec, "{'role':'root'}", "/role", "/role");
+      assertThat(decodeRow(codec, "{'by_user_1':'" + LOWER + "','by_rank_1':1}", "/user"))
+          .isNotNull();
+      assertThat(codec.getQueryValues().convertValue("/by_rank_1", Role.SUPER_USER)).isEqualTo(1L);
+    }
+    assertFailsOnlyIfIndexed(
+        Permit.class, "{'role':'VIEWER'}", IndexField.ofJson("/level", FieldType.INTEGER));
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  static final class Sparse {
+    public String plan = "free";
+    public boolean locked;
+    public Long quota;
+    public List<String> tags = List.of();
+    public List<Sparse> children;
+    public Map<String, Sparse> named;
+    public Account account = new Account("ann", false, 0, null, null);
+
+    @JsonProperty(access = JsonProperty.Access.WRITE_ONLY)
+    public Locale locale;
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "{} | /plan | STRING",
+        "{} | /locked | BOOLEAN",
+        "{'locked':null} | /locked | BOOLEAN",
+        "{} | /account/user | STRING",
+        "{'children':[{'locked':true},{}]} | /children/locked | BOOLEAN",
+        "{'named':{'a':{}}} | /named/a/locked | BOOLEAN",
+        "{'locale':'EN'} | /locale | STRING"
+      })
+  void omittedMemberFailsOnlyIfItIsIndexed(String json, String pointer, FieldType type)
+      throws IOException {
+    assertFailsOnlyIfIndexed(Sparse.class, json, IndexField.ofJson(pointer, type));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "{'locked':false} | /locked | BOOLEAN",
+        "{} | /quota | INTEGER",
+        "{} | /tags | STRING",
+        "{} | /account/quota | INTEGER",
+        "{'children':[{'quota':1},{}]} | /children/quota | INTEGER",
+        "{'locale':'en'} | /locale | STRING"
+      })
+  void omittedMemberDecodesIfItIsStoredOrHasNoIndexKey(String json, String pointer, FieldType type)
+      throws IOException {
+    for (JacksonVersion version : JacksonVersion.values()) {
+      JsonCodec<Sparse> codec = TestCodecs.createCodec(version, Sparse.class);
+      assertThat(decodeIndexedRow(codec, json, IndexField.ofJson(pointer, type))).isNotNull();
+    }
+  }
+
+  static final class Unwritable {
+    long level;
+
+    public void setLevel(long level) {
+      this.level = level;
+    }
+  }
+
+  @Test
+  void defaultFailsInAClassThatTheMapperCannotWrite() throws IOException {
+    record Levels(List<Unwritable> items) {}
+    assertFailsOnlyIfIndexed(
+        Unwritable.class, "{}", IndexField.ofJson("/level", FieldType.INTEGER));
+    assertFailsOnlyIfIndexed(
+        Levels.class, "{'items':[{}]}", IndexField.ofJson("/items/level", FieldType.INTEGER));
+  }
+
+  static final class Extensible {
+    @JsonAnyGetter @JsonAnySetter public Map<String, UUID> users = new HashMap<>();
+  }
+
+  @Test
+  void memberOfAnAnySetterIsChecked() throws IOException {
+    for (JacksonVersion version : JacksonVersion.values()) {
+      JsonCodec<Extensible> codec = TestCodecs.createCodec(version, Extensible.class);
+      assertFails(codec, "{'owner':'" + UPPER + "'}", "/owner", "/owner");
+      assertThat(decodeRow(codec, "{'owner':'" + LOWER + "'}", "/owner").users).hasSize(1);
+    }
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type", defaultImpl = Admin.class)
+  @JsonSubTypes(
+      @JsonSubTypes.Type(
+          value = Admin.class,
+          names = {"root", "admin"}))
+  interface Principal {}
+
+  record Admin(String name) implements Principal {}
+
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Pair(String name, UUID user) {}
+
+  static final class Unusual {
+    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+    public String fixed = "admin";
+
+    @JsonMerge public List<String> merged = new ArrayList<>(List.of("admin"));
+    public Principal principal;
+    public Pair pair;
+
+    @JsonTypeInfo(
+        use = JsonTypeInfo.Id.NAME,
+        include = JsonTypeInfo.As.EXTERNAL_PROPERTY,
+        property = "kind",
+        defaultImpl = Holder.class)
+    @JsonSubTypes(@JsonSubTypes.Type(value = Holder.class, name = "holder"))
+    public Object external;
+
+    @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+    @JsonSubTypes(@JsonSubTypes.Type(value = Holder.class, name = "holder"))
+    public Object wrapped;
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "{'principal':{'type':'owner'}} | /principal/type",
+        "{'principal':{'name':'a'}} | /principal/type",
+        "{'external':{},'kind':'other'} | /kind",
+        "{'wrapped':{'holder':{'user':'" + UPPER + "'}}} | /wrapped/holder/user",
+        "{} | /fixed",
+        "{'fixed':'viewer'} | /fixed",
+        "{'merged':['viewer']} | /merged",
+        "{'pair':['a','" + UPPER + "']} | /pair/1"
+      })
+  void valueThatAnAnnotationChangesFailsOnlyIfItIsIndexed(String json, String pointer)
+      throws IOException {
+    assertFailsOnlyIfIndexed(Unusual.class, json, IndexField.ofJson(pointer));
+    for (JacksonVersion version : JacksonVersion.values()) {
+      JsonCodec<Unusual> codec = TestCodecs.createCodec(version, Unusual.class);
+      byte[] rewritten = codec.encode(codec.decode(TestCodecs.toJson(json)));
+      assertThat(decodeRow(codec, TestCodecs.toSingleQuoted(rewritten), pointer)).isNotNull();
+    }
+  }
+
+  @Test
+  void alternativeTypeIdFailsIfItIsIndexed() throws IOException {
+    for (JacksonVersion version : JacksonVersion.values()) {
+      JsonCodec<Principal> codec = TestCodecs.createCodec(version, Principal.class);
+      String written = TestCodecs.toSingleQuoted(codec.encode(new Admin("a")));
+      String otherId = written.contains("root") ? "admin" : "root";
+      assertThat(decodeRow(codec, written, "/type")).isNotNull();
+      assertFails(codec, "{'type':'" + otherId + "'}", "/type", "/type");
+    }
+  }
+
+  @Test
+  void updateOfAMemberThatIsNeverWrittenIsRefused() throws IOException {
+    record Access(
+        String user, @JsonProperty(access = JsonProperty.Access.WRITE_ONLY) boolean allowed) {}
+    byte[] stored = TestCodecs.toJson("{'user':'a','allowed':true}");
+    for (JacksonVersion version : JacksonVersion.values()) {
+      JsonCodec<Access> codec = TestCodecs.createCodec(version, Access.class);
+      assertThat(codec.encodeUpdate(stored, new Access("b", true)))
+          .isEqualTo(TestCodecs.toJson("{'user':'b','allowed':true}"));
+      assertThatThrownBy(() -> codec.encodeUpdate(stored, new Access("a", false)))
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("allowed");
+    }
+  }
+
+  @Test
+  void wrappedRootIsChecked() throws IOException {
+    record Id(UUID user) {}
+    var mapper =
+        JsonMapper.builder()
+            .enable(DeserializationFeature.UNWRAP_ROOT_VALUE)
+            .enable(SerializationFeature.WRAP_ROOT_VALUE);
+    JsonCodec<Id> codec =
+        new JsonCodec<>(Id.class, new Jackson2Binding<>(Id.class, mapper.build()));
+    assertFails(codec, "{'Id':{'user':'" + UPPER + "'}}", "/Id/user", "/Id/user");
+    assertThat(decodeRow(codec, "{'Id':{'user':'" + LOWER + "'}}", "/Id/user")).isNotNull();
+  }
+
+  interface Party {}
+
+  record Person(UUID id, long expiresAt) implements Party {}
+
+  record Listed(
+      @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+          @JsonSubTypes(@JsonSubTypes.Type(value = Person.class, name = "person"))
+          List<Party> parties,
+      @JsonTypeInfo(
+              use = JsonTypeInfo.Id.NAME,
+              property = "kind",
+              include = JsonTypeInfo.As.EXTERNAL_PROPERTY)
+          @JsonSubTypes(@JsonSubTypes.Type(value = Person.class, name = "person"))
+          Party party,
+      Map<UUID, String> names) {}
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "{'parties':[{'type':'person','id':'" + UPPER + "'}]} | /parties/id",
+        "{'parties':[{'type':'person','expires_at':1}]} | /parties/expiresAt",
+        "{'kind':'person','party':{'id':'" + UPPER + "'}} | /party/id",
+        "{'names':{'" + UPPER + "':'a'}} | /names"
+      })
+  void subtypeOfAPropertyAndUuidKeyAreCheckedWithoutAnIndex(String json, String member)
+      throws IOException {
+    for (JacksonVersion version : JacksonVersion.values()) {
+      JsonCodec<Listed> codec = TestCodecs.createCodec(version, Listed.class);
+      assertFails(codec, json, null, member);
+      assertThat(decodeRow(codec, json.replace(UPPER, LOWER).replace("_at", "At"), "/party/id"))
+          .isNotNull();
+    }
+  }
+
+  @Test
+  void refinedTypeIsCheckedWithoutAnIndex() throws IOException {
+    record Refined(@JsonDeserialize(as = Person.class) Party party) {}
+    JsonCodec<Refined> codec = TestCodecs.createCodec(JacksonVersion.JACKSON_2, Refined.class);
+    assertFails(codec, "{'party':{'id':'" + UPPER + "'}}", null, "/party/id");
+  }
+
+  @Test
+  void defaultFailsUnderAFieldOfAnotherType() throws IOException {
+    record Device(boolean active, int level, double weight) {}
+    assertFailsOnlyIfIndexed(Device.class, "{}", IndexField.ofJson("/active"));
+    assertFailsOnlyIfIndexed(Device.class, "{}", IndexField.ofJson("/level"));
+    assertFailsOnlyIfIndexed(Device.class, "{}", IndexField.ofJson("/weight", FieldType.INTEGER));
+    JsonCodec<Device> codec = new JsonCodec<>(Device.class, new Jackson2Binding<>(Device.class));
+    assertThat(
+            decodeIndexedRow(
+                codec,
+                "{'active':'true','level':'5','weight':7}",
+                IndexField.ofJson("/active"),
+                IndexField.ofJson("/level"),
+                IndexField.ofJson("/weight", FieldType.INTEGER)))
+        .isEqualTo(new Device(true, 5, 7));
+  }
+
+  @Test
+  void valueThatTheApplicationsCodeChangesFailsOnlyIfItIsIndexed() throws IOException {
+    record Login(String name, int level) {
+      Login {
+        name = name.toLowerCase(Locale.ROOT);
+        level = Math.max(level, 1);
+      }
+    }
+    assertThat(new Login("Ann", 0)).isEqualTo(new Login("ann", 1));
+    assertFailsOnlyIfIndexed(Login.class, "{'name':'Ann','level':1}", IndexField.ofJson("/name"));
+    assertFailsOnlyIfIndexed(
+        Login.class, "{'name':'ann','level':0}", IndexField.ofJson("/level", FieldType.INTEGER));
+
+    record Price(@JsonDeserialize(using = CentsDeserializer.class) long cents) {}
+    JsonCodec<Price> codec = TestCodecs.createCodec(JacksonVersion.JACKSON_2, Price.class);
+    assertThatThrownBy(
+            () ->
+                decodeIndexedRow(
+                    codec, "{'cents':2}", IndexField.ofJson("/cents", FieldType.INTEGER)))
+        .hasMessageStartingWith("member /cents ");
+  }
+
+  static final class Fallback {
+    @JsonSetter(nulls = Nulls.SKIP)
+    public Role role = Role.VIEWER;
+
+    public Instant start;
+    public Date end;
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "{'role':'OWNER'} | {'role':'VIEWER'} | /role | STRING",
+        "{'start':1700000000} | {'start':0} | /start | INTEGER",
+        "{'end':'2030-01-01T10:00:00.123456Z'} | {'end':'2030-01-01T10:00:00.123Z'} | /end | INSTANT",
+        "{'end':'2030-01-01T10:00:00.000001Z'} | {'end':'2030-01-01T10:00:00Z'} | /end | INSTANT"
+      })
+  void valueThatASettingChangesFailsIfItIsIndexed(
+      String json, String exactJson, String pointer, FieldType type) throws IOException {
+    ObjectMapper mapper =
+        new ObjectMapper()
+            .registerModule(new JavaTimeModule())
+            .enable(DeserializationFeature.READ_UNKNOWN_ENUM_VALUES_AS_NULL)
+            .disable(SerializationFeature.WRITE_DATE_TIMESTAMPS_AS_NANOSECONDS);
+    JsonCodec<Fallback> codec =
+        new JsonCodec<>(Fallback.class, new Jackson2Binding<>(Fallback.class, mapper));
+    IndexField field = IndexField.ofJson(pointer, type);
+    assertThat(decodeIndexedRow(codec, exactJson, field)).isNotNull();
+    assertThatThrownBy(() -> decodeIndexedRow(codec, json, field))
+        .hasMessageStartingWith("member " + pointer + " ");
+  }
+
+  @Test
+  void tableOfJsonNodeReadsAnyRow() throws IOException {
+    JsonCodec<JsonNode> codec = TestCodecs.createCodec(JacksonVersion.JACKSON_2, JsonNode.class);
+    assertThat(
+            decodeIndexedRow(
+                codec,
+                "{'end':1700000000.123456789}",
+                IndexField.ofJson("/end", FieldType.INSTANT)))
+        .hasSize(1);
+  }
+
+  @Test
+  void omittedNullAndUnknownMemberNeedNoCatalog() throws IOException {
+    for (JacksonVersion version : JacksonVersion.values()) {
+      JsonCodec<Bean> codec = TestCodecs.createCodec(version, Bean.class);
+      byte[] json = TestCodecs.toJson("{'x':1,'owner':'a'}");
+      assertThat(codec.decodeRow(new byte[] {'k'}, json, () -> fail("read the catalog")).owner)
+          .isEqualTo("a");
+    }
+  }
+
+  @Test
+  void queryConvertsAMemberBelowAGenericClass() {
+    record Envelope(Box<Holder> holder, Box<Role> role) {}
+    for (JacksonVersion version : JacksonVersion.values()) {
+      QueryValues values = TestCodecs.createCodec(version, Envelope.class).getQueryValues();
+      assertThat(values.convertValue("/holder/content/rank", Role.SUPER_USER)).isEqualTo(1L);
+      assertThat(values.convertValue("/role/content", Role.SUPER_USER)).isEqualTo("SUPER_USER");
+    }
+  }
+
+  @Test
+  void queryConvertsTheContentOfAnOptional() {
+    record Ranked(
+        @tools.jackson.databind.annotation.JsonSerialize(contentUsing = RankSerializer.class)
+            Optional<Role> role) {}
+    QueryValues values =
+        TestCodecs.createCodec(JacksonVersion.JACKSON_3, Ranked.class).getQueryValues();
+    assertThat(values.convertValue("/role", Role.SUPER_USER)).isEqualTo("rank-SUPER_USER");
+  }
+
+  static final class RankSerializer extends tools.jackson.databind.ValueSerializer<Role> {
+    @Override
+    public void serialize(
+        Role role,
+        tools.jackson.core.JsonGenerator generator,
+        tools.jackson.databind.SerializationContext context) {
+      generator.writeString("rank-" + role);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.revmirror.client.internal.codec.decoder;
 
 import java.lang.invoke.MethodHandle;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,12 +55,18 @@ final class MemberCursor {
     return !input.isDeclined();
   }
 
-  /** Declines a record whose constructor has replaced the null {@code argument} by a default. */
-  void declineDefault(MethodHandle accessor, Object record, @Nullable Object argument)
+  /**
+   * Declines a record whose constructor has changed {@code argument}, such as null to a default.
+   */
+  void declineChange(MethodHandle accessor, Object record, @Nullable Object argument)
       throws Throwable {
-    if (argument == null) {
-      input.declineUnless((Object) accessor.invokeExact(record) == null);
-    }
+    input.declineUnless(Objects.equals(argument, (Object) accessor.invokeExact(record)));
+  }
+
+  /** Like {@link #declineChange}, for a primitive that is cast to {@code long} to avoid boxing. */
+  void declinePrimitiveChange(MethodHandle accessor, Object record, long argument)
+      throws Throwable {
+    input.declineUnless(argument == (long) accessor.invokeExact(record));
   }
 
   private boolean seekByPosition(Component component) {

@@ -42,13 +42,11 @@ final class ObjectCheck implements SpellingCheck {
     }
     int objectStart = input.getPosition();
     int nextIndex = 0;
-    boolean[] isPresent = new boolean[members.length];
     for (boolean hasMember = input.seekFirstItem('{', '}');
         hasMember;
         hasMember = input.seekNextItem('}')) {
       if (nextIndex < members.length && input.trySkipLiteral(members[nextIndex].prefix)) {
         input.skipWhitespace();
-        isPresent[nextIndex] = true;
         checkMember(scan, members[nextIndex++]);
         continue;
       }
@@ -56,17 +54,9 @@ final class ObjectCheck implements SpellingCheck {
       Integer index = indexesByNameOrAlias.get(storedName);
       if (index != null && members[index].name.equals(storedName)) {
         checkMember(scan, members[index]);
-        isPresent[index] = true;
         nextIndex = index + 1;
       } else {
         checkOtherName(scan, storedName, objectStart);
-      }
-    }
-    for (int index = 0; index < members.length; index++) {
-      if (!isPresent[index]) {
-        scan.enterMember(members[index].name);
-        scan.deferMember();
-        scan.exitMember();
       }
     }
   }

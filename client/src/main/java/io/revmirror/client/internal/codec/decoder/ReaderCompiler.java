@@ -3,6 +3,7 @@ package io.revmirror.client.internal.codec.decoder;
 import static io.revmirror.client.internal.codec.decoder.UnsupportedBindingException.requireSupported;
 import static java.lang.invoke.MethodHandles.dropArguments;
 import static java.lang.invoke.MethodHandles.empty;
+import static java.lang.invoke.MethodHandles.explicitCastArguments;
 import static java.lang.invoke.MethodHandles.filterArguments;
 import static java.lang.invoke.MethodHandles.foldArguments;
 import static java.lang.invoke.MethodHandles.guardWithTest;
@@ -187,7 +188,7 @@ final class ReaderCompiler {
       readers[index] = compileComponentReader(components[index], index, nameBytes);
     }
     MethodHandle create =
-        declineDefaults(
+        declineChanges(
             dropArguments(
                 LOOKUP.unreflectConstructor(constructor), readers.length, MemberCursor.class),
             components);
@@ -206,29 +207,32 @@ final class ReaderCompiler {
         LOOKUP.findConstructor(MemberCursor.class, methodType(void.class, JsonInput.class)));
   }
 
-  /** Follows {@code create} by {@link MemberCursor#declineDefault} for each nullable component. */
-  private static MethodHandle declineDefaults(MethodHandle create, RecordComponent[] components)
+  /** Follows {@code create} by {@link MemberCursor#declineChange} for each component. */
+  private static MethodHandle declineChanges(MethodHandle create, RecordComponent[] components)
       throws IllegalAccessException {
     Class<?> type = create.type().returnType();
     MethodHandle result = dropArguments(identity(type), 1, create.type().parameterList());
     for (int index = 0; index < components.length; index++) {
       Class<?> componentType = components[index].getType();
-      if (!componentType.isPrimitive()) {
-        Method accessor = components[index].getAccessor();
-        accessor.setAccessible(true);
-        MethodHandle check =
-            insertArguments(
-                    findMethod(MemberCursor.class, "declineDefault"),
-                    1,
-                    LOOKUP.unreflect(accessor).asType(methodType(Object.class, Object.class)))
-                .asType(methodType(void.class, MemberCursor.class, type, componentType));
-        int cursorIndex = components.length + 1;
-        result =
-            foldArguments(
-                result,
-                permuteArguments(
-                    check, result.type().changeReturnType(void.class), cursorIndex, 0, index + 1));
-      }
+      Method accessor = components[index].getAccessor();
+      accessor.setAccessible(true);
+      boolean isPrimitive = componentType.isPrimitive();
+      MethodHandle check =
+          explicitCastArguments(
+              insertArguments(
+                  findMethod(
+                      MemberCursor.class, isPrimitive ? "declinePrimitiveChange" : "declineChange"),
+                  1,
+                  explicitCastArguments(
+                      LOOKUP.unreflect(accessor),
+                      methodType(isPrimitive ? long.class : Object.class, Object.class))),
+              methodType(void.class, MemberCursor.class, type, componentType));
+      int cursorIndex = components.length + 1;
+      result =
+          foldArguments(
+              result,
+              permuteArguments(
+                  check, result.type().changeReturnType(void.class), cursorIndex, 0, index + 1));
     }
     return foldArguments(result, create);
   }

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * the caller then asks the mapper. It exists only if {@link StandardBindings} knows every class,
  * feature and annotation that the mapper would use. Member names, enum names and collection classes
  * are taken from the mapper. It declines every row that {@link SpellingVerifier} could fail, and
- * every row in which an absent or null member becomes a value other than null.
+ * every row in which an absent member or a constructor gives another value than the stored one.
  */
 public final class RecordDecoder<T> {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecordDecoder.class);

@@ -3,7 +3,6 @@ package io.revmirror.client.internal.codec.decoder;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -29,10 +28,6 @@ final class ScalarChecks {
   private static final Set<Class<?>> INTEGER_CLASSES =
       Set.of(Short.class, Integer.class, Long.class, BigInteger.class);
 
-  /** These keep the stored text, except an {@code Instant}, which is never queried by its text. */
-  private static final Set<Class<?>> UNCHECKED_CLASSES =
-      Set.of(String.class, Object.class, Instant.class);
-
   private ScalarChecks() {}
 
   /** Returns the check of a scalar other than a UUID or an enum. */
@@ -46,12 +41,9 @@ final class ScalarChecks {
     if (INTEGER_CLASSES.contains(boxedClass)) {
       return ScalarChecks::checkInteger;
     }
-    if (Number.class.isAssignableFrom(boxedClass)) {
-      return ScalarChecks::checkDecimal;
-    }
-    return UNCHECKED_CLASSES.contains(boxedClass) || StandardBindings.isJacksonClass(boxedClass)
-        ? SpellingCheck.NONE
-        : SpellingCheck.DEFERRED;
+    return Number.class.isAssignableFrom(boxedClass)
+        ? ScalarChecks::checkDecimal
+        : SpellingCheck.NONE;
   }
 
   /** A UUID also appears in keys, so another spelling fails even without an index. */

@@ -7,13 +7,6 @@ import java.io.IOException;
 interface SpellingCheck {
   SpellingCheck NONE = scan -> scan.skipValue();
 
-  /** For a value that only a comparison with the encoding of the decoded row can verify. */
-  SpellingCheck DEFERRED =
-      scan -> {
-        scan.deferMember();
-        scan.skipValue();
-      };
-
   /** Consumes the next value of {@code scan}, which is neither null nor an array. */
   void checkValue(SpellingScan scan) throws IOException;
 }

@@ -2,9 +2,7 @@ package io.revmirror.client.internal.codec.decoder;
 
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 
 /** One pass of a {@link SpellingCheck} over a document that the mapper has accepted. */
@@ -18,7 +16,6 @@ final class SpellingScan {
   private String[] path = new String[4];
 
   private int depth;
-  private Set<List<String>> deferredPaths = Set.of();
 
   private final Predicate<List<String>> isIndexed;
 
@@ -35,23 +32,9 @@ final class SpellingScan {
           hasItem = input.seekNextItem(']')) {
         checkValue(check);
       }
-    } else if (input.trySkipNull()) {
-      deferMember();
-    } else {
+    } else if (!input.trySkipNull()) {
       check.checkValue(this);
     }
-  }
-
-  /** Records that the stored text does not tell what the current member decodes to. */
-  void deferMember() {
-    if (deferredPaths.isEmpty()) {
-      deferredPaths = new HashSet<>();
-    }
-    deferredPaths.add(List.copyOf(getPath()));
-  }
-
-  Set<List<String>> getDeferredPaths() {
-    return deferredPaths;
   }
 
   void enterMember(String name) {

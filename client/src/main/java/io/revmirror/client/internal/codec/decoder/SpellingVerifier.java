@@ -14,6 +14,7 @@ import io.revmirror.client.internal.codec.decoder.TypeDescription.WrapperType;
 import java.io.IOException;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,11 +22,12 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fails a row that the mapper has decoded by a guess, or to a value for which a query would miss
- * the row. Thread-safe. See journal/typed-spellings.md.
+ * Fails a row that the mapper has decoded by a guess, or from a known spelling that a query would
+ * miss. Thread-safe. See journal/typed-spellings.md.
  */
 public final class SpellingVerifier {
   /** Encodes {@code value} with the annotations of property {@code name} of {@code owner}. */
@@ -37,13 +39,13 @@ public final class SpellingVerifier {
   /** Describes its type when a row first has a value of it, because types may be recursive. */
   private final class LazyCheck implements SpellingCheck {
     private final Type type;
-    private final boolean isCustom;
+    private final @Nullable Member member;
     private final TextWriter writer;
     private volatile @Nullable SpellingCheck check;
 
-    LazyCheck(Type type, boolean isCustom, TextWriter writer) {
+    LazyCheck(Type type, @Nullable Member member, TextWriter writer) {
       this.type = type;
-      this.isCustom = isCustom;
+      this.member = member;
       this.writer = writer;
     }
 
@@ -51,12 +53,15 @@ public final class SpellingVerifier {
     public void checkValue(SpellingScan scan) throws IOException {
       SpellingCheck current = check;
       if (current == null) {
-        current = createCheck(type, isCustom, writer);
+        current = createCheck(type, member, writer);
         check = current;
       }
       current.checkValue(scan);
     }
   }
+
+  /** A member of a stored object, which {@code owner} declares, perhaps as an unwrapped part. */
+  private record StoredMember(String name, List<String> aliases, Class<?> owner, Member member) {}
 
   private final MapperInspector mapper;
   private final PropertyWriter propertyWriter;
@@ -65,54 +70,56 @@ public final class SpellingVerifier {
   public SpellingVerifier(Class<?> type, MapperInspector mapper, PropertyWriter propertyWriter) {
     this.mapper = mapper;
     this.propertyWriter = propertyWriter;
-    this.rootCheck = new LazyCheck(type, false, this::writeText);
+    this.rootCheck = new LazyCheck(type, null, this::writeText);
   }
 
   /**
    * Verifies {@code json}, which the mapper has accepted.
    *
    * @param isIndexed tells whether an index reads the value at a path of member names
-   * @return the paths of the members that are absent, null, or of a type with unknown spellings
    * @throws IOException naming the member
    */
-  public Set<List<String>> verifyDocument(byte[] json, Predicate<List<String>> isIndexed)
-      throws IOException {
+  public void verifyDocument(byte[] json, Predicate<List<String>> isIndexed) throws IOException {
     JsonInput input = new JsonInput(json, /* declinesUnusualText= */ false);
     input.skipWhitespace();
-    SpellingScan scan = new SpellingScan(input, isIndexed);
-    scan.checkValue(rootCheck);
-    return scan.getDeferredPaths();
+    new SpellingScan(input, isIndexed).checkValue(rootCheck);
   }
 
   /** Only the application knows what its own deserializer reads, but queries use its serializer. */
-  private SpellingCheck createCheck(Type type, boolean isCustomMember, TextWriter writer)
+  private SpellingCheck createCheck(Type type, @Nullable Member member, TextWriter writer)
       throws IOException {
-    boolean isCustom = isCustomMember || StandardBindings.hasCustomDeserializer(mapper, type);
+    boolean isCustom =
+        (member != null && member.isCustom())
+            || StandardBindings.hasCustomDeserializer(mapper, type);
     return switch (mapper.describeType(type)) {
       case ScalarType(Class<?> scalar) when scalar == UUID.class ->
           ScalarChecks.createUuidCheck(writer);
       case ScalarType(Class<?> scalar) when scalar.isEnum() ->
           ScalarChecks.createEnumCheck(scalar, writer, mapper);
+      case ScalarType(Class<?> scalar)
+          when !isCustom && member != null && !member.subtypes().isEmpty() ->
+          createBeanCheck(new BeanType(scalar, List.of(), false, null, Map.of()), member);
       case ScalarType(Class<?> scalar) when !isCustom ->
           ScalarChecks.createCoercionCheck(methodType(scalar).wrap().returnType());
       case WrapperType(Type content) when !isCustom && !content.equals(type) ->
-          createCheck(content, false, writer);
-      case MapType map when !isCustom -> createMapCheck(map, writer);
-      case BeanType bean when !isCustom -> createBeanCheck(bean);
+          createCheck(content, member, writer);
+      case MapType map when !isCustom -> createMapCheck(map, member, writer);
+      case BeanType bean when !isCustom -> createBeanCheck(bean, member);
       default -> SpellingCheck.NONE;
     };
   }
 
-  private SpellingCheck createMapCheck(MapType map, TextWriter writer) throws IOException {
+  private SpellingCheck createMapCheck(MapType map, @Nullable Member member, TextWriter writer)
+      throws IOException {
     SpellingCheck keyCheck =
         switch (mapper.describeType(map.keyType())) {
           case ScalarType(Class<?> key) when key.isEnum() ->
               ScalarChecks.createEnumCheck(key, this::writeText, mapper);
-          case ScalarType(Class<?> key) when key != String.class && key != Object.class ->
-              SpellingCheck.DEFERRED;
+          case ScalarType(Class<?> key) when key == UUID.class ->
+              ScalarChecks.createUuidCheck(this::writeKey);
           default -> SpellingCheck.NONE;
         };
-    SpellingCheck valueCheck = new LazyCheck(map.valueType(), false, writer);
+    SpellingCheck valueCheck = new LazyCheck(map.valueType(), member, writer);
     return scan -> {
       JsonInput input = scan.input;
       if (input.peekByte() != '{') {
@@ -132,51 +139,82 @@ public final class SpellingVerifier {
     };
   }
 
-  /** A polymorphic type has the members of all its subtypes. */
-  private SpellingCheck createBeanCheck(BeanType bean) throws IOException {
-    List<BeanType> owners = new ArrayList<>(List.of(bean));
-    for (Class<?> subtype : bean.subtypes().values()) {
+  /**
+   * A polymorphic type has the members of all its subtypes, and of those that {@code parent} lists.
+   */
+  private SpellingCheck createBeanCheck(BeanType bean, @Nullable Member parent) throws IOException {
+    Map<String, Class<?>> subtypes = new LinkedHashMap<>(bean.subtypes());
+    if (parent != null) {
+      subtypes.putAll(parent.subtypes());
+    }
+    List<StoredMember> members = listStoredMembers(bean, new HashSet<>());
+    for (Class<?> subtype : subtypes.values()) {
       if (subtype != bean.rawClass() && mapper.describeType(subtype) instanceof BeanType owner) {
-        owners.add(owner);
+        members.addAll(listStoredMembers(owner, new HashSet<>()));
       }
     }
     Map<String, MemberCheck> checks = new LinkedHashMap<>();
     Map<String, Type> types = new LinkedHashMap<>();
-    for (BeanType owner : owners) {
-      for (Member member : owner.members()) {
-        boolean isAmbiguous =
-            !types.computeIfAbsent(member.name(), _ -> member.type()).equals(member.type());
-        SpellingCheck check =
-            isAmbiguous ? SpellingCheck.DEFERRED : createMemberCheck(owner, member);
-        if (isAmbiguous || !checks.containsKey(member.name())) {
-          checks.put(member.name(), new MemberCheck(member.name(), member.aliases(), check));
-        }
+    for (StoredMember stored : members) {
+      Type type = stored.member().type();
+      boolean isAmbiguous = !types.computeIfAbsent(stored.name(), _ -> type).equals(type);
+      SpellingCheck check =
+          isAmbiguous ? SpellingCheck.NONE : createMemberCheck(stored.owner(), stored.member());
+      if (isAmbiguous || !checks.containsKey(stored.name())) {
+        checks.put(stored.name(), new MemberCheck(stored.name(), stored.aliases(), check));
       }
     }
-    JsonTypeInfo.Value typeInfo = bean.typeInfo();
+    JsonTypeInfo.Value typeInfo =
+        parent != null && parent.typeInfo() != null ? parent.typeInfo() : bean.typeInfo();
     if (typeInfo != null && typeInfo.getIdType() != JsonTypeInfo.Id.NONE) {
       if (typeInfo.getInclusionType() == JsonTypeInfo.As.WRAPPER_OBJECT) {
-        return SpellingCheck.DEFERRED;
+        return SpellingCheck.NONE;
       }
       String name =
           Objects.requireNonNullElse(typeInfo.getPropertyName(), "").isEmpty()
               ? typeInfo.getIdType().getDefaultPropertyName()
               : typeInfo.getPropertyName();
-      if (name != null) {
-        SpellingCheck check = ScalarChecks.createTypeIdCheck(bean.subtypes().keySet());
+      if (name != null && typeInfo.getInclusionType() != JsonTypeInfo.As.EXTERNAL_PROPERTY) {
+        SpellingCheck check = ScalarChecks.createTypeIdCheck(subtypes.keySet());
         checks.put(name, new MemberCheck(name, List.of(), check));
       }
     }
     return new ObjectCheck(List.copyOf(checks.values()), bean.ignoresCase());
   }
 
-  private SpellingCheck createMemberCheck(BeanType owner, Member member) {
+  /** Replaces each unwrapped member of {@code bean} by the members of its class. */
+  private List<StoredMember> listStoredMembers(BeanType bean, Set<Class<?>> enclosingClasses) {
+    List<StoredMember> members = new ArrayList<>();
+    enclosingClasses.add(bean.rawClass());
+    for (Member member : bean.members()) {
+      UnaryOperator<String> toStoredName = member.toStoredName();
+      if (toStoredName != null
+          && !member.isCustom()
+          && mapper.describeType(member.type()) instanceof BeanType part
+          && !enclosingClasses.contains(part.rawClass())) {
+        for (StoredMember inner : listStoredMembers(part, enclosingClasses)) {
+          members.add(
+              new StoredMember(
+                  toStoredName.apply(inner.name()),
+                  inner.aliases().stream().map(toStoredName).toList(),
+                  inner.owner(),
+                  inner.member()));
+        }
+      } else {
+        members.add(new StoredMember(member.name(), member.aliases(), bean.rawClass(), member));
+      }
+    }
+    enclosingClasses.remove(bean.rawClass());
+    return members;
+  }
+
+  private SpellingCheck createMemberCheck(Class<?> owner, Member member) {
     return new LazyCheck(
         member.type(),
-        member.isCustom(),
+        member,
         value -> {
           try {
-            return toText(propertyWriter.writeProperty(owner.rawClass(), member.name(), value));
+            return toText(propertyWriter.writeProperty(owner, member.name(), value));
           } catch (IOException | ClassCastException _) {
             // The owner does not write this member, or its serializer takes a wrapper of value.
             return writeText(value);
@@ -186,6 +224,13 @@ public final class SpellingVerifier {
 
   private String writeText(Object value) throws IOException {
     return toText(mapper.writeValue(value).getBytes(UTF_8));
+  }
+
+  private String writeKey(Object key) throws IOException {
+    JsonInput input =
+        new JsonInput(
+            mapper.writeValue(Map.of(key, 1)).getBytes(UTF_8), /* declinesUnusualText= */ false);
+    return input.seekFirstItem('{', '}') ? input.readKey() : writeText(key);
   }
 
   private static String toText(byte[] json) {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.lang.reflect.Type;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** How a mapper of either Jackson version reads a type. */
@@ -38,6 +39,21 @@ public sealed interface TypeDescription {
       Map<String, Class<?>> subtypes)
       implements TypeDescription {}
 
-  /** A property. {@code isCustom} is true if it has its own deserializer or converter. */
-  record Member(String name, List<String> aliases, Type type, boolean isCustom) {}
+  /**
+   * A property.
+   *
+   * @param isCustom whether it has its own deserializer or converter
+   * @param typeInfo the type information that the property itself declares
+   * @param subtypes those that the property itself lists, by type id
+   * @param toStoredName for {@code @JsonUnwrapped}, gives the stored name of a member of {@code
+   *     type}
+   */
+  record Member(
+      String name,
+      List<String> aliases,
+      Type type,
+      boolean isCustom,
+      JsonTypeInfo.@Nullable Value typeInfo,
+      Map<String, Class<?>> subtypes,
+      @Nullable UnaryOperator<String> toStoredName) {}
 }

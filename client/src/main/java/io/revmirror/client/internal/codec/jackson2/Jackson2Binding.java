@@ -17,17 +17,23 @@ import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.ser.BeanPropertyWriter;
 import com.fasterxml.jackson.databind.ser.ContainerSerializer;
+import com.fasterxml.jackson.databind.ser.impl.UnknownSerializer;
 import com.fasterxml.jackson.databind.type.ResolvedRecursiveType;
+import com.fasterxml.jackson.databind.util.NameTransformer;
 import io.revmirror.client.internal.codec.ClassDescription;
 import io.revmirror.client.internal.codec.ClassDescription.Property;
 import io.revmirror.client.internal.codec.JacksonVersion;
 import io.revmirror.client.internal.codec.JsonBinding;
+import io.revmirror.client.internal.codec.MemberScope;
 import io.revmirror.client.internal.codec.decoder.MapperInspector;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +43,7 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
   private final ObjectMapper mapper;
   private final ObjectReader reader;
   private final ObjectWriter writer;
+  private final Map<MemberScope, ObjectWriter> widerWriters = new ConcurrentHashMap<>();
 
   /** Binds {@code type} with the default mapper. */
   public Jackson2Binding(Class<T> type) {
@@ -70,17 +77,18 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
   }
 
   @Override
-  public byte[] writeValue(Object value) throws IOException {
-    return writer.writeValueAsBytes(value);
+  public byte[] writeValue(Object value, MemberScope scope) throws IOException {
+    return getWriter(scope).writeValueAsBytes(value);
   }
 
   @Override
-  public byte[] writeValue(Object value, BiConsumer<String, @Nullable Object> sourceListener)
+  public byte[] writeValue(
+      Object value, MemberScope scope, BiConsumer<String, @Nullable Object> sourceListener)
       throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (JsonGenerator generator =
         new SourceReporter(writer.createGenerator(output), sourceListener)) {
-      writer.writeValue(generator, value);
+      getWriter(scope).writeValue(generator, value);
     }
     return output.toByteArray();
   }
@@ -90,14 +98,25 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
     SerializerProvider provider = mapper.getSerializerProviderInstance();
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (JsonGenerator generator = writer.createGenerator(output)) {
-      findSerializer(provider, owner, name, value.getClass()).serialize(value, generator, provider);
+      serializeProperty(provider, generator, owner, name, value);
     }
     return output.toByteArray();
   }
 
-  @SuppressWarnings("unchecked") // The innermost serializer of the property accepts valueClass.
-  private static JsonSerializer<Object> findSerializer(
-      SerializerProvider provider, Class<?> owner, String name, Class<?> valueClass)
+  private ObjectWriter getWriter(MemberScope scope) {
+    return scope == MemberScope.CONFIGURED
+        ? writer
+        : widerWriters.computeIfAbsent(
+            scope, _ -> Jackson2ScopeIntrospector.createWriter(mapper, scope));
+  }
+
+  @SuppressWarnings("unchecked") // The innermost serializer of the property accepts argument.
+  private static void serializeProperty(
+      SerializerProvider provider,
+      JsonGenerator generator,
+      Class<?> owner,
+      String name,
+      Object value)
       throws IOException {
     for (var properties = provider.findValueSerializer(owner).properties();
         properties.hasNext(); ) {
@@ -113,25 +132,37 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
             type = type.getContentType()) {
           serializer = container.getContentSerializer();
         }
-        return serializer != null && type.isTypeOrSuperTypeOf(valueClass)
-            ? (JsonSerializer<Object>) serializer
-            : provider.findPrimaryPropertySerializer(valueClass, property);
+        // The serializer of an Optional does not expose that of its content.
+        Object argument =
+            serializer != null
+                    && type.hasRawClass(Optional.class)
+                    && type.containedTypeOrUnknown(0).isTypeOrSuperTypeOf(value.getClass())
+                ? Optional.of(value)
+                : value;
+        if (serializer == null
+            || serializer instanceof UnknownSerializer
+            || !type.isTypeOrSuperTypeOf(argument.getClass())) {
+          serializer = provider.findPrimaryPropertySerializer(value.getClass(), property);
+        }
+        ((JsonSerializer<Object>) serializer).serialize(argument, generator, provider);
+        return;
       }
     }
     throw new IOException(owner.getName() + " has a custom serializer");
   }
 
   @Override
-  public ClassDescription describeClass(Class<?> type) {
+  public ClassDescription describeClass(Type type) {
     SerializationConfig config = writer.getConfig();
-    BeanDescription bean = config.introspect(config.constructType(type));
+    BeanDescription bean = config.introspect(mapper.constructType(type));
     List<Class<?>> relatedClasses = new ArrayList<>();
     config
         .getSubtypeResolver()
         .collectAndResolveSubtypesByClass(config, bean.getClassInfo())
         .forEach(subtype -> relatedClasses.add(subtype.getType()));
     collectClasses(bean.getType(), relatedClasses);
-    Optional.ofNullable(config.findMixInClassFor(type)).ifPresent(relatedClasses::add);
+    Optional.ofNullable(config.findMixInClassFor(bean.getBeanClass()))
+        .ifPresent(relatedClasses::add);
     return new ClassDescription(
         bean.findProperties().stream()
             .filter(BeanPropertyDefinition::couldSerialize)
@@ -152,18 +183,25 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
     Stream.ofNullable(introspector.findSubtypes(property.getAccessor()))
         .flatMap(List::stream)
         .forEach(subtype -> classes.add(subtype.getType()));
-    Class<?> valueClass = collectClasses(property.getAccessor().getType(), classes);
-    return new Property(property.getName(), aliases, valueClass, classes);
+    JavaType valueType = collectClasses(property.getAccessor().getType(), classes);
+    NameTransformer unwrapper = introspector.findUnwrappingNameTransformer(property.getAccessor());
+    return new Property(
+        property.getName(),
+        aliases,
+        valueType.getRawClass(),
+        valueType,
+        classes,
+        unwrapper == null ? null : unwrapper::reverse);
   }
 
-  /** Adds the classes in {@code type} to {@code classes}, and returns its innermost value class. */
-  private static Class<?> collectClasses(JavaType type, List<Class<?>> classes) {
+  /** Adds the classes in {@code type} to {@code classes}, and returns its innermost value type. */
+  private static JavaType collectClasses(JavaType type, List<Class<?>> classes) {
     classes.add(type.getRawClass());
     type.getBindings().getTypeParameters().stream()
         .filter(parameter -> !(parameter instanceof ResolvedRecursiveType))
         .forEach(parameter -> collectClasses(parameter, classes));
     JavaType contentType = type.getContentType();
-    return contentType == null ? type.getRawClass() : collectClasses(contentType, classes);
+    return contentType == null ? type : collectClasses(contentType, classes);
   }
 
   private static final class SourceReporter extends JsonGeneratorDelegate {

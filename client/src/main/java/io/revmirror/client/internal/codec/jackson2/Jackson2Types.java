@@ -5,13 +5,16 @@ import com.fasterxml.jackson.databind.AnnotationIntrospector;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.PropertyName;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
+import com.fasterxml.jackson.databind.util.NameTransformer;
 import io.revmirror.client.internal.codec.decoder.TypeDescription;
 import io.revmirror.client.internal.codec.decoder.TypeDescription.Member;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,15 +48,15 @@ record Jackson2Types(DeserializationConfig config) {
         config.isEnabled(MapperFeature.ACCEPT_CASE_INSENSITIVE_PROPERTIES)
             || TypeDescription.ignoresCase(format),
         annotations.findPolymorphicTypeInfo(config, bean.getClassInfo()),
-        findSubtypes(bean));
+        toSubtypes(
+            config
+                .getSubtypeResolver()
+                .collectAndResolveSubtypesByTypeId(config, bean.getClassInfo())));
   }
 
-  private Map<String, Class<?>> findSubtypes(BeanDescription bean) {
+  private static Map<String, Class<?>> toSubtypes(Collection<NamedType> namedTypes) {
     Map<String, Class<?>> subtypes = new LinkedHashMap<>();
-    for (NamedType subtype :
-        config
-            .getSubtypeResolver()
-            .collectAndResolveSubtypesByTypeId(config, bean.getClassInfo())) {
+    for (NamedType subtype : namedTypes) {
       subtypes.put(
           subtype.hasName() ? subtype.getName() : subtype.getType().getSimpleName(),
           subtype.getType());
@@ -64,17 +67,30 @@ record Jackson2Types(DeserializationConfig config) {
   private Member describeMember(BeanPropertyDefinition property) {
     AnnotationIntrospector annotations = config.getAnnotationIntrospector();
     AnnotatedMember member = property.getPrimaryMember();
+    NameTransformer unwrapper = annotations.findUnwrappingNameTransformer(member);
     return new Member(
         property.getName(),
         Stream.ofNullable(annotations.findPropertyAliases(member))
             .flatMap(List::stream)
             .map(PropertyName::getSimpleName)
             .toList(),
-        property.getPrimaryType(),
+        refineType(member, property.getPrimaryType()),
         Stream.of(
                 annotations.findDeserializer(member),
                 annotations.findContentDeserializer(member),
                 annotations.findDeserializationConverter(member))
-            .anyMatch(Objects::nonNull));
+            .anyMatch(Objects::nonNull),
+        annotations.findPolymorphicTypeInfo(config, member),
+        toSubtypes(Objects.requireNonNullElse(annotations.findSubtypes(member), List.of())),
+        unwrapper == null ? null : unwrapper::transform);
+  }
+
+  /** Applies {@code @JsonDeserialize(as = ...)}. The mapper reports an invalid one. */
+  private JavaType refineType(AnnotatedMember member, JavaType type) {
+    try {
+      return config.getAnnotationIntrospector().refineDeserializationType(config, member, type);
+    } catch (JsonMappingException _) {
+      return type;
+    }
   }
 }

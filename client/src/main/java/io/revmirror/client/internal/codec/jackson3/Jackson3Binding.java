@@ -4,12 +4,16 @@ import io.revmirror.client.internal.codec.ClassDescription;
 import io.revmirror.client.internal.codec.ClassDescription.Property;
 import io.revmirror.client.internal.codec.JacksonVersion;
 import io.revmirror.client.internal.codec.JsonBinding;
+import io.revmirror.client.internal.codec.MemberScope;
 import io.revmirror.client.internal.codec.decoder.MapperInspector;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -36,14 +40,17 @@ import tools.jackson.databind.introspect.BeanPropertyDefinition;
 import tools.jackson.databind.introspect.ClassIntrospector;
 import tools.jackson.databind.jsontype.TypeSerializer;
 import tools.jackson.databind.ser.BeanPropertyWriter;
+import tools.jackson.databind.ser.impl.UnknownSerializer;
 import tools.jackson.databind.ser.std.StdContainerSerializer;
 import tools.jackson.databind.type.ResolvedRecursiveType;
+import tools.jackson.databind.util.NameTransformer;
 
 /** The adapter for a Jackson 3 mapper. */
 public final class Jackson3Binding<T> implements JsonBinding<T> {
   private final ObjectMapper mapper;
   private final ObjectReader reader;
   private final ObjectWriter writer;
+  private final Map<MemberScope, ObjectWriter> widerWriters = new ConcurrentHashMap<>();
 
   /** Takes {@code objectMapper} as an {@code Object}, so that callers link without Jackson 3. */
   public Jackson3Binding(Class<T> type, Object objectMapper) {
@@ -72,17 +79,18 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
   }
 
   @Override
-  public byte[] writeValue(Object value) throws IOException {
-    return callMapper(() -> writer.writeValueAsBytes(value));
+  public byte[] writeValue(Object value, MemberScope scope) throws IOException {
+    return callMapper(() -> getWriter(scope).writeValueAsBytes(value));
   }
 
   @Override
-  public byte[] writeValue(Object value, BiConsumer<String, @Nullable Object> sourceListener)
+  public byte[] writeValue(
+      Object value, MemberScope scope, BiConsumer<String, @Nullable Object> sourceListener)
       throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (JsonGenerator generator =
         new SourceReporter(writer.createGenerator(output), sourceListener)) {
-      writer.writeValue(generator, value);
+      getWriter(scope).writeValue(generator, value);
     } catch (JacksonException e) {
       throw new IOException(e.getMessage(), e);
     }
@@ -106,9 +114,20 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
     }
   }
 
-  @SuppressWarnings("unchecked") // The innermost serializer of the property accepts valueClass.
-  private static ValueSerializer<Object> findSerializer(
-      SerializationContext context, Class<?> owner, String name, Class<?> valueClass) {
+  private ObjectWriter getWriter(MemberScope scope) {
+    return scope == MemberScope.CONFIGURED
+        ? writer
+        : widerWriters.computeIfAbsent(
+            scope, _ -> Jackson3ScopeIntrospector.createWriter(mapper, scope));
+  }
+
+  @SuppressWarnings("unchecked") // The innermost serializer of the property accepts argument.
+  private static void serializeProperty(
+      SerializationContext context,
+      JsonGenerator generator,
+      Class<?> owner,
+      String name,
+      Object value) {
     for (var properties = context.findValueSerializer(owner).properties(); properties.hasNext(); ) {
       if (properties.next() instanceof BeanPropertyWriter property
           && property.getName().equals(name)) {
@@ -122,19 +141,30 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
             type = type.getContentType()) {
           serializer = container.getContentSerializer();
         }
-        return serializer != null && type.isTypeOrSuperTypeOf(valueClass)
-            ? (ValueSerializer<Object>) serializer
-            : context.findPrimaryPropertySerializer(valueClass, property);
+        // The serializer of an Optional does not expose that of its content.
+        Object argument =
+            serializer != null
+                    && type.hasRawClass(Optional.class)
+                    && type.containedTypeOrUnknown(0).isTypeOrSuperTypeOf(value.getClass())
+                ? Optional.of(value)
+                : value;
+        if (serializer == null
+            || serializer instanceof UnknownSerializer
+            || !type.isTypeOrSuperTypeOf(argument.getClass())) {
+          serializer = context.findPrimaryPropertySerializer(value.getClass(), property);
+        }
+        ((ValueSerializer<Object>) serializer).serialize(argument, generator, context);
+        return;
       }
     }
     throw DatabindException.from(context, owner.getName() + " has a custom serializer");
   }
 
   @Override
-  public ClassDescription describeClass(Class<?> type) {
+  public ClassDescription describeClass(Type type) {
     SerializationConfig config = writer.getConfig();
     ClassIntrospector introspector = config.classIntrospectorInstance();
-    JavaType javaType = config.constructType(type);
+    JavaType javaType = mapper.constructType(type);
     BeanDescription bean =
         introspector.introspectForSerialization(
             javaType, introspector.introspectClassAnnotations(javaType));
@@ -144,7 +174,8 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
         .collectAndResolveSubtypesByClass(config, bean.getClassInfo())
         .forEach(subtype -> relatedClasses.add(subtype.getType()));
     collectClasses(bean.getType(), relatedClasses);
-    Optional.ofNullable(config.findMixInClassFor(type)).ifPresent(relatedClasses::add);
+    Optional.ofNullable(config.findMixInClassFor(bean.getBeanClass()))
+        .ifPresent(relatedClasses::add);
     return new ClassDescription(
         bean.findProperties().stream()
             .filter(BeanPropertyDefinition::couldSerialize)
@@ -166,18 +197,26 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
     Stream.ofNullable(introspector.findSubtypes(writer.getConfig(), property.getAccessor()))
         .flatMap(List::stream)
         .forEach(subtype -> classes.add(subtype.getType()));
-    Class<?> valueClass = collectClasses(property.getAccessor().getType(), classes);
-    return new Property(property.getName(), aliases, valueClass, classes);
+    JavaType valueType = collectClasses(property.getAccessor().getType(), classes);
+    NameTransformer unwrapper =
+        introspector.findUnwrappingNameTransformer(writer.getConfig(), property.getAccessor());
+    return new Property(
+        property.getName(),
+        aliases,
+        valueType.getRawClass(),
+        valueType,
+        classes,
+        unwrapper == null ? null : unwrapper::reverse);
   }
 
-  /** Adds the classes in {@code type} to {@code classes}, and returns its innermost value class. */
-  private static Class<?> collectClasses(JavaType type, List<Class<?>> classes) {
+  /** Adds the classes in {@code type} to {@code classes}, and returns its innermost value type. */
+  private static JavaType collectClasses(JavaType type, List<Class<?>> classes) {
     classes.add(type.getRawClass());
     type.getBindings().getTypeParameters().stream()
         .filter(parameter -> !(parameter instanceof ResolvedRecursiveType))
         .forEach(parameter -> collectClasses(parameter, classes));
     JavaType contentType = type.getContentType();
-    return contentType == null ? type.getRawClass() : collectClasses(contentType, classes);
+    return contentType == null ? type : collectClasses(contentType, classes);
   }
 
   /** Jackson 3 provides a {@link SerializationContext} only to a value that it is writing. */
@@ -185,7 +224,7 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
       implements JacksonSerializable {
     @Override
     public void serialize(JsonGenerator generator, SerializationContext context) {
-      findSerializer(context, owner, name, value.getClass()).serialize(value, generator, context);
+      serializeProperty(context, generator, owner, name, value);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.revmirror.client.internal.codec.jackson3;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import io.revmirror.client.internal.codec.decoder.TypeDescription;
 import io.revmirror.client.internal.codec.decoder.TypeDescription.Member;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import tools.jackson.databind.AnnotationIntrospector;
 import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.DatabindException;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.MapperFeature;
@@ -18,6 +20,7 @@ import tools.jackson.databind.introspect.AnnotatedMember;
 import tools.jackson.databind.introspect.BeanPropertyDefinition;
 import tools.jackson.databind.introspect.ClassIntrospector;
 import tools.jackson.databind.jsontype.NamedType;
+import tools.jackson.databind.util.NameTransformer;
 
 /** Describes how a Jackson 3 mapper reads types. */
 record Jackson3Types(DeserializationConfig config) {
@@ -49,15 +52,15 @@ record Jackson3Types(DeserializationConfig config) {
         config.isEnabled(MapperFeature.ACCEPT_CASE_INSENSITIVE_PROPERTIES)
             || TypeDescription.ignoresCase(format),
         annotations.findPolymorphicTypeInfo(config, bean.getClassInfo()),
-        findSubtypes(bean));
+        toSubtypes(
+            config
+                .getSubtypeResolver()
+                .collectAndResolveSubtypesByTypeId(config, bean.getClassInfo())));
   }
 
-  private Map<String, Class<?>> findSubtypes(BeanDescription bean) {
+  private static Map<String, Class<?>> toSubtypes(Collection<NamedType> namedTypes) {
     Map<String, Class<?>> subtypes = new LinkedHashMap<>();
-    for (NamedType subtype :
-        config
-            .getSubtypeResolver()
-            .collectAndResolveSubtypesByTypeId(config, bean.getClassInfo())) {
+    for (NamedType subtype : namedTypes) {
       subtypes.put(
           subtype.hasName() ? subtype.getName() : subtype.getType().getSimpleName(),
           subtype.getType());
@@ -68,17 +71,30 @@ record Jackson3Types(DeserializationConfig config) {
   private Member describeMember(BeanPropertyDefinition property) {
     AnnotationIntrospector annotations = config.getAnnotationIntrospector();
     AnnotatedMember member = property.getPrimaryMember();
+    NameTransformer unwrapper = annotations.findUnwrappingNameTransformer(config, member);
     return new Member(
         property.getName(),
         Stream.ofNullable(annotations.findPropertyAliases(config, member))
             .flatMap(List::stream)
             .map(PropertyName::getSimpleName)
             .toList(),
-        property.getPrimaryType(),
+        refineType(member, property.getPrimaryType()),
         Stream.of(
                 annotations.findDeserializer(config, member),
                 annotations.findContentDeserializer(config, member),
                 annotations.findDeserializationConverter(config, member))
-            .anyMatch(Objects::nonNull));
+            .anyMatch(Objects::nonNull),
+        annotations.findPolymorphicTypeInfo(config, member),
+        toSubtypes(Objects.requireNonNullElse(annotations.findSubtypes(config, member), List.of())),
+        unwrapper == null ? null : unwrapper::transform);
+  }
+
+  /** Applies {@code @JsonDeserialize(as = ...)}. The mapper reports an invalid one. */
+  private JavaType refineType(AnnotatedMember member, JavaType type) {
+    try {
+      return config.getAnnotationIntrospector().refineDeserializationType(config, member, type);
+    } catch (DatabindException _) {
+      return type;
+    }
   }
 }

@@ -1,0 +1,51 @@
+package io.revmirror.client.internal.codec.jackson3;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty.Access;
+import io.revmirror.client.internal.codec.MemberScope;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.AnnotationIntrospector;
+import tools.jackson.databind.ObjectMapper;
+import tools.jackson.databind.ObjectWriter;
+import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.cfg.MapperConfig;
+import tools.jackson.databind.introspect.Annotated;
+import tools.jackson.databind.introspect.AnnotatedMethod;
+import tools.jackson.databind.introspect.AnnotatedParameter;
+import tools.jackson.databind.introspect.AnnotationIntrospectorPair;
+
+/** Makes a Jackson 3 mapper write every member of a {@link MemberScope}. */
+final class Jackson3ScopeIntrospector extends AnnotationIntrospectorPair {
+  private static final long serialVersionUID = 1;
+
+  private final MemberScope scope;
+
+  private Jackson3ScopeIntrospector(AnnotationIntrospector configured, MemberScope scope) {
+    super(configured, nopInstance());
+    this.scope = scope;
+  }
+
+  /** Returns a writer with the other settings of {@code mapper}, which it leaves unchanged. */
+  static ObjectWriter createWriter(ObjectMapper mapper, MemberScope scope) {
+    AnnotationIntrospector introspector = mapper.serializationConfig().getAnnotationIntrospector();
+    return mapper
+        .rebuild()
+        .annotationIntrospector(new Jackson3ScopeIntrospector(introspector, scope))
+        .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
+        .build()
+        .writer();
+  }
+
+  @Override
+  public JsonInclude.Value findPropertyInclusion(MapperConfig<?> config, Annotated element) {
+    return MemberScope.INCLUDE_ALWAYS;
+  }
+
+  @Override
+  public @Nullable Access findPropertyAccess(MapperConfig<?> config, Annotated element) {
+    boolean isMutator =
+        element instanceof AnnotatedParameter
+            || (element instanceof AnnotatedMethod method && method.getParameterCount() == 1);
+    return scope.widenAccess(super.findPropertyAccess(config, element), isMutator);
+  }
+}
