@@ -27,7 +27,7 @@ public final class SnapshotFile implements Closeable {
   static final int MAGIC = 0x52564D53; // "RVMS"
   static final int FORMAT_VERSION = 1;
   static final int HEADER_BYTES = 8;
-  private static final int MAX_TRAILER_BYTES = 128 << 20;
+  static final int MAX_TRAILER_BYTES = 128 << 20;
 
   private final Path path;
   private final DiskFile file;

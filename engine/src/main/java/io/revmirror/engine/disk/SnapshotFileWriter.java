@@ -166,6 +166,11 @@ public final class SnapshotFileWriter implements Closeable {
     }
     ByteWriter trailer = new ByteWriter().writeBytes(manifest.encode());
     chunkOffsets.values().forEach(trailer::writeLong);
+    if (trailer.getSize() > SnapshotFile.MAX_TRAILER_BYTES) {
+      throw new IOException(
+          "the trailer of %s would have %d bytes, limit %d"
+              .formatted(path, trailer.getSize(), SnapshotFile.MAX_TRAILER_BYTES));
+    }
     file.write(size, trailer.writeInt(trailer.getSize()).toByteArray());
     file.write(
         0,

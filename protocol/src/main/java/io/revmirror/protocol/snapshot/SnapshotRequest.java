@@ -6,4 +6,4 @@ import io.revmirror.protocol.Message;
  * A request that the snapshot service of a store node answers. It needs read access to all keys.
  */
 public sealed interface SnapshotRequest extends Message
-    permits ManifestRequest, HoldRequest, ChunkRequest {}
+    permits ManifestRequest, AttachmentRequest, HoldRequest, ChunkRequest {}

@@ -2,6 +2,7 @@ package io.revmirror.protocol.transfer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.protocol.Endpoint;
@@ -10,6 +11,8 @@ import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.runtime.EventLoop;
+import io.revmirror.protocol.snapshot.AttachmentRequest;
+import io.revmirror.protocol.snapshot.ChunkReply;
 import io.revmirror.protocol.snapshot.ManifestReply;
 import io.revmirror.protocol.snapshot.ManifestRequest;
 import java.util.ArrayList;
@@ -27,45 +30,53 @@ final class ManifestSelection {
   private static final long REMAINING_REPLIES_TIMEOUT_NANOS = MILLISECONDS.toNanos(250);
 
   private static final Comparator<Offer> PREFERENCE =
-      Comparator.comparing((Offer offer) -> !offer.isLeader())
+      Comparator.comparing((Offer offer) -> !offer.reply().isLeader())
           .thenComparingLong(offer -> offer.manifest().revision());
 
-  private record Offer(SnapshotManifest manifest, boolean isLeader) {}
+  private record Offer(Endpoint node, SnapshotManifest manifest, ManifestReply reply) {}
 
   private final EventLoop loop;
+  private final SourceConnections connections;
   private final int nodeCount;
   private final CompletableFuture<SnapshotManifest> result = new CompletableFuture<>();
   private final List<Offer> offers = new ArrayList<>();
   private final List<Failure> failures = new ArrayList<>();
 
-  private ManifestSelection(EventLoop loop, int nodeCount) {
+  private boolean isSelected;
+
+  private ManifestSelection(EventLoop loop, SourceConnections connections, int nodeCount) {
+    this.connections = connections;
     this.loop = loop;
     this.nodeCount = nodeCount;
   }
 
   static CompletableFuture<SnapshotManifest> selectManifest(
       EventLoop loop, SourceConnections connections, DownloadOptions options) {
-    ManifestSelection selection = new ManifestSelection(loop, options.nodes().size());
+    ManifestSelection selection = new ManifestSelection(loop, connections, options.nodes().size());
     ManifestRequest request = new ManifestRequest(options.minRevision(), options.minLogIndex());
     for (Endpoint node : options.nodes()) {
-      connections.sendRequest(node, request, NodeSources.INITIAL_TIMEOUT_NANOS, selection::onReply);
+      connections.sendRequest(
+          node,
+          request,
+          NodeSources.INITIAL_TIMEOUT_NANOS,
+          reply -> selection.onReply(node, reply));
     }
     selection.completeIfAllReplied();
     return selection.result;
   }
 
-  private void onReply(Message reply) {
+  private void onReply(Endpoint node, Message reply) {
     switch (reply) {
-      case ManifestReply manifestReply -> addOffer(manifestReply);
+      case ManifestReply manifestReply -> addOffer(node, manifestReply);
       case Failure failure -> failures.add(failure);
       default -> failures.add(new Failure(ErrorCode.INTERNAL, "unexpected reply " + reply));
     }
     completeIfAllReplied();
   }
 
-  private void addOffer(ManifestReply reply) {
+  private void addOffer(Endpoint node, ManifestReply reply) {
     try {
-      offers.add(new Offer(SnapshotManifest.decode(reply.bytes()), reply.isLeader()));
+      offers.add(new Offer(node, SnapshotManifest.decode(reply.bytes()), reply));
       if (!reply.isLeader()) {
         loop.schedule(REMAINING_REPLIES_TIMEOUT_NANOS, this::completeSelection);
       }
@@ -81,8 +92,17 @@ final class ManifestSelection {
   }
 
   private void completeSelection() {
+    if (isSelected) {
+      return;
+    }
+    isSelected = true;
     if (!offers.isEmpty()) {
-      result.complete(Collections.max(offers, PREFERENCE).manifest());
+      Offer offer = Collections.max(offers, PREFERENCE);
+      if (offer.reply().omittedBytes() == 0) {
+        result.complete(offer.manifest());
+      } else {
+        fetchAttachment(offer, new ByteWriter());
+      }
       return;
     }
     List<ErrorCode> codes = failures.stream().map(Failure::code).distinct().toList();
@@ -91,5 +111,39 @@ final class ManifestSelection {
             codes.size() == 1 ? codes.getFirst() : ErrorCode.SNAPSHOT_UNAVAILABLE,
             RpcException.Delivery.ANSWERED,
             "no node offers a snapshot: " + failures.stream().map(Failure::message).toList()));
+  }
+
+  private void fetchAttachment(Offer offer, ByteWriter received) {
+    connections.sendRequest(
+        offer.node(),
+        new AttachmentRequest(offer.manifest().revision(), received.getSize()),
+        NodeSources.INITIAL_TIMEOUT_NANOS,
+        reply -> {
+          if (!(reply instanceof ChunkReply(byte[] part))) {
+            failAttachment(offer, reply.toString());
+          } else if (received.writeRaw(part).getSize() < offer.reply().omittedBytes()) {
+            fetchAttachment(offer, received);
+          } else {
+            completeAttachment(offer, received.toByteArray());
+          }
+        });
+  }
+
+  /** The node may have replaced its checkpoint with another of the same revision. */
+  private void completeAttachment(Offer offer, byte[] attachment) {
+    if (ManifestReply.computeChecksum(attachment) == offer.reply().omittedChecksum()) {
+      result.complete(offer.manifest().withAttachment(attachment));
+    } else {
+      failAttachment(offer, "it does not match its checksum");
+    }
+  }
+
+  private void failAttachment(Offer offer, String cause) {
+    result.completeExceptionally(
+        new RpcException(
+            ErrorCode.SNAPSHOT_UNAVAILABLE,
+            RpcException.Delivery.ANSWERED,
+            "cannot fetch the attachment of the %s from %s: %s"
+                .formatted(offer.manifest(), offer.node(), cause)));
   }
 }

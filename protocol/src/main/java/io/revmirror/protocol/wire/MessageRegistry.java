@@ -57,6 +57,7 @@ import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.read.ProbeReply;
 import io.revmirror.protocol.read.ScanReply;
 import io.revmirror.protocol.read.ScanRequest;
+import io.revmirror.protocol.snapshot.AttachmentRequest;
 import io.revmirror.protocol.snapshot.ChunkRedirect;
 import io.revmirror.protocol.snapshot.ChunkReply;
 import io.revmirror.protocol.snapshot.ChunkRequest;
@@ -141,6 +142,7 @@ final class MessageRegistry {
           new MessageType<>(105, HoldRequest.class, HoldRequest::readFrom),
           new MessageType<>(106, HoldReply.class, HoldReply::readFrom),
           new MessageType<>(107, ClientPing.class, _ -> new ClientPing()),
+          new MessageType<>(108, AttachmentRequest.class, AttachmentRequest::readFrom),
           // 120 to 159: administration.
           new MessageType<>(120, StatusRequest.class, reader -> new StatusRequest()),
           new MessageType<>(121, NodeStatus.class, NodeStatus::readFrom),

@@ -143,7 +143,9 @@ final class CommitHandler {
           "%s has more than %d unresolvedSequences".formatted(id, MAX_UNRESOLVED_SEQUENCES));
     }
     // A full session accepts only a request that raises its watermark, which bounds its size.
-    if (!session.isFull() || request.acknowledgedSequence() > session.getWatermark()) {
+    boolean canAcknowledge = sessions.canAcknowledge(session, request);
+    if (canAcknowledge
+        && (!sessions.isFull(session) || request.acknowledgedSequence() > session.getWatermark())) {
       session = sessions.acknowledge(session, request);
     }
     Session.Outcome outcome = session.findOutcome(id.sequence());
@@ -156,10 +158,12 @@ final class CommitHandler {
       return new Failure(
           ErrorCode.OUTCOME_EXPIRED, id + " was already acknowledged by its session");
     }
-    return session.isFull()
-        ? new Failure(
-            ErrorCode.OVERLOADED, "the session of " + id + " has too many unacknowledged outcomes")
-        : null;
+    if (!canAcknowledge) {
+      // The client continues in a new session, and this one keeps its outcomes.
+      return new Failure(
+          ErrorCode.SESSION_EXPIRED, "the session of " + id + " has no room for unknown outcomes");
+    }
+    return sessions.isFull(session) ? sessions.createFullFailure(id) : null;
   }
 
   private final class CommitOperation implements WriteOperation {

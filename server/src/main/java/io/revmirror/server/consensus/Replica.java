@@ -137,7 +137,7 @@ public final class Replica {
   void writeCheckpoint(boolean compactHistory) {
     context.coreLoop().checkThread();
     SnapshotMetadata metadata = raft.getSnapshotMetadata(appliedIndex);
-    Supplier<byte[]> attachment = state.captureAttachment();
+    Supplier<byte[]> attachment = state.captureAttachment(metadata.membership().isUpgraded());
     engineWriter.addBarrier(() -> submitCheckpoint(metadata, attachment, compactHistory));
   }
 

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.revmirror.engine.batch.CommitAuthor;
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.server.batch.Batcher;
@@ -25,6 +27,24 @@ public final class PendingSessions {
 
   /** A watermark is replicated once it has advanced this far, instead of with every commit. */
   public static final int WATERMARK_STEP = 32;
+
+  // No outcome may expire early (P2), so the table is bounded by limiting new ones. It cannot
+  // exceed
+  // MAX_TABLE_BYTES by more than one request's retentions and MIN_OUTCOME_LIMIT outcomes in each
+  // session, which gives 93 MiB. A checkpoint's manifest may have 128 MiB.
+
+  /** From this size on, a session has room only for a full send window. */
+  private static final long LIMITED_TABLE_BYTES = 32 << 20;
+
+  private static final int LIMITED_OUTCOME_LIMIT = 2048;
+
+  /** From this size on, a session has room only for a few concurrent commits. */
+  private static final long NEARLY_FULL_TABLE_BYTES = 48 << 20;
+
+  private static final int MIN_OUTCOME_LIMIT = 16;
+
+  /** From this size on, no outcome is newly retained, and no resolution adds a fence. */
+  private static final long MAX_TABLE_BYTES = 64 << 20;
 
   private final SessionTable table;
   private final PendingState pending;
@@ -73,17 +93,40 @@ public final class PendingSessions {
     }
   }
 
+  /** Returns whether {@code session} must raise its watermark before its next commit. */
+  public boolean isFull(Session session) {
+    return session.isFull() || session.getUnacknowledgedCount() >= getOutcomeLimit();
+  }
+
+  /** Returns the refusal of a commit whose session {@link #isFull}. */
+  public Failure createFullFailure(TransactionId id) {
+    return new Failure(
+        ErrorCode.OVERLOADED,
+        "the session of %s has too many unacknowledged outcomes; the limit is %d while the outcomes of all sessions take %d MiB"
+            .formatted(id, getOutcomeLimit(), table.getEncodedBytes() >> 20));
+  }
+
+  public boolean hasRoomForFence(Session session) {
+    return !session.isFull() && table.getEncodedBytes() < MAX_TABLE_BYTES;
+  }
+
+  /** Returns false if the table has no room for what {@link #acknowledge} would retain. */
+  public boolean canAcknowledge(Session session, CommitRequest request) {
+    return table.getEncodedBytes() < MAX_TABLE_BYTES
+        || request.unresolvedSequences().stream()
+            .noneMatch(sequence -> needsRetention(session, sequence));
+  }
+
   /** Retains the request's unresolved outcomes, raises the watermark and returns the session. */
   public Session acknowledge(Session session, CommitRequest request) {
     for (long sequence : request.unresolvedSequences()) {
-      // At or below the watermark the outcome is already discarded, and a fence could be false.
-      if (sequence > session.getWatermark() && !session.isRetained(sequence)) {
+      if (needsRetention(session, sequence)) {
         recordChange(SessionChange.Type.RETAIN, new TransactionId(session.getId(), sequence));
         session = requireNonNull(table.findSession(session.getId()));
       }
     }
     long advance = request.acknowledgedSequence() - session.getWatermark();
-    if (advance >= WATERMARK_STEP || (advance > 0 && session.isFull())) {
+    if (advance >= WATERMARK_STEP || (advance > 0 && isFull(session))) {
       TransactionId watermark = new TransactionId(session.getId(), request.acknowledgedSequence());
       recordChange(SessionChange.Type.ACKNOWLEDGE, watermark);
       return requireNonNull(table.findSession(session.getId()));
@@ -103,6 +146,19 @@ public final class PendingSessions {
 
   public void fence(TransactionId id) {
     recordChange(SessionChange.Type.FENCE, id);
+  }
+
+  /** At or below the watermark the outcome is already discarded, and a fence could be false. */
+  private static boolean needsRetention(Session session, long sequence) {
+    return sequence > session.getWatermark() && !session.isRetained(sequence);
+  }
+
+  private int getOutcomeLimit() {
+    long tableBytes = table.getEncodedBytes();
+    if (tableBytes < LIMITED_TABLE_BYTES) {
+      return Session.MAX_OUTCOME_COUNT;
+    }
+    return tableBytes < NEARLY_FULL_TABLE_BYTES ? LIMITED_OUTCOME_LIMIT : MIN_OUTCOME_LIMIT;
   }
 
   private boolean isExpired(Session leastRecentlyActive) {

@@ -145,6 +145,11 @@ public final class CheckpointStore implements Closeable {
     }
   }
 
+  /** Deletes {@code path}, if it exists. Blocks. */
+  void deleteUnregisteredFile(Path path) throws IOException {
+    directory.getDisk().delete(path);
+  }
+
   synchronized @Nullable Checkpoint findNewest() {
     return checkpoints.isEmpty() ? null : checkpoints.getLast();
   }

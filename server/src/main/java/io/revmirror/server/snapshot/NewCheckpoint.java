@@ -11,8 +11,18 @@ record NewCheckpoint(CheckpointStore store, Path path, SnapshotFileWriter writer
     implements Closeable {
   /** Makes the file durable and available for serving. */
   void commit(SnapshotManifest manifest) throws IOException {
-    writer.commit(manifest);
-    store.addCheckpoint(path);
+    try {
+      writer.commit(manifest);
+      store.addCheckpoint(path);
+    } catch (Throwable failure) {
+      // No retention would ever delete a renamed file that the store has not registered.
+      try {
+        store.deleteUnregisteredFile(path);
+      } catch (IOException e) {
+        failure.addSuppressed(e);
+      }
+      throw failure;
+    }
   }
 
   @Override

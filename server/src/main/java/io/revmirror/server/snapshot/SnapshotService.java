@@ -10,11 +10,13 @@ import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;
+import io.revmirror.protocol.snapshot.AttachmentRequest;
 import io.revmirror.protocol.snapshot.ChunkRedirect;
 import io.revmirror.protocol.snapshot.ChunkReply;
 import io.revmirror.protocol.snapshot.ChunkRequest;
@@ -26,7 +28,9 @@ import io.revmirror.protocol.snapshot.ManifestRequest;
 import io.revmirror.protocol.snapshot.SnapshotRequest;
 import io.revmirror.protocol.transfer.BandwidthBudget;
 import io.revmirror.protocol.transfer.QueueMonitor;
+import io.revmirror.protocol.wire.FrameCodec;
 import io.revmirror.server.stream.RetentionHolds;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -45,6 +49,9 @@ public final class SnapshotService {
 
   /** Lets healthy mirrors overtake one that passes nothing on; in front it costs an extra copy. */
   private static final long FAILING_PEER_DELAY_NANOS = MILLISECONDS.toNanos(500);
+
+  /** A larger attachment is sent in parts of this size, because it may exceed a frame. */
+  private static final int ATTACHMENT_PART_BYTES = 1 << 20;
 
   private final Environment environment;
   private final CheckpointStore store;
@@ -87,7 +94,10 @@ public final class SnapshotService {
   public void handleRequest(Connection connection, long requestId, SnapshotRequest request) {
     switch (request) {
       case ManifestRequest manifestRequest ->
-          connection.send(requestId, findManifest(connection.getIdentity(), manifestRequest));
+          connection.send(requestId, findManifest(connection, manifestRequest));
+      case AttachmentRequest attachmentRequest ->
+          connection.send(
+              requestId, findAttachmentPart(connection.getIdentity(), attachmentRequest));
       case HoldRequest(long revision, List<Endpoint> failedPeers) -> {
         Endpoint reporter = connection.getRemoteEndpoint();
         failedPeers.forEach(peer -> loop.execute(() -> peerFailures.addReport(peer, reporter)));
@@ -122,9 +132,9 @@ public final class SnapshotService {
     return servedBytes.get();
   }
 
-  private Message findManifest(Identity identity, ManifestRequest request) {
+  private Message findManifest(Connection connection, ManifestRequest request) {
     boolean isForNode = request.minLogIndex() > 0;
-    if (isForNode && !identity.hasRole(Role.NODE)) {
+    if (isForNode && !connection.getIdentity().hasRole(Role.NODE)) {
       return new Failure(
           ErrorCode.PERMISSION_DENIED, "only store nodes may request a checkpoint by log index");
     }
@@ -143,8 +153,42 @@ public final class SnapshotService {
               + logIndex);
     }
     holds.renewHold(manifest.revision());
-    return new ManifestReply(
-        (isForNode ? manifest : manifest.withAttachment(new byte[0])).encode(), isLeader);
+    return createManifestReply(
+        isForNode ? manifest : manifest.withAttachment(new byte[0]), connection.getWireVersion());
+  }
+
+  private Message createManifestReply(SnapshotManifest manifest, WireVersion version) {
+    byte[] attachment = manifest.attachment();
+    if (attachment.length > ATTACHMENT_PART_BYTES && version.isAtLeast(WireVersion.V0_5_0)) {
+      return new ManifestReply(
+          manifest.withAttachment(new byte[0]).encode(),
+          isLeader,
+          attachment.length,
+          ManifestReply.computeChecksum(attachment));
+    }
+    return attachment.length < FrameCodec.MAX_BODY_BYTES
+        ? new ManifestReply(manifest.encode(), isLeader)
+        : new Failure(
+            ErrorCode.SNAPSHOT_UNAVAILABLE,
+            "the checkpoint has %d bytes of client sessions, which only version 0.5.0 or later can receive"
+                .formatted(attachment.length));
+  }
+
+  private Message findAttachmentPart(Identity identity, AttachmentRequest request) {
+    if (!identity.hasRole(Role.NODE)) {
+      return new Failure(ErrorCode.PERMISSION_DENIED, "only store nodes may request an attachment");
+    }
+    Checkpoint checkpoint = store.findByRevision(request.snapshotRevision());
+    byte[] attachment = checkpoint == null ? new byte[0] : checkpoint.getManifest().attachment();
+    if (request.offset() >= attachment.length) {
+      return new Failure(
+          ErrorCode.SNAPSHOT_UNAVAILABLE,
+          "this node has no attachment of revision %d beyond offset %d"
+              .formatted(request.snapshotRevision(), request.offset()));
+    }
+    holds.renewHold(request.snapshotRevision());
+    int endOffset = Math.min(attachment.length, request.offset() + ATTACHMENT_PART_BYTES);
+    return new ChunkReply(Arrays.copyOfRange(attachment, request.offset(), endOffset));
   }
 
   private SnapshotManifest createEmptyManifest() {

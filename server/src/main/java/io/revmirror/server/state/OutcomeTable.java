@@ -1,93 +1,161 @@
 package io.revmirror.server.state;
 
-import io.revmirror.server.state.Session.Outcome;
-import java.util.Arrays;
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Outcomes sorted by sequence in one array. Sequences arrive almost in order, so most lookups and
- * insertions touch only its last cache line.
+ * A revision or a time for each of a session's sequences, in encoded blocks, because closed clients
+ * leave millions of them. Sequences arrive almost in order, so most insertions append to the last
+ * block. Any other change encodes one block again.
  */
 final class OutcomeTable {
-  /** The sequence, the revision and the clock. */
-  private static final int FIELD_COUNT = 3;
+  static final long ABSENT = -1;
 
-  private static final int MIN_SHRUNK_LENGTH = 64 * FIELD_COUNT;
+  private static final int MAX_BLOCK_SIZE = 128;
+  private static final int INITIAL_BLOCK_BYTES = 16;
 
-  private long[] fields = {};
+  /** None is empty, and only the last is modified in place. */
+  private final List<OutcomeBlock> blocks = new ArrayList<>();
+
   private int size;
+  private int encodedBytes;
 
+  /** Fills this empty table. The tables share the blocks that neither modifies. */
   void copyFrom(OutcomeTable source) {
-    fields = source.fields.clone();
+    blocks.addAll(source.blocks);
+    if (!blocks.isEmpty()) {
+      blocks.set(blocks.size() - 1, blocks.getLast().createCopy());
+    }
     size = source.size;
+    encodedBytes = source.encodedBytes;
+  }
+
+  /** Adds the entries that {@link #writeTo} wrote. */
+  void readFrom(ByteReader reader) {
+    OutcomeBlock.readEntries(
+        reader,
+        reader.readVarInt(),
+        (sequence, value) -> {
+          putValue(sequence, value);
+          return true;
+        });
+  }
+
+  /** Writes all entries as one block, so that the encoding does not depend on their history. */
+  void writeTo(ByteWriter writer) {
+    OutcomeBlock merged = new OutcomeBlock(getEncodedBytes() + INITIAL_BLOCK_BYTES);
+    visitEntries(merged::appendEntry);
+    merged.writeTo(writer);
   }
 
   int getSize() {
     return size;
   }
 
-  private Outcome getOutcome(int index) {
-    int offset = index * FIELD_COUNT;
-    return new Outcome(fields[offset], fields[offset + 1], fields[offset + 2]);
+  /** Returns at least the size of the entries in {@link #writeTo}. */
+  int getEncodedBytes() {
+    // The first entry of a block may take one more byte when it follows another.
+    return encodedBytes + blocks.size();
   }
 
-  List<Outcome> listOutcomes() {
-    return IntStream.range(0, size).mapToObj(this::getOutcome).toList();
-  }
-
-  @Nullable Outcome findOutcome(long sequence) {
-    int index = findIndex(sequence);
-    return index >= 0 ? getOutcome(index) : null;
-  }
-
-  void putOutcome(Outcome outcome) {
-    int index = findIndex(outcome.sequence());
-    if (index < 0) {
-      index = ~index;
-      if (size * FIELD_COUNT == fields.length) {
-        fields = Arrays.copyOf(fields, Math.max(FIELD_COUNT, 2 * fields.length));
+  void visitEntries(OutcomeBlock.Visitor visitor) {
+    for (OutcomeBlock block : blocks) {
+      if (!block.visitEntries(visitor)) {
+        return;
       }
-      moveTail(index, index + 1);
     }
-    int offset = index * FIELD_COUNT;
-    fields[offset] = outcome.sequence();
-    fields[offset + 1] = outcome.revision();
-    fields[offset + 2] = outcome.clockMillis();
+  }
+
+  /** Returns the value of {@code sequence}, or {@link #ABSENT}. */
+  long findValue(long sequence) {
+    int index = findBlockIndex(sequence);
+    if (index == blocks.size()) {
+      return ABSENT;
+    }
+    long[] result = {ABSENT};
+    blocks
+        .get(index)
+        .visitEntries(
+            (candidate, value) -> {
+              result[0] = candidate == sequence ? value : ABSENT;
+              return candidate < sequence;
+            });
+    return result[0];
+  }
+
+  /** Adds or replaces the entry of {@code sequence}. {@code value} is not negative. */
+  void putValue(long sequence, long value) {
+    int index = findBlockIndex(sequence);
+    if (index == blocks.size()) {
+      appendEntry(sequence, value, MAX_BLOCK_SIZE);
+      return;
+    }
+    OutcomeBlock block = blocks.get(index);
+    int maxBlockSize = block.getSize() < MAX_BLOCK_SIZE ? MAX_BLOCK_SIZE : MAX_BLOCK_SIZE / 2 + 1;
+    OutcomeTable replacement = new OutcomeTable();
+    block.visitEntries(
+        (other, otherValue) ->
+            other < sequence && replacement.appendEntry(other, otherValue, maxBlockSize));
+    replacement.appendEntry(sequence, value, maxBlockSize);
+    replacement.appendEntriesAfter(block, sequence, maxBlockSize);
+    replaceBlocks(index, index + 1, replacement);
   }
 
   void removeThrough(long sequence) {
-    int index = findIndex(sequence);
-    moveTail(index >= 0 ? index + 1 : ~index, 0);
-    int shrunkLength = Math.max(MIN_SHRUNK_LENGTH, 2 * size * FIELD_COUNT);
-    if (fields.length > 2 * shrunkLength) {
-      fields = Arrays.copyOf(fields, shrunkLength);
+    int index = findBlockIndex(sequence);
+    OutcomeTable remainder = new OutcomeTable();
+    if (index < blocks.size()) {
+      remainder.appendEntriesAfter(blocks.get(index++), sequence, MAX_BLOCK_SIZE);
     }
+    replaceBlocks(0, index, remainder);
   }
 
-  /** Returns the index of {@code sequence}, or the complement of its insertion index. */
-  private int findIndex(long sequence) {
-    int high = size;
-    int low = size > 0 && sequence > fields[(size - 1) * FIELD_COUNT] ? size : 0;
+  /** Returns the index of the first block that reaches {@code sequence}, or the block count. */
+  private int findBlockIndex(long sequence) {
+    int high = blocks.size();
+    int low = high > 0 && sequence > blocks.getLast().getLastSequence() ? high : 0;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      long middleSequence = fields[middle * FIELD_COUNT];
-      if (middleSequence == sequence) {
-        return middle;
-      }
-      if (middleSequence < sequence) {
+      if (blocks.get(middle).getLastSequence() < sequence) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
-    return ~low;
+    return low;
   }
 
-  private void moveTail(int fromIndex, int toIndex) {
-    int length = (size - fromIndex) * FIELD_COUNT;
-    System.arraycopy(fields, fromIndex * FIELD_COUNT, fields, toIndex * FIELD_COUNT, length);
-    size += toIndex - fromIndex;
+  private void appendEntriesAfter(OutcomeBlock source, long sequence, int maxBlockSize) {
+    source.visitEntries(
+        (other, value) -> other <= sequence || appendEntry(other, value, maxBlockSize));
+  }
+
+  private boolean appendEntry(long sequence, long value, int maxBlockSize) {
+    if (blocks.isEmpty()) {
+      blocks.add(new OutcomeBlock(INITIAL_BLOCK_BYTES));
+    } else if (blocks.getLast().getSize() >= maxBlockSize) {
+      blocks.set(blocks.size() - 1, blocks.getLast().createCopy());
+      blocks.add(new OutcomeBlock(INITIAL_BLOCK_BYTES));
+    }
+    OutcomeBlock last = blocks.getLast();
+    encodedBytes -= last.getEncodedBytes();
+    last.appendEntry(sequence, value);
+    encodedBytes += last.getEncodedBytes();
+    size++;
+    return true;
+  }
+
+  private void replaceBlocks(int fromIndex, int toIndex, OutcomeTable replacement) {
+    List<OutcomeBlock> replaced = blocks.subList(fromIndex, toIndex);
+    for (OutcomeBlock block : replaced) {
+      size -= block.getSize();
+      encodedBytes -= block.getEncodedBytes();
+    }
+    replaced.clear();
+    replaced.addAll(replacement.blocks);
+    size += replacement.size;
+    encodedBytes += replacement.encodedBytes;
   }
 }

@@ -34,14 +34,14 @@ public final class ReplicatedState {
   /**
    * Continues from a checkpoint.
    *
-   * @param attachment the checkpoint's {@link #captureAttachment()}, or an empty array for a new or
+   * @param attachment the checkpoint's {@link #captureAttachment}, or an empty array for a new or
    *     restored cluster
    */
   public ReplicatedState(Engine engine, byte[] attachment, long conflictWindowBytes) {
     this.engine = engine;
     ByteReader reader = new ByteReader(attachment);
     this.compactRevision = reader.hasRemaining() ? reader.readVarLong() : 0;
-    this.sessions = new SessionTable(reader.readRaw(reader.getRemaining()));
+    this.sessions = new SessionTable(reader);
     this.conflictWindowBytes = conflictWindowBytes;
     this.initialRevision = engine.getWriterView().getRevision();
     this.catalog = engine.getWriterView().getCatalog();
@@ -70,12 +70,19 @@ public final class ReplicatedState {
     return metadata.mark();
   }
 
-  /** Captures the state that a checkpoint holds besides the engine's. Any thread may encode it. */
-  public Supplier<byte[]> captureAttachment() {
+  /**
+   * Captures the state that a checkpoint holds besides the engine's. Any thread may encode it.
+   *
+   * @param isClusterUpgraded whether only nodes of this version will read it
+   */
+  public Supplier<byte[]> captureAttachment(boolean isClusterUpgraded) {
     long capturedRevision = compactRevision;
     SessionTable copy = sessions.createCopy();
-    return () ->
-        new ByteWriter().writeVarLong(capturedRevision).writeRaw(copy.encode()).toByteArray();
+    return () -> {
+      ByteWriter writer = new ByteWriter().writeVarLong(capturedRevision);
+      copy.writeTo(writer, isClusterUpgraded);
+      return writer.toByteArray();
+    };
   }
 
   /** Returns the revision below which the etcd API refuses to read history, or 0. Thread-safe. */

@@ -2,7 +2,6 @@ package io.revmirror.server.state;
 
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,21 +18,15 @@ public final class Session {
   /** The most outcomes kept above the watermark, and the most retained below it. */
   public static final int MAX_OUTCOME_COUNT = 1 << 18;
 
+  /** At least the size of the fields and counts that {@link #writeTo} writes. */
+  private static final int HEADER_BYTES = 80;
+
   /**
    * How one sequence ended.
    *
    * @param revision the revision reported for the commit, or 0 for a fence
-   * @param clockMillis the cluster clock when the outcome was recorded or retained
    */
-  public record Outcome(long sequence, long revision, long clockMillis) {
-    private static Outcome readFrom(ByteReader reader) {
-      return new Outcome(reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
-    }
-
-    private void writeTo(ByteWriter writer) {
-      writer.writeVarLong(sequence).writeVarLong(revision).writeVarLong(clockMillis);
-    }
-
+  public record Outcome(long sequence, long revision) {
     public boolean isCommitted() {
       return revision != 0;
     }
@@ -41,8 +34,10 @@ public final class Session {
 
   private final OutcomeTable outcomes = new OutcomeTable();
 
-  /** A tree, because a request may list thousands of sequences in any order. */
-  private final TreeMap<Long, Outcome> retainedOutcomes = new TreeMap<>();
+  private final OutcomeTable retainedOutcomes = new OutcomeTable();
+
+  /** For each retained outcome, the cluster clock when it was retained. */
+  private final OutcomeTable retentionClocks = new OutcomeTable();
 
   private final long id;
   private final long scopeId;
@@ -62,7 +57,8 @@ public final class Session {
     this.lastCommitRevision = openRevision;
   }
 
-  static Session readFrom(ByteReader reader, boolean hasScope) {
+  static Session readFrom(ByteReader reader, int formatVersion) {
+    boolean hasScope = formatVersion != SessionTable.FORMAT_VERSION_WITHOUT_SCOPES;
     Session session =
         new Session(
             reader.readLong(), hasScope ? reader.readLong() : NO_SCOPE, reader.readVarLong());
@@ -70,22 +66,64 @@ public final class Session {
     session.watermark = reader.readVarLong();
     session.lastNoOpSequence = reader.readVarLong();
     session.lastActiveMillis = reader.readVarLong();
-    reader.readList(Outcome::readFrom).forEach(session.outcomes::putOutcome);
-    for (Outcome outcome : reader.readList(Outcome::readFrom)) {
-      session.retainedOutcomes.put(outcome.sequence(), outcome);
+    if (formatVersion == SessionTable.FORMAT_VERSION) {
+      session.outcomes.readFrom(reader);
+      session.retainedOutcomes.readFrom(reader);
+      session.retentionClocks.readFrom(reader);
+    } else {
+      readOutcomeList(reader, session.outcomes, null);
+      readOutcomeList(reader, session.retainedOutcomes, session.retentionClocks);
     }
     return session;
   }
 
-  void writeTo(ByteWriter writer) {
+  private static void readOutcomeList(
+      ByteReader reader, OutcomeTable revisions, @Nullable OutcomeTable clocks) {
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      long sequence = reader.readVarLong();
+      revisions.putValue(sequence, reader.readVarLong());
+      long clockMillis = reader.readVarLong();
+      if (clocks != null) {
+        clocks.putValue(sequence, clockMillis);
+      }
+    }
+  }
+
+  /** No version reads the clock of an outcome that is not retained. */
+  private static void writeOutcomeList(
+      ByteWriter writer, OutcomeTable revisions, @Nullable OutcomeTable clocks) {
+    writer.writeVarInt(revisions.getSize());
+    revisions.visitEntries(
+        (sequence, revision) -> {
+          writer.writeVarLong(sequence).writeVarLong(revision);
+          writer.writeVarLong(clocks == null ? 0 : clocks.findValue(sequence));
+          return true;
+        });
+  }
+
+  void writeTo(ByteWriter writer, int formatVersion) {
     writer
         .writeLong(id)
         .writeLong(scopeId)
         .writeVarLong(openRevision)
         .writeVarLong(lastCommitRevision);
     writer.writeVarLong(watermark).writeVarLong(lastNoOpSequence).writeVarLong(lastActiveMillis);
-    writer.writeList(outcomes.listOutcomes(), Outcome::writeTo);
-    writer.writeList(retainedOutcomes.values(), Outcome::writeTo);
+    if (formatVersion == SessionTable.FORMAT_VERSION) {
+      outcomes.writeTo(writer);
+      retainedOutcomes.writeTo(writer);
+      retentionClocks.writeTo(writer);
+    } else {
+      writeOutcomeList(writer, outcomes, null);
+      writeOutcomeList(writer, retainedOutcomes, retentionClocks);
+    }
+  }
+
+  /** Returns at least the size that {@link #writeTo} writes in the current format. */
+  int getEncodedBytes() {
+    return HEADER_BYTES
+        + outcomes.getEncodedBytes()
+        + retainedOutcomes.getEncodedBytes()
+        + retentionClocks.getEncodedBytes();
   }
 
   /** Returns this session if {@code tableToken} owns it, and otherwise a copy that it owns. */
@@ -96,7 +134,8 @@ public final class Session {
     Session copy = new Session(id, scopeId, openRevision);
     copy.owner = tableToken;
     copy.outcomes.copyFrom(outcomes);
-    copy.retainedOutcomes.putAll(retainedOutcomes);
+    copy.retainedOutcomes.copyFrom(retainedOutcomes);
+    copy.retentionClocks.copyFrom(retentionClocks);
     copy.lastCommitRevision = lastCommitRevision;
     copy.watermark = watermark;
     copy.lastNoOpSequence = lastNoOpSequence;
@@ -109,17 +148,26 @@ public final class Session {
   }
 
   public @Nullable Outcome findOutcome(long sequence) {
-    Outcome outcome = outcomes.findOutcome(sequence);
-    return outcome != null ? outcome : retainedOutcomes.get(sequence);
+    long revision = outcomes.findValue(sequence);
+    if (revision == OutcomeTable.ABSENT) {
+      revision = retainedOutcomes.findValue(sequence);
+    }
+    return revision == OutcomeTable.ABSENT ? null : new Outcome(sequence, revision);
   }
 
   public boolean isRetained(long sequence) {
-    return retainedOutcomes.containsKey(sequence);
+    return retainedOutcomes.findValue(sequence) != OutcomeTable.ABSENT;
+  }
+
+  /** Returns the number of outcomes above the watermark. */
+  public int getUnacknowledgedCount() {
+    return outcomes.getSize();
   }
 
   /** Returns whether no outcome can be added until the client raises its watermark. */
   public boolean isFull() {
-    return outcomes.getSize() >= MAX_OUTCOME_COUNT || retainedOutcomes.size() > MAX_OUTCOME_COUNT;
+    return outcomes.getSize() >= MAX_OUTCOME_COUNT
+        || retainedOutcomes.getSize() > MAX_OUTCOME_COUNT;
   }
 
   /** Returns a hash of the access rights of the client that opened the session. */
@@ -167,28 +215,46 @@ public final class Session {
     recordOutcome(sequence, 0);
   }
 
-  /** The original stays until the watermark passes it: each removal would shift the array. */
+  /** The original stays until the watermark passes it. */
   void retainOutcome(long sequence) {
-    Outcome outcome = outcomes.findOutcome(sequence);
-    long revision = outcome != null ? outcome.revision() : 0;
-    retainedOutcomes.put(sequence, new Outcome(sequence, revision, lastActiveMillis));
+    long revision = outcomes.findValue(sequence);
+    retainedOutcomes.putValue(sequence, revision == OutcomeTable.ABSENT ? 0 : revision);
+    retentionClocks.putValue(sequence, lastActiveMillis);
   }
 
   void raiseWatermark(long sequence) {
     watermark = sequence;
     outcomes.removeThrough(sequence);
-    while (!retainedOutcomes.isEmpty() && isExpired(retainedOutcomes.firstEntry().getValue())) {
-      retainedOutcomes.pollFirstEntry();
+    long lastExpired = findLastExpiredSequence();
+    if (lastExpired > 0) {
+      retainedOutcomes.removeThrough(lastExpired);
+      retentionClocks.removeThrough(lastExpired);
     }
   }
 
-  private boolean isExpired(Outcome retained) {
-    return retained.sequence() <= watermark
-        && (lastActiveMillis - retained.clockMillis() > SessionTable.RETENTION_MILLIS
-            || retainedOutcomes.size() > MAX_OUTCOME_COUNT);
+  /** Returns the end of the leading retained outcomes that are too old or too many, or 0. */
+  private long findLastExpiredSequence() {
+    var search =
+        new OutcomeBlock.Visitor() {
+          long lastExpired;
+          int remainingCount = retentionClocks.getSize();
+
+          @Override
+          public boolean visitEntry(long sequence, long clockMillis) {
+            boolean isExpired =
+                sequence <= watermark
+                    && (lastActiveMillis - clockMillis > SessionTable.RETENTION_MILLIS
+                        || remainingCount > MAX_OUTCOME_COUNT);
+            lastExpired = isExpired ? sequence : lastExpired;
+            remainingCount--;
+            return isExpired;
+          }
+        };
+    retentionClocks.visitEntries(search);
+    return search.lastExpired;
   }
 
   private void recordOutcome(long sequence, long revision) {
-    outcomes.putOutcome(new Outcome(sequence, revision, lastActiveMillis));
+    outcomes.putValue(sequence, revision);
   }
 }

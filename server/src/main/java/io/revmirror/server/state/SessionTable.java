@@ -6,6 +6,7 @@ import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.model.TransactionId;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,47 +20,54 @@ public final class SessionTable {
   /** How long an idle session or a retained outcome is kept, on the cluster clock. */
   public static final long RETENTION_MILLIS = Duration.ofHours(24).toMillis();
 
-  private static final int FORMAT_VERSION = 2;
-  private static final int FORMAT_VERSION_WITHOUT_SCOPES = 1;
+  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION_OF_0_4_0 = 2;
+  static final int FORMAT_VERSION_WITHOUT_SCOPES = 1;
 
   private final LinkedHashMap<Long, Session> sessions = new LinkedHashMap<>();
   private Object ownerToken = new Object();
   private long clockMillis;
+  private long encodedBytes;
 
-  /** Decodes the result of {@link #encode()}. An empty array gives an empty table. */
-  SessionTable(byte[] encoded) {
-    if (encoded.length == 0) {
+  SessionTable() {}
+
+  /** Reads all of {@code reader}, which holds the result of {@link #writeTo} or nothing. */
+  SessionTable(ByteReader reader) {
+    if (!reader.hasRemaining()) {
       return;
     }
-    ByteReader reader = new ByteReader(encoded);
     int version = reader.readByte();
-    if (version != FORMAT_VERSION && version != FORMAT_VERSION_WITHOUT_SCOPES) {
+    if (version < FORMAT_VERSION_WITHOUT_SCOPES || version > FORMAT_VERSION) {
       throw new MalformedDataException(
           "session table has format version " + version + ", expected " + FORMAT_VERSION);
     }
     clockMillis = reader.readVarLong();
-    for (Session session :
-        reader.readList(input -> Session.readFrom(input, version == FORMAT_VERSION))) {
-      sessions.put(session.getId(), session);
-    }
+    reader.readList(input -> Session.readFrom(input, version)).forEach(this::addSession);
     reader.requireEnd();
   }
 
   /** Returns an independent table, which another thread may read. */
   SessionTable createCopy() {
     ownerToken = new Object();
-    SessionTable copy = new SessionTable(new byte[0]);
+    SessionTable copy = new SessionTable();
     copy.sessions.putAll(sessions);
     copy.clockMillis = clockMillis;
+    copy.encodedBytes = encodedBytes;
     return copy;
   }
 
-  byte[] encode() {
-    return new ByteWriter()
-        .writeByte(FORMAT_VERSION)
+  /** Until {@code isClusterUpgraded}, it writes the larger format that earlier versions read. */
+  void writeTo(ByteWriter writer, boolean isClusterUpgraded) {
+    int version = isClusterUpgraded ? FORMAT_VERSION : FORMAT_VERSION_OF_0_4_0;
+    writer
+        .writeByte(version)
         .writeVarLong(clockMillis)
-        .writeList(sessions.values(), Session::writeTo)
-        .toByteArray();
+        .writeList(sessions.values(), (session, output) -> session.writeTo(output, version));
+  }
+
+  /** Returns at least the size of the sessions in the current format. */
+  public long getEncodedBytes() {
+    return encodedBytes;
   }
 
   public @Nullable Session findSession(long sessionId) {
@@ -84,7 +92,7 @@ public final class SessionTable {
 
   public void recordCommit(TransactionId id, long revision) {
     if (!id.equals(TransactionId.NONE)) {
-      markActive(id.sessionId()).recordCommit(id.sequence(), revision);
+      updateSession(id.sessionId(), session -> session.recordCommit(id.sequence(), revision));
     }
   }
 
@@ -93,18 +101,32 @@ public final class SessionTable {
     long sequence = change.id().sequence();
     switch (change.type()) {
       case OPEN -> {
-        sessions.put(sessionId, new Session(sessionId, /* scopeId= */ sequence, change.revision()));
-        markActive(sessionId);
+        Session session = new Session(sessionId, /* scopeId= */ sequence, change.revision());
+        session.setLastActiveMillis(clockMillis);
+        addSession(session);
       }
-      case EXPIRE -> sessions.remove(sessionId);
-      case ACKNOWLEDGE -> markActive(sessionId).raiseWatermark(sequence);
-      case RETAIN -> markActive(sessionId).retainOutcome(sequence);
-      case FENCE -> markActive(sessionId).recordFence(sequence);
-      case COMMIT_NO_OP -> markActive(sessionId).recordNoOp(sequence, change.revision());
+      case EXPIRE -> removeSession(sessionId);
+      case ACKNOWLEDGE -> updateSession(sessionId, session -> session.raiseWatermark(sequence));
+      case RETAIN -> updateSession(sessionId, session -> session.retainOutcome(sequence));
+      case FENCE -> updateSession(sessionId, session -> session.recordFence(sequence));
+      case COMMIT_NO_OP ->
+          updateSession(sessionId, session -> session.recordNoOp(sequence, change.revision()));
     }
   }
 
-  private Session markActive(long sessionId) {
+  private void addSession(Session session) {
+    removeSession(session.getId());
+    sessions.put(session.getId(), session);
+    encodedBytes += session.getEncodedBytes();
+  }
+
+  private void removeSession(long sessionId) {
+    Session removed = sessions.remove(sessionId);
+    encodedBytes -= removed == null ? 0 : removed.getEncodedBytes();
+  }
+
+  /** Marks the session as active, and applies {@code update} to it. */
+  private void updateSession(long sessionId, Consumer<Session> update) {
     Session session = sessions.get(sessionId);
     if (session == null) {
       throw new IllegalStateException("session " + Long.toHexString(sessionId) + " is not open");
@@ -112,6 +134,8 @@ public final class SessionTable {
     session = session.toWritable(ownerToken);
     sessions.putLast(sessionId, session);
     session.setLastActiveMillis(clockMillis);
-    return session;
+    encodedBytes -= session.getEncodedBytes();
+    update.accept(session);
+    encodedBytes += session.getEncodedBytes();
   }
 }

@@ -178,10 +178,16 @@ final class TestLeader implements History, AutoCloseable {
     changeLeader(0);
   }
 
+  /** Continues with the sessions of another checkpoint. */
+  void restartFromAttachment(byte[] attachment) {
+    state = new ReplicatedState(engine, attachment, config.conflictWindowBytes());
+    changeLeader(0);
+  }
+
   /** Returns the state that a checkpoint would restore. */
   ReplicatedState copyState() {
     return new ReplicatedState(
-        engine, state.captureAttachment().get(), config.conflictWindowBytes());
+        engine, state.captureAttachment(true).get(), config.conflictWindowBytes());
   }
 
   void compactHistory() {

@@ -11,6 +11,7 @@ import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;
+import io.revmirror.protocol.snapshot.AttachmentRequest;
 import io.revmirror.protocol.snapshot.ManifestReply;
 import io.revmirror.protocol.snapshot.ManifestRequest;
 import io.revmirror.protocol.transfer.DownloadOptions;
@@ -130,6 +131,11 @@ class SnapshotTransferTest extends StorageTestBase {
     leader.storage.getSnapshotService().handleRequest(connection, 2, new ManifestRequest(0, 1));
 
     assertThat(SnapshotManifest.decode(reply.bytes()).attachment()).isEmpty();
+    assertLastFailure(connection, ErrorCode.PERMISSION_DENIED);
+    leader
+        .storage
+        .getSnapshotService()
+        .handleRequest(connection, 3, new AttachmentRequest(REVISION, 0));
     assertLastFailure(connection, ErrorCode.PERMISSION_DENIED);
   }
 

@@ -32,6 +32,7 @@ import io.revmirror.testkit.SimulatedProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -62,6 +63,7 @@ final class TestNode implements StorageListener, AutoCloseable {
   NodeStorage storage;
   RecoveredState recovered;
   Throwable failure;
+  byte[] stateAttachment = {42};
 
   /** The marker of the last write that was reported as persisted. */
   Marker acknowledged = new Marker(1, 1, 0, TestHistory.getPosition(1));
@@ -159,14 +161,14 @@ final class TestNode implements StorageListener, AutoCloseable {
     SnapshotMetadata metadata =
         new SnapshotMetadata(TestHistory.getPosition(getRevision()), MEMBERSHIP);
     return storage.writeCheckpoint(
-        engine.openView(), metadata, () -> new byte[] {42}, compactHistory);
+        engine.openView(), metadata, () -> stateAttachment, compactHistory);
   }
 
   void installCheckpointOf(TestNode source) {
     LoadedCheckpoint checkpoint =
         scheduler.runUntilDone(
             storage.downloadCheckpoint(List.of(source.endpoint), getRevision() + 1));
-    assertThat(checkpoint.stateAttachment()).containsExactly(42);
+    assertThat(Arrays.mismatch(checkpoint.stateAttachment(), source.stateAttachment)).isEqualTo(-1);
     engine.close();
     engine = checkpoint.engine();
     storage.getFeed().reset(getRevision(), history.getHistoryHash(getRevision()));
