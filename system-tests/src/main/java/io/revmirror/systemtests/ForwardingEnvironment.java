@@ -67,6 +67,11 @@ public abstract class ForwardingEnvironment implements Environment, Network {
   }
 
   @Override
+  public int getProcessorCount() {
+    return delegate.getProcessorCount();
+  }
+
+  @Override
   public WorkerPool createWorkerPool(String name, int threadCount) {
     return delegate.createWorkerPool(name, threadCount);
   }

@@ -13,6 +13,8 @@ import java.util.random.RandomGenerator;
 
 /** The environment of one process. Once it has terminated, none of its code runs again. */
 public final class SimulatedProcess implements Environment {
+  private static final int PROCESSOR_COUNT = 8;
+
   final Machine machine;
   final Scheduler scheduler;
   final ProcessSockets sockets = new ProcessSockets(this);
@@ -90,6 +92,11 @@ public final class SimulatedProcess implements Environment {
   @Override
   public EventLoop createEventLoop(String name) {
     return new SimulatedEventLoop(this);
+  }
+
+  @Override
+  public int getProcessorCount() {
+    return PROCESSOR_COUNT;
   }
 
   @Override

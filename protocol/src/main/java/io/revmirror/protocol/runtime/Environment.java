@@ -18,6 +18,10 @@ public interface Environment extends AutoCloseable {
   /** Returns wall-clock time, which may step in either direction. */
   long currentTimeMillis();
 
+  default int getProcessorCount() {
+    return Runtime.getRuntime().availableProcessors();
+  }
+
   /** Returns the counters of this process, which only traces report. */
   default ProcessActivity getProcessActivity() {
     return ProcessActivity.NONE;

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Loop-confined, except for the getters.
  */
 final class EngineLoader {
-  private static final int WORKER_COUNT = Math.min(8, Runtime.getRuntime().availableProcessors());
+  private static final int MAX_WORKER_COUNT = 8;
 
   private final ClientContext context;
   private final ClusterConnections cluster;
@@ -57,11 +57,12 @@ final class EngineLoader {
             ? null
             : PeerServer.start(
                 environment, options.peerEndpoint(), spoolDirectory, cluster::isRevoked);
-    workers = environment.createWorkerPool("revmirror-load", WORKER_COUNT);
+    int workerCount = Math.min(MAX_WORKER_COUNT, environment.getProcessorCount());
+    workers = environment.createWorkerPool("revmirror-load", workerCount);
     cache =
         cacheDirectory == null
             ? null
-            : new SnapshotCache(environment.getDisk(), cacheDirectory, workers, WORKER_COUNT);
+            : new SnapshotCache(environment.getDisk(), cacheDirectory, workers, workerCount);
     cacheWriter =
         cacheDirectory == null || cache == null
             ? null

@@ -25,12 +25,14 @@ final class Application {
   final SimulatedProcess process;
   final Mirror mirror;
   final StoreClient directClient;
+  private final List<Endpoint> endpoints;
   private final EventLoop mainLoop;
   private int runningOperationCount;
   private boolean stopping;
 
   Application(SimulatedProcess process, List<Endpoint> endpoints, ClientHistory history) {
     this.process = process;
+    this.endpoints = endpoints;
     mainLoop = process.createEventLoop("main");
     RevisionFloor floor = new RevisionFloor();
     Executor callbacks = process.createWorkerPool("callbacks", Integer.MAX_VALUE);
@@ -54,6 +56,17 @@ final class Application {
 
   int getRunningOperationCount() {
     return process.isAlive() ? runningOperationCount : 0;
+  }
+
+  /**
+   * Returns whether {@code failure} correctly asks for other endpoints: the client has selected no
+   * cluster yet, and only a minority of its endpoints, or one of two, is still among {@code
+   * members}.
+   */
+  boolean needsNewEndpoints(RevmirrorException failure, List<Endpoint> members) {
+    long memberCount = endpoints.stream().filter(members::contains).count();
+    return (2 * memberCount < endpoints.size() || (memberCount == 1 && endpoints.size() == 2))
+        && failure.getMessage().contains("no cluster has a majority of the endpoints");
   }
 
   /** Runs {@code operation} on a new application thread. */

@@ -18,6 +18,7 @@ import io.revmirror.testkit.Machine;
 import io.revmirror.testkit.Scheduler;
 import io.revmirror.testkit.SimulatedNetwork;
 import io.revmirror.testkit.SimulatedProcess;
+import io.revmirror.testkit.SimulationLog;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -107,7 +108,7 @@ public final class Workload {
 
   /** Makes every client commit once. */
   public void startFinalCommits() {
-    startOnEveryClient(writes::runTransaction);
+    applications.keySet().forEach(this::startFinalCommitsOn);
   }
 
   /** Makes every client read all items. */
@@ -206,6 +207,33 @@ public final class Workload {
       if (reader.isRunning()) {
         reader.startOperation(() -> reads.readDefault(reader, reader.mirror));
       }
+    }
+  }
+
+  private void startFinalCommitsOn(Machine machine) {
+    Application application = applications.get(machine);
+    for (Client client : List.of(application.mirror, application.directClient)) {
+      startWithRetries(
+          application,
+          () -> {
+            try {
+              writes.runTransaction(application, client);
+            } catch (RevmirrorException e) {
+              if (application.needsNewEndpoints(e, endpoints.get())) {
+                scheduler.schedule(0, () -> restartWithCurrentEndpoints(machine, application));
+              }
+              throw e;
+            }
+          });
+    }
+  }
+
+  private void restartWithCurrentEndpoints(Machine machine, Application application) {
+    if (application.isRunning()) {
+      SimulationLog.recordEvent("restart with current endpoints", machine.getHost());
+      machine.killProcess();
+      startApplication(machine);
+      startFinalCommitsOn(machine);
     }
   }
 
