@@ -22,11 +22,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>All endpoints have been tried, and more than half belong to one cluster. An unreachable
  *       endpoint belongs to a cluster if a majority of that cluster's voters list it as a member.
  *       One node's list is not enough, because it may come from another cluster's configuration.
- *   <li>The same with exactly half, if those are at least two and no endpoint reports another id.
  * </ol>
  *
- * <p>So a cluster that has a minority of the endpoints, or one of two, is never selected, whatever
- * is down.
+ * <p>So a cluster that has half of the endpoints or fewer is never selected, whatever is down.
  */
 public record ClusterSelector(List<Endpoint> endpoints, @Nullable UUID expectedClusterId) {
   /** The default of the command line. A local cluster of n nodes uses only the first n. */
@@ -138,9 +136,8 @@ public record ClusterSelector(List<Endpoint> endpoints, @Nullable UUID expectedC
     if (hasMajority || listClusterIds(answers).size() > 1) {
       return hasMajority;
     }
-    return (2 * ownedCount == endpoints.size() && ownedCount > 1)
-        || (endpoints.equals(Endpoint.parseList(LOCAL_ENDPOINTS))
-            && hasQuorum(streamAnswers(answers).toList(), clusterId));
+    return endpoints.equals(Endpoint.parseList(LOCAL_ENDPOINTS))
+        && hasQuorum(streamAnswers(answers).toList(), clusterId);
   }
 
   private static List<Welcome> filterByMember(Map<Endpoint, Welcome> answers, Endpoint endpoint) {

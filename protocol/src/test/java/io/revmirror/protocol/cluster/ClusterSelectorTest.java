@@ -26,7 +26,9 @@ class ClusterSelectorTest {
     "-A, 2,",
     "aBAA, 2,",
     "aBBBAA, 2,",
-    "--AA, 4, A",
+    "--AA, 4,",
+    "aaBBBa, 4,",
+    "aaAAA, 4, A",
     "BAAABB, 2,",
     "aaAAA, 3, A",
     "BaAAA, 3, A",
@@ -36,8 +38,8 @@ class ClusterSelectorTest {
     "aaaaBBB, 5,",
     "aaaBBB, 5,",
     "AaaBBB, 5,",
-    "-----AAAAA, 10, A",
-    "-----aaAAA, 10, A",
+    "-----AAAAA, 10,",
+    "----aaAAAA, 10, A",
     "BBBB-aaaaa, 10,"
   })
   void selectsTheClusterOfMostEndpoints(String layout, int endpointCount, Character expected) {

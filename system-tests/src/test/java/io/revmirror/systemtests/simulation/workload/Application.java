@@ -60,12 +60,11 @@ final class Application {
 
   /**
    * Returns whether {@code failure} correctly asks for other endpoints: the client has selected no
-   * cluster yet, and only a minority of its endpoints, or one of two, is still among {@code
-   * members}.
+   * cluster yet, and at most half of its endpoints are still among {@code members}.
    */
   boolean needsNewEndpoints(RevmirrorException failure, List<Endpoint> members) {
     long memberCount = endpoints.stream().filter(members::contains).count();
-    return (2 * memberCount < endpoints.size() || (memberCount == 1 && endpoints.size() == 2))
+    return 2 * memberCount <= endpoints.size()
         && failure.getMessage().contains("no cluster has a majority of the endpoints");
   }
 
