@@ -4,21 +4,25 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
-import javax.naming.InvalidNameException;
+import javax.naming.NamingException;
+import javax.naming.directory.Attribute;
 import javax.naming.ldap.LdapName;
+import javax.naming.ldap.Rdn;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 
 /**
- * Maps between an {@link Identity} and a certificate. The name is the common name of the subject.
- * The role and each key prefix are URI subject alternative names, such as {@code
+ * Maps between an {@link Identity} and a certificate. The name is the most specific common name of
+ * the subject. The role and each key prefix are URI subject alternative names, such as {@code
  * urn:revmirror:role:writer} and {@code urn:revmirror:prefix:devices%2F}.
  */
 public final class CertificateIdentity {
@@ -35,6 +39,9 @@ public final class CertificateIdentity {
       X509Certificate certificate = (X509Certificate) session.getPeerCertificates()[0];
       // The JDK does not check the certificate again when it resumes a session.
       certificate.checkValidity();
+      if (getExpiryMillis(session) < System.currentTimeMillis()) {
+        throw new CertificateExpiredException("an intermediate certificate has expired");
+      }
       return fromCertificate(certificate);
     } catch (CertificateException e) {
       throw (SSLPeerUnverifiedException)
@@ -42,12 +49,27 @@ public final class CertificateIdentity {
     }
   }
 
-  /** Returns when the certificate of the other side expires, in milliseconds since the epoch. */
+  /**
+   * Returns when the certificate of the other side or one of its intermediates expires, in
+   * milliseconds since the epoch. A handshake ignores the validity of roots, and cannot have used a
+   * certificate that had already expired.
+   */
   public static long getExpiryMillis(SSLSession session) throws SSLPeerUnverifiedException {
-    return ((X509Certificate) session.getPeerCertificates()[0])
-        .getNotAfter()
-        .toInstant()
-        .toEpochMilli();
+    Certificate[] chain = session.getPeerCertificates();
+    long expiryMillis = getNotAfterMillis((X509Certificate) chain[0]);
+    for (Certificate element : chain) {
+      X509Certificate certificate = (X509Certificate) element;
+      long notAfterMillis = getNotAfterMillis(certificate);
+      if (notAfterMillis >= session.getCreationTime()
+          && !certificate.getSubjectX500Principal().equals(certificate.getIssuerX500Principal())) {
+        expiryMillis = Math.min(expiryMillis, notAfterMillis);
+      }
+    }
+    return expiryMillis;
+  }
+
+  private static long getNotAfterMillis(X509Certificate certificate) {
+    return certificate.getNotAfter().toInstant().toEpochMilli();
   }
 
   /**
@@ -95,17 +117,19 @@ public final class CertificateIdentity {
     return new Identity(name, roles.getFirst(), keyPrefixes);
   }
 
-  /** Returns the common name of the subject, or else the whole subject. */
+  /** Returns the most specific common name of the subject, or else the whole subject. */
   static String getName(X509Certificate certificate) {
     String subject = certificate.getSubjectX500Principal().getName();
     try {
-      return new LdapName(subject)
-          .getRdns().stream()
-              .filter(part -> part.getType().equals("CN"))
-              .map(part -> part.getValue().toString())
-              .findFirst()
-              .orElse(subject);
-    } catch (InvalidNameException e) {
+      // getRdns starts at the least specific part, and a part may have several attributes.
+      for (Rdn part : new LdapName(subject).getRdns().reversed()) {
+        Attribute commonName = part.toAttributes().get("CN");
+        if (commonName != null) {
+          return commonName.get().toString();
+        }
+      }
+      return subject;
+    } catch (NamingException e) {
       throw new IllegalArgumentException("invalid subject " + subject, e);
     }
   }
