@@ -10,6 +10,7 @@ import io.netty.handler.ssl.SslProvider;
 import io.revmirror.engine.model.Limits;
 import io.revmirror.etcd.call.Caller;
 import io.revmirror.etcd.call.CallerInterceptor;
+import io.revmirror.etcd.call.CredentialMonitor;
 import io.revmirror.etcd.call.Http2Transport;
 import io.revmirror.etcd.call.MonotonicRevision;
 import io.revmirror.etcd.call.RequestMeter;
@@ -58,7 +59,7 @@ public final class EtcdServer implements AutoCloseable {
         IntStream.range(0, WATCH_LOOP_COUNT)
             .mapToObj(index -> environment.createEventLoop("etcd-watch-" + index))
             .toList();
-    UnaryResponder responder = new UnaryResponder(store.getMemoryBudget());
+    UnaryResponder responder = new UnaryResponder(store);
     MonotonicRevision revisions = new MonotonicRevision(store);
     RequestMeter requestMeter =
         new RequestMeter(store.getMemoryBudget(), () -> Caller.getCurrent().clientId());
@@ -71,6 +72,7 @@ public final class EtcdServer implements AutoCloseable {
             .keepAliveTime(1, MINUTES)
             .permitKeepAliveTime(1, SECONDS)
             .permitKeepAliveWithoutCalls(true)
+            .addTransportFilter(new CredentialMonitor(store, transport))
             .addStreamTracerFactory(requestMeter)
             .intercept(requestMeter)
             .intercept(new CallerInterceptor(store))

@@ -11,6 +11,7 @@ import io.revmirror.cli.command.Json;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.admin.NodeStatus;
+import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.server.StoreNode;
 import io.revmirror.server.service.StoreService;
@@ -78,7 +79,7 @@ final class MonitoringRoutes {
                               status.map(NodeStatus::detail).orElse("starting")));
       default ->
           identity != null && identity.canReadAll()
-              ? handleRestrictedRequest(path)
+              ? handleRestrictedRequest(path, identity)
               : completedFuture(
                   HttpReply.ofText(
                       HttpResponseStatus.FORBIDDEN,
@@ -86,7 +87,7 @@ final class MonitoringRoutes {
     };
   }
 
-  private CompletableFuture<HttpReply> handleRestrictedRequest(String path) {
+  private CompletableFuture<HttpReply> handleRestrictedRequest(String path, Identity identity) {
     return switch (path) {
       case "/metrics" ->
           findLocalStatus()
@@ -101,15 +102,20 @@ final class MonitoringRoutes {
       case "/status.json" ->
           admin
               .getStatus()
-              .thenApply(
-                  status ->
-                      HttpReply.ofContent(
-                          "application/json", Json.toLine(StatusDocument.fromCluster(status))));
+              .thenApply(status -> createStatusReply(StatusDocument.fromCluster(status), identity));
       default ->
           completedFuture(
               staticFiles.getOrDefault(
                   path, HttpReply.ofText(HttpResponseStatus.NOT_FOUND, "not found")));
     };
+  }
+
+  /** The document comes from all nodes, which may know of a revocation that this one lacks. */
+  private static HttpReply createStatusReply(StatusDocument status, Identity identity) {
+    return status.revokedIdentities().contains(identity.name())
+        ? HttpReply.ofText(
+            HttpResponseStatus.FORBIDDEN, RevokedIdentities.createRefusal(identity).message())
+        : HttpReply.ofContent("application/json", Json.toLine(status));
   }
 
   /** Requests share a check, so that anonymous clients cannot load the core loop. */

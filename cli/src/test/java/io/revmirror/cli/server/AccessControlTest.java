@@ -535,14 +535,18 @@ class AccessControlTest {
 
   private static int getHttpStatus(SslContextBuilder tls, String path)
       throws IOException, InterruptedException {
+    return getHttpStatus(monitoringServer, tls, path);
+  }
+
+  static int getHttpStatus(MonitoringServer server, SslContextBuilder tls, String path)
+      throws IOException, InterruptedException {
     try (HttpClient client =
         HttpClient.newBuilder()
             .sslContext(((JdkSslContext) tls.sslProvider(SslProvider.JDK).build()).context())
             .build()) {
       return client
           .send(
-              HttpRequest.newBuilder(
-                      URI.create("https://" + HOST + ":" + monitoringServer.getPort() + path))
+              HttpRequest.newBuilder(URI.create("https://" + HOST + ":" + server.getPort() + path))
                   .build(),
               HttpResponse.BodyHandlers.discarding())
           .statusCode();

@@ -43,9 +43,6 @@ public final class CallerInterceptor implements ServerInterceptor {
     Identity identity;
     try {
       identity = session == null ? Identity.LOOPBACK : CertificateIdentity.fromSession(session);
-      if (session != null) {
-        Http2Call.getCurrent().abortConnectionAt(CertificateIdentity.getExpiryMillis(session));
-      }
     } catch (SSLPeerUnverifiedException e) {
       return refuseConnection(call, String.valueOf(e.getMessage()));
     }

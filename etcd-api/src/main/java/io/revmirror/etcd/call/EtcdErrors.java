@@ -73,6 +73,7 @@ public final class EtcdErrors {
       case INVALID_REQUEST -> Status.INVALID_ARGUMENT.withDescription(failure.message());
       case INVALID_KEY, INVALID_VALUE, KEY_TOO_LARGE ->
           Status.INVALID_ARGUMENT.withDescription(description);
+      case UNAUTHENTICATED -> Status.UNAUTHENTICATED.withDescription(failure.message());
       case UNIQUE_VIOLATION -> Status.FAILED_PRECONDITION.withDescription(description);
       case LIMIT_EXCEEDED -> Status.RESOURCE_EXHAUSTED.withDescription(description);
       case NOT_READY, INDEX_NOT_READY, VIEW_EXPIRED, STORAGE_FAILURE ->

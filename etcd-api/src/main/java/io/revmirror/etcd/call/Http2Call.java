@@ -1,7 +1,5 @@
 package io.revmirror.etcd.call;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.grpc.Metadata;
@@ -14,13 +12,10 @@ import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Stream;
-import io.netty.util.AttributeKey;
-import io.revmirror.protocol.security.TlsReloader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,9 +35,6 @@ public final class Http2Call {
 
   /** The compression flag and the length. */
   private static final int MESSAGE_PREFIX_BYTES = 5;
-
-  private static final AttributeKey<Boolean> HAS_EXPIRY_TIMER =
-      AttributeKey.valueOf("has-expiry-timer");
 
   private final ServerCall<?, ?> call;
   private final ChannelHandlerContext context;
@@ -122,24 +114,6 @@ public final class Http2Call {
   /** Closes the connection once its open calls have ended. */
   void closeConnection() {
     var _ = context.channel().close();
-  }
-
-  /**
-   * Closes the connection at a wall-clock time. Its calls then fail with {@code UNAVAILABLE}, after
-   * which etcd clients reconnect and resume their watchers.
-   */
-  void abortConnectionAt(long expiryMillis) {
-    Channel channel = context.channel();
-    if (channel.attr(HAS_EXPIRY_TIMER).setIfAbsent(true) == null) {
-      Future<?> timer =
-          channel
-              .eventLoop()
-              .schedule(
-                  () -> TlsReloader.abortChannel(channel),
-                  expiryMillis - System.currentTimeMillis(),
-                  MILLISECONDS);
-      var _ = channel.closeFuture().addListener(_ -> timer.cancel(false));
-    }
   }
 
   private void writeData(ByteBuf data, Runnable onReleased) {

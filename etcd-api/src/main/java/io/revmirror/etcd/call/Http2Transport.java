@@ -1,5 +1,6 @@
 package io.revmirror.etcd.call;
 
+import io.grpc.Attributes;
 import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.Grpc;
@@ -71,11 +72,7 @@ public final class Http2Transport implements ServerInterceptor, AutoCloseable {
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> handler) {
-    Channel channel =
-        channelsByAddresses.get(
-            new Addresses(
-                call.getAttributes().get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR),
-                call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)));
+    Channel channel = findChannel(call.getAttributes());
     if (channel == null) {
       return CallerInterceptor.refuseCall(
           call, Status.UNAVAILABLE.withDescription("the connection has closed"));
@@ -90,6 +87,14 @@ public final class Http2Transport implements ServerInterceptor, AutoCloseable {
   @Override
   public void close() {
     var _ = loops.shutdownGracefully();
+  }
+
+  /** Returns null if the connection with these transport attributes has closed. */
+  @Nullable Channel findChannel(Attributes attributes) {
+    return channelsByAddresses.get(
+        new Addresses(
+            attributes.get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR),
+            attributes.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)));
   }
 
   private ServerChannel createServerChannel() {

@@ -2,6 +2,8 @@ package io.revmirror.etcd.call;
 
 import io.revmirror.engine.EngineView;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.security.Identity;
+import io.revmirror.server.consensus.FailureReplies;
 import io.revmirror.server.service.StoreService;
 import io.revmirror.server.validation.CommitException;
 import java.util.concurrent.CompletableFuture;
@@ -44,9 +46,27 @@ public final class MonotonicRevision {
         .thenApply(_ -> store.getFeed().getRevision());
   }
 
-  /** Opens a view at or above {@link #getLocalRevision}. The caller closes it. */
-  public CompletableFuture<EngineView> openLocalView() {
-    return getLocalRevision()
+  /**
+   * Like {@link #getLocalRevision}, before rows are sent to {@code identity}. A node that lags
+   * behind a reachable leader may lack the revocation of a certificate, so it first catches up.
+   */
+  public CompletableFuture<Long> getRevisionForRows(Identity identity) {
+    if (identity.equals(Identity.LOOPBACK)
+        || !store.isLagging()
+        || store.getTopology().leaderId() == 0) {
+      return getLocalRevision();
+    }
+    return getLinearizableRevision()
+        .exceptionallyCompose(
+            error ->
+                FailureReplies.fromException(error).code() == ErrorCode.NO_QUORUM
+                    ? getLocalRevision()
+                    : CompletableFuture.failedFuture(error));
+  }
+
+  /** Opens a view at or above {@link #getRevisionForRows}. The caller closes it. */
+  public CompletableFuture<EngineView> openLocalView(Identity identity) {
+    return getRevisionForRows(identity)
         .thenCompose(
             revision -> store.waitForRevision(revision).thenApply(_ -> openView(revision)));
   }

@@ -7,6 +7,7 @@ import io.grpc.stub.StreamObserver;
 import io.netty.handler.codec.http2.Http2Error;
 import io.revmirror.server.scheduler.MemoryBudget;
 import io.revmirror.server.scheduler.MemoryBudget.UnsentResponse;
+import io.revmirror.server.service.StoreService;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
@@ -14,10 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends the responses of unary calls, and charges them until their clients have received them. */
 public final class UnaryResponder {
+  private final StoreService store;
   private final MemoryBudget budget;
 
-  public UnaryResponder(MemoryBudget budget) {
-    this.budget = budget;
+  public UnaryResponder(StoreService store) {
+    this.store = store;
+    budget = store.getMemoryBudget();
   }
 
   /** Throws unless the share of the client has room for {@code responseBytes}. */
@@ -43,8 +46,11 @@ public final class UnaryResponder {
     CompletableFuture<@Nullable Void> callEnd = new CompletableFuture<>();
     call.setOnCloseHandler(() -> callEnd.complete(null));
     call.setOnCancelHandler(() -> callEnd.complete(null));
-    return CompletableFuture.completedFuture(operation)
-        .thenCompose(Supplier::get)
+    // The request may arrive long after its headers, and the result may follow a revocation.
+    Runnable revocationCheck = () -> store.requireNotRevoked(caller.identity().name());
+    return CompletableFuture.runAsync(revocationCheck, Runnable::run)
+        .thenCompose(_ -> operation.get())
+        .whenComplete((_, _) -> revocationCheck.run())
         .whenComplete(
             (response, exception) -> {
               if (exception != null) {

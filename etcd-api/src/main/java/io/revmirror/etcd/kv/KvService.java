@@ -140,7 +140,11 @@ public final class KvService implements BindableService {
                   Caller.getCurrent().identity(),
                   "the etcd API",
                   "compact to revision " + request.getRevision());
-          return submitWrite(LeaderRequest.newBuilder().setCompaction(request).build())
+          return submitWrite(
+                  LeaderRequest.newBuilder()
+                      .setCompaction(request)
+                      .setIdentity(Caller.getCurrent().identity().name())
+                      .build())
               .thenCompose(this::finishCompaction);
         });
   }
@@ -184,7 +188,8 @@ public final class KvService implements BindableService {
                 .build());
       }
       case LINEARIZABLE_READ -> runRead(caller, request, memory, store.openLinearizableView());
-      case LOCAL_READ -> runRead(caller, request, memory, revisions.openLocalView());
+      case LOCAL_READ ->
+          runRead(caller, request, memory, revisions.openLocalView(caller.identity()));
     };
   }
 

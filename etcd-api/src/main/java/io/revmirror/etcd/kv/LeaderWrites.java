@@ -52,9 +52,10 @@ final class LeaderWrites {
     } catch (InvalidProtocolBufferException e) {
       return CompletableFuture.failedFuture(e);
     }
+    Runnable admissionCheck = () -> store.requireNotRevoked(request.getIdentity());
     if (request.hasCompaction()) {
       return store
-          .raiseCompactRevision(request.getCompaction().getRevision())
+          .raiseCompactRevision(request.getCompaction().getRevision(), admissionCheck)
           .thenApply(revision -> encodeReply(EncodedTxnResponse.newBuilder(), revision));
     }
 
@@ -62,17 +63,26 @@ final class LeaderWrites {
         CommitAuthor.ofIdentity(request.getIdentity()).withReason(request.getReason());
     return store
         .submitProcedure(
-            request.getClientId(), requestBytes.length, createProcedure(request.getTxn(), author))
+            request.getClientId(),
+            requestBytes.length,
+            createProcedure(request.getTxn(), author, admissionCheck))
         .thenCompose(result -> encodeResult(request, result));
   }
 
-  private Procedure<EncodedTxnResponse> createProcedure(TxnRequest request, CommitAuthor author) {
+  private Procedure<EncodedTxnResponse> createProcedure(
+      TxnRequest request, CommitAuthor author, Runnable admissionCheck) {
     return new Procedure<>() {
       @Override
       public EncodedTxnResponse execute(CommitDraft draft) {
+        checkAdmission(); // An error of the transaction would reveal rows too.
         EncodedTxnResponse response = transactionExecutor.apply(request, draft).build();
         var _ = response.getSerializedSize(); // Memoized, so the core loop need not compute it.
         return response;
+      }
+
+      @Override
+      public void checkAdmission() {
+        admissionCheck.run();
       }
 
       @Override

@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Sends the responses of one stream and charges them to the {@link WatchMemory}. Confined to the
- * loop of the stream.
+ * loop of the stream. Sending throws once the identity is revoked.
  */
 final class ResponseSender {
   /** A stream with this many unsent bytes gets no further response. */
@@ -22,12 +22,14 @@ final class ResponseSender {
 
   private final WatchContext context;
   private final Http2Call transport;
+  private final String identityName;
   private final Runnable onReady;
   private final AtomicLong unsentBytes = new AtomicLong();
   private long maxHeaderRevision;
 
   /** {@code onReady} runs on any thread when {@link #isReady} becomes true. */
-  ResponseSender(WatchContext context, Http2Call transport, Runnable onReady) {
+  ResponseSender(WatchContext context, Http2Call transport, String identityName, Runnable onReady) {
+    this.identityName = identityName;
     this.context = context;
     this.transport = transport;
     this.onReady = onReady;
@@ -44,6 +46,7 @@ final class ResponseSender {
 
   /** Sends a response without events. */
   void sendResponse(WatchResponse.Builder response, long revision) {
+    context.store().requireNotRevoked(identityName);
     Runnable releaseCharge =
         context.memory().chargeResponse(this::evictStream, RESPONSE_OVERHEAD_BYTES, null);
     sendMessages(
@@ -52,6 +55,7 @@ final class ResponseSender {
 
   /** Each header names its last event's revision, because some clients resume from the header. */
   void sendEvents(long watchId, EncodedEvents events) {
+    context.store().requireNotRevoked(identityName);
     long overheadBytes = RESPONSE_OVERHEAD_BYTES * events.fragments().size();
     EncodedEvents shared = context.memory().retainEvents(events);
     Runnable releaseCharge =

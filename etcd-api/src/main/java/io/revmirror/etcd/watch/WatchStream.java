@@ -73,7 +73,9 @@ final class WatchStream implements StreamObserver<WatchRequest> {
     this.transport = transport;
     this.caller = caller;
     store = context.store();
-    sender = new ResponseSender(context, transport, () -> runOnLoop(this::resumeSending));
+    sender =
+        new ResponseSender(
+            context, transport, caller.identity().name(), () -> runOnLoop(this::resumeSending));
     synced = new WatcherGroup(context, this, sender);
     unsynced = new WatcherGroup(context, this, sender);
     sendOrder = List.of(synced, unsynced);
@@ -196,9 +198,12 @@ final class WatchStream implements StreamObserver<WatchRequest> {
     long startRevision = request.getCreateRequest().getStartRevision();
     boolean mayBeBehind =
         startRevision == 0 ? store.isLagging() : startRevision - 1 > store.getFeed().getRevision();
-    return request.hasCreateRequest() && mayBeBehind
+    if (!request.hasCreateRequest()) {
+      return context.revisions().getLocalRevision();
+    }
+    return mayBeBehind
         ? context.revisions().getLinearizableRevision()
-        : context.revisions().getLocalRevision();
+        : context.revisions().getRevisionForRows(caller.identity());
   }
 
   /**

@@ -37,7 +37,11 @@ public record RevokedIdentities(List<String> names) implements Message {
 
   /** Returns the refusal of a revoked {@code identity}. */
   public static Failure createRefusal(Identity identity) {
-    return new Failure(ErrorCode.UNAUTHENTICATED, "identity '" + identity.name() + "' is revoked");
+    return createRefusal(identity.name());
+  }
+
+  public static Failure createRefusal(String identityName) {
+    return new Failure(ErrorCode.UNAUTHENTICATED, "identity '" + identityName + "' is revoked");
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.protocol.commit.Admission;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Committed;
@@ -288,6 +289,10 @@ final class CommitHandler {
       Admission admission = request.admission();
       if (admission != null && admission.isExpired(nanoClock.getAsLong())) {
         receiver.accept(EXPIRED);
+        return;
+      }
+      if (pending.isRevoked(requester.identityName())) {
+        receiver.accept(RevokedIdentities.createRefusal(requester.identityName()));
         return;
       }
       sessions.commit(

@@ -176,8 +176,12 @@ public final class CommitPipeline {
   }
 
   /** Raises {@link ReplicatedState#getCompactRevision}. The future gives the current revision. */
-  public CompletableFuture<Long> proposeCompactRevision(long revision) {
-    return changeOpenBatch(() -> batcher.raiseCompactRevision(revision));
+  public CompletableFuture<Long> proposeCompactRevision(long revision, Runnable admissionCheck) {
+    return changeOpenBatch(
+        () -> {
+          admissionCheck.run();
+          batcher.raiseCompactRevision(revision);
+        });
   }
 
   /** Sends the replies that waited for {@code batch}. Call it right after the state applied it. */
@@ -210,6 +214,11 @@ public final class CommitPipeline {
   /** See {@link PendingState#getClusterVersion}. */
   public void setClusterVersion(WireVersion version) {
     pending.setClusterVersion(version);
+  }
+
+  /** Refuses the commits of these identities, also those that are already queued. */
+  public void setRevokedNames(List<String> sortedNames) {
+    pending.setRevokedNames(sortedNames);
   }
 
   public void setWriteRestriction(WriteRestriction restriction) {

@@ -22,6 +22,9 @@ public interface Procedure<T> {
 
   T execute(CommitDraft draft);
 
+  /** Runs on the core loop, in the step that accepts the result. It throws to refuse that. */
+  default void checkAdmission() {}
+
   /** Returns the author that its commit records. */
   default CommitAuthor getAuthor() {
     return CommitAuthor.STORE;

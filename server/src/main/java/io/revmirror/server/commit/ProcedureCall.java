@@ -92,6 +92,7 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
     try {
       changes = evaluated.get();
       pending.getWriteRestriction().checkCommit(changes);
+      procedure.checkAdmission();
     } catch (CostLimitException e) {
       throw e;
     } catch (RuntimeException e) {

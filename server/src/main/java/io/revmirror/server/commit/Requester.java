@@ -22,12 +22,14 @@ import org.jspecify.annotations.Nullable;
  * @param scopeId a positive hash of the role and the key prefixes
  * @param author the name that its commits record
  */
-public record Requester(long clientId, long scopeId, boolean hasKeyPrefixes, CommitAuthor author) {
+public record Requester(
+    long clientId, long scopeId, boolean hasKeyPrefixes, String identityName, CommitAuthor author) {
   public static Requester of(long clientId, Identity identity) {
     return new Requester(
         clientId,
         computeScopeId(identity),
         !identity.canReadAll(),
+        identity.name(),
         CommitAuthor.ofIdentity(identity.name()));
   }
 

@@ -96,6 +96,7 @@ public final class Leadership {
     }
     if (pipeline != null) {
       pipeline.setClusterVersion(RaftHandle.getClusterVersion(raft.getMembership()));
+      pipeline.setRevokedNames(raft.getMembership().revokedNames());
       pipeline.setWriteRestriction(restriction);
       pipeline.setPaused(!raft.isAcceptingProposals());
     }

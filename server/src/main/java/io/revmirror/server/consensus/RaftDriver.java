@@ -67,7 +67,14 @@ public final class RaftDriver {
     leadership = new Leadership(context, raft, replica, storage.getFeed(), this::scheduleDrain);
     readBarrier = new ReadBarrier(context, raft, this::scheduleDrain);
     installer =
-        new SnapshotInstaller(context, raft, replica, leadership, storage, this::scheduleDrain);
+        new SnapshotInstaller(
+            context,
+            raft,
+            replica,
+            leadership,
+            storage,
+            this::publishRevocations,
+            this::scheduleDrain);
     quotaMonitor =
         new QuotaMonitor(
             context.getNodeId(),
@@ -207,6 +214,7 @@ public final class RaftDriver {
     output.logReads().forEach(this::readLog);
 
     leadership.closePipelineIfDeposed();
+    publishRevocations();
     replica.applyEntries(output.committedEntries(), this::onCommitted, this::onApplied);
     leadership.updatePipeline(quotaMonitor.getRestriction());
     readBarrier.completeReads(output.readIndex(), replica.getPublishedIndex());
@@ -241,6 +249,13 @@ public final class RaftDriver {
           scheduleDrain();
         },
         context.coreLoop()::stopNode);
+  }
+
+  /** Must precede the exposure of any commit that follows a revocation, to reads or streams. */
+  private void publishRevocations() {
+    if (!raft.getMembership().revokedNames().equals(publishedMembership.revokedNames())) {
+      publishState();
+    }
   }
 
   private void publishState() {

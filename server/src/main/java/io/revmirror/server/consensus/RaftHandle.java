@@ -113,7 +113,11 @@ public final class RaftHandle {
   }
 
   public boolean isRevoked(Identity identity) {
-    return Collections.binarySearch(getRevokedNames(), identity.name()) >= 0;
+    return isRevoked(identity.name());
+  }
+
+  public boolean isRevoked(String identityName) {
+    return Collections.binarySearch(getRevokedNames(), identityName) >= 0;
   }
 
   void setVerified(boolean verified) {

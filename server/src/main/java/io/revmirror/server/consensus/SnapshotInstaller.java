@@ -23,6 +23,7 @@ final class SnapshotInstaller {
   private final Replica replica;
   private final Leadership leadership;
   private final NodeStorage storage;
+  private final Runnable revocationPublisher;
   private final Runnable drainScheduler;
   private boolean isDownloading;
 
@@ -32,12 +33,15 @@ final class SnapshotInstaller {
       Replica replica,
       Leadership leadership,
       NodeStorage storage,
+      Runnable revocationPublisher,
       Runnable drainScheduler) {
+
     this.context = context;
     this.raft = raft;
     this.replica = replica;
     this.leadership = leadership;
     this.storage = storage;
+    this.revocationPublisher = revocationPublisher;
     this.drainScheduler = drainScheduler;
   }
 
@@ -60,6 +64,7 @@ final class SnapshotInstaller {
     isDownloading = false;
     if (raft.installSnapshot(checkpoint.metadata())) {
       leadership.closePipeline();
+      revocationPublisher.run();
       replica.installCheckpoint(checkpoint);
       LOGGER.info(
           "Node {} installed the snapshot of revision {}",

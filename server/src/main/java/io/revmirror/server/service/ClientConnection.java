@@ -1,6 +1,7 @@
 package io.revmirror.server.service;
 
 import io.revmirror.engine.EngineView;
+import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
@@ -92,6 +93,10 @@ final class ClientConnection {
 
   void handleRequest(long requestId, Message request) {
     connection.getEventLoop().checkThread();
+    if (!isAuthorized()) {
+      connection.close();
+      return;
+    }
     Failure denial = accessPolicy.checkRequest(request);
     if (denial != null) {
       store.getAuditLog().logReply(connection, denial);
@@ -181,12 +186,21 @@ final class ClientConnection {
   /** Closes the connection of a revoked identity, and tells a possible mirror whom to refuse. */
   private void applyRevocations() {
     List<String> names = raft.getRevokedNames();
-    if (raft.isRevoked(connection.getIdentity())) {
+    if (!isAuthorized()) {
       connection.close();
     } else if (!names.equals(pushedRevokedNames) && connection.getIdentity().canReadAll()) {
       pushedRevokedNames = names;
       connection.send(Connection.PUSH_REQUEST_ID, new RevokedIdentities(names));
     }
+  }
+
+  private boolean isAuthorized() {
+    return !raft.isRevoked(connection.getIdentity());
+  }
+
+  /** Until it has caught up, a node may lack the revocation of a client certificate. */
+  private boolean canServeCopy() {
+    return connection.getIdentity().hasRole(Role.NODE) ? raft.isVerified() : store.hasCaughtUp();
   }
 
   /** Thread-safe. */
@@ -262,9 +276,9 @@ final class ClientConnection {
    * A client that does not read its replies gets no batches, which bounds what is queued for it.
    */
   private void sendRecentBatches(long requestId, FetchRequest fetch) {
-    int maxBytes = raft.isVerified() && connection.isWritable() ? FetchReply.MAX_BYTES : 0;
-    connection.send(
-        requestId, new FetchReply(store.getFeed().listRecentBatches(fetch.revision(), maxBytes)));
+    int maxBytes = canServeCopy() && connection.isWritable() ? FetchReply.MAX_BYTES : 0;
+    List<ChangeBatch> batches = store.getFeed().listRecentBatches(fetch.revision(), maxBytes);
+    connection.send(requestId, new FetchReply(isAuthorized() ? batches : List.of()));
   }
 
   private ProbeReply createProbeReply() {
@@ -288,8 +302,9 @@ final class ClientConnection {
 
   private void startStream(long requestId, Subscribe subscribe) {
     closeSubscription();
-    if (raft.isVerified()) {
-      subscription = store.getFeed().subscribe(connection, requestId, subscribe);
+    if (canServeCopy()) {
+      subscription =
+          store.getFeed().subscribe(connection, requestId, subscribe, this::isAuthorized);
       subscription.setDeliveryListener(
           revision -> timeline.recordDelivery(revision, getNanoTime()));
     } else {
@@ -301,7 +316,7 @@ final class ClientConnection {
    * A recovering node still serves other nodes, because a cold start may depend on its checkpoint.
    */
   private void serveSnapshot(long requestId, SnapshotRequest request) {
-    if (raft.isVerified() || connection.getIdentity().hasRole(Role.NODE)) {
+    if (canServeCopy() || connection.getIdentity().hasRole(Role.NODE)) {
       raft.getSnapshotService().handleRequest(connection, requestId, request);
     } else {
       refuseWhileRecovering(requestId);

@@ -105,6 +105,17 @@ public final class StoreService {
     return raft.isRevoked(identity) ? RevokedIdentities.createRefusal(identity) : null;
   }
 
+  /**
+   * Throws a {@link CommitException} if the identity is revoked. A node knows of a revocation
+   * before its views or its feed have a later commit, so call this after reading them.
+   */
+  public void requireNotRevoked(String identityName) {
+    if (raft.isRevoked(identityName)) {
+      Failure refusal = RevokedIdentities.createRefusal(identityName);
+      throw new CommitException(refusal.code(), refusal.message());
+    }
+  }
+
   public int getConnectionCount() {
     return clients.getConnectionCount();
   }
@@ -204,9 +215,13 @@ public final class StoreService {
   /**
    * Replicates a new {@link #getCompactRevision} and yields the current revision, or fails with
    * {@code NOT_LEADER}. It deletes nothing.
+   *
+   * @param admissionCheck see {@link Procedure#checkAdmission}
    */
-  public CompletableFuture<Long> raiseCompactRevision(long compactRevision) {
-    return callPipeline(pipeline -> pipeline.proposeCompactRevision(compactRevision));
+  public CompletableFuture<Long> raiseCompactRevision(
+      long compactRevision, Runnable admissionCheck) {
+    return callPipeline(
+        pipeline -> pipeline.proposeCompactRevision(compactRevision, admissionCheck));
   }
 
   /** Completes once local views include the committed {@code revision}, or else after 2 s. */

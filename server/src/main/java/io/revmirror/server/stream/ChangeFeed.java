@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -115,15 +116,20 @@ public final class ChangeFeed implements History {
     return Math.max(storedRevision, compactedRevision);
   }
 
-  /** Answers {@code request} and starts pushing batches. Call it on the connection's loop. */
-  public Subscription subscribe(Connection connection, long requestId, Subscribe request) {
+  /**
+   * Answers {@code request} and starts pushing batches. Call it on the connection's loop.
+   *
+   * @param isAuthorized is checked before each batch
+   */
+  public Subscription subscribe(
+      Connection connection, long requestId, Subscribe request, BooleanSupplier isAuthorized) {
     SubscriberGroup group = getGroup(connection.getEventLoop());
     Subscription subscription =
         new Subscription(
             this,
             group,
             request.revision(),
-            new ConnectionSubscriber(connection, request, group.getCompressor()));
+            new ConnectionSubscriber(connection, request, group.getCompressor(), isAuthorized));
     Failure failure = checkRequest(request);
     connection.send(requestId, failure != null ? failure : new Subscribed());
     if (failure != null) {

@@ -8,12 +8,14 @@ import io.revmirror.protocol.stream.BatchFrame;
 import io.revmirror.protocol.stream.CompressedBatchFrame;
 import io.revmirror.protocol.stream.Subscribe;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Pushes batches to a mirror, after checking that each continues the mirror's history. */
 final class ConnectionSubscriber implements BatchSubscriber {
   private final Connection connection;
   private final @Nullable FrameCompressor compressor;
+  private final BooleanSupplier isAuthorized;
   private final boolean isReplica;
   private long revision;
   private long historyHash;
@@ -22,7 +24,12 @@ final class ConnectionSubscriber implements BatchSubscriber {
   /** Holds the batches that are being delivered, and is sent once the last has been checked. */
   private @Nullable CompressedBatchFrame preparedFrame;
 
-  ConnectionSubscriber(Connection connection, Subscribe request, FrameCompressor compressor) {
+  ConnectionSubscriber(
+      Connection connection,
+      Subscribe request,
+      FrameCompressor compressor,
+      BooleanSupplier isAuthorized) {
+    this.isAuthorized = isAuthorized;
     this.connection = connection;
     this.compressor = request.mode() == Subscribe.Mode.COMPRESSED_REPLICA ? compressor : null;
     this.isReplica = request.isReplica();
@@ -39,7 +46,9 @@ final class ConnectionSubscriber implements BatchSubscriber {
   /** A prepared frame is already in memory, and cannot be sent in part. */
   @Override
   public boolean isWritable() {
-    return !hasFailed && (preparedFrame != null || connection.isWritable());
+    return !hasFailed
+        && isAuthorized.getAsBoolean()
+        && (preparedFrame != null || connection.isWritable());
   }
 
   @Override

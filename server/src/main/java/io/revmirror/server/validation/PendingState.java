@@ -23,6 +23,7 @@ import io.revmirror.server.index.IndexDeriver;
 import io.revmirror.server.index.MemberChange;
 import io.revmirror.server.state.ConflictWindow;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -55,6 +56,7 @@ public final class PendingState {
   private @Nullable EngineView view;
   private Consumer<ChangeSet> commitObserver = _ -> {};
   private WireVersion clusterVersion = WireVersion.CURRENT;
+  private List<String> revokedNames = List.of();
   private WriteRestriction writeRestriction = WriteRestriction.NONE;
 
   /** Starts from {@code engine}, which must have published every committed batch. */
@@ -102,6 +104,14 @@ public final class PendingState {
   /** Returns the newest release whose formats the next batch may use. */
   public WireVersion getClusterVersion() {
     return clusterVersion;
+  }
+
+  public boolean isRevoked(String identityName) {
+    return Collections.binarySearch(revokedNames, identityName) >= 0;
+  }
+
+  public void setRevokedNames(List<String> sortedNames) {
+    revokedNames = sortedNames;
   }
 
   public void setClusterVersion(WireVersion version) {

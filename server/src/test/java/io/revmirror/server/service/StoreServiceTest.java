@@ -75,7 +75,7 @@ class StoreServiceTest {
   @Test
   void compactRevisionSurvivesACheckpointAndARestart() throws IOException {
     follower.callLeader(-1, new byte[1]).join();
-    cluster.getNode(leaderId).getService().join().raiseCompactRevision(2).join();
+    cluster.getNode(leaderId).getService().join().raiseCompactRevision(2, () -> {}).join();
     try (AdminClient admin = AdminClient.create(cluster.getEndpoints(), null)) {
       admin.compact(TIMEOUT).join();
     }

@@ -86,7 +86,8 @@ class ChangeFeedTest extends StorageTestBase {
 
     node.storage
         .getFeed()
-        .subscribe(connection, 1, new Subscribe(revision, 12345, Subscribe.Mode.REPLICA));
+        .subscribe(
+            connection, 1, new Subscribe(revision, 12345, Subscribe.Mode.REPLICA), () -> true);
     node.commitThrough(12);
 
     assertThat(connection.getSentBatches()).isEmpty();

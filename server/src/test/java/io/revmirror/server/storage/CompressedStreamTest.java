@@ -72,7 +72,7 @@ class CompressedStreamTest extends StorageTestBase {
   private static TestConnection subscribeCompressed(TestNode node, long historyHash) {
     TestConnection connection = node.createConnection();
     Subscribe request = new Subscribe(2, historyHash, Subscribe.Mode.COMPRESSED_REPLICA);
-    node.storage.getFeed().subscribe(connection, 1, request);
+    node.storage.getFeed().subscribe(connection, 1, request, () -> true);
     return connection;
   }
 

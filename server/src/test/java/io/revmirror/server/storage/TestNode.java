@@ -187,7 +187,8 @@ final class TestNode implements StorageListener, AutoCloseable {
             .subscribe(
                 connection,
                 1,
-                new Subscribe(revision, history.getHistoryHash(revision), Subscribe.Mode.REPLICA));
+                new Subscribe(revision, history.getHistoryHash(revision), Subscribe.Mode.REPLICA),
+                () -> true);
     scheduler.runForMillis(100);
     return subscription;
   }

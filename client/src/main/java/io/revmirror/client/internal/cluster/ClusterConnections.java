@@ -19,6 +19,7 @@ import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.snapshot.ClientPing;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -308,13 +308,23 @@ public final class ClusterConnections {
       leaderlessTicks = 0;
     }
     publishProblem();
-    if (!connectedLinks.isEmpty()) {
-      revokedNames =
-          connectedLinks.stream()
-              .flatMap(link -> link.getRevokedNames().stream())
-              .collect(Collectors.toSet());
-    }
+    updateRevokedNames();
     changeHandlers.forEach(Runnable::run);
+  }
+
+  /** Any node can add a name, but only the leader's list shows that one has been reinstated. */
+  private void updateRevokedNames() {
+    RpcConnection currentLeader = leader;
+    boolean isComplete =
+        currentLeader != null
+            && connectedLinks.stream()
+                .anyMatch(
+                    link ->
+                        link.getNodeId() == currentLeader.getWelcome().nodeId()
+                            && link.hasRevokedNames());
+    Set<String> names = new HashSet<>(isComplete ? Set.of() : revokedNames);
+    connectedLinks.forEach(link -> names.addAll(link.getRevokedNames()));
+    revokedNames = names;
   }
 
   private void selectCluster() {

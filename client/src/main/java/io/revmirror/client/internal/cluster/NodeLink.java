@@ -14,6 +14,7 @@ import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.cluster.Welcome;
+import io.revmirror.protocol.commit.CommitWindow;
 import io.revmirror.protocol.delay.RecentLatencies;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
@@ -57,6 +58,7 @@ public final class NodeLink implements RpcListener {
   private @Nullable RpcException lastFailure;
   private Topology topology = new Topology(0, 0, List.of());
   private List<String> revokedNames = List.of();
+  private boolean hasRevokedNames;
   private final List<RpcConnection> drainingConnections = new ArrayList<>();
 
   /** Identifies the certificate of this process with which the connection was dialed. */
@@ -134,6 +136,11 @@ public final class NodeLink implements RpcListener {
       roundTrips = isLeader() ? new RecentLatencies(ROUND_TRIP_COUNT) : roundTrips;
       changeHandler.run();
     } else {
+      // A node sends its first window after its revoked names, and omits an empty list.
+      if (message instanceof CommitWindow && !hasRevokedNames) {
+        hasRevokedNames = true;
+        changeHandler.run();
+      }
       pushHandler.accept(source, message);
     }
   }
@@ -164,6 +171,11 @@ public final class NodeLink implements RpcListener {
 
   boolean isLeader() {
     return topology.leaderId() == nodeId;
+  }
+
+  /** Returns whether {@link #getRevokedNames} is the node's list, which follows the handshake. */
+  boolean hasRevokedNames() {
+    return hasRevokedNames;
   }
 
   List<String> getRevokedNames() {
@@ -233,6 +245,7 @@ public final class NodeLink implements RpcListener {
     }
     connection = opened;
     revokedNames = List.of();
+    hasRevokedNames = false;
     nodeId = opened.getWelcome().nodeId();
     topology = opened.getWelcome().topology();
     lastFailure = null;

@@ -9,7 +9,15 @@ import io.revmirror.client.internal.ScriptedNode;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.cluster.Member;
+import io.revmirror.protocol.cluster.RevokedIdentities;
+import io.revmirror.protocol.cluster.Topology;
+import io.revmirror.protocol.cluster.Welcome;
+import io.revmirror.protocol.commit.CommitWindow;
 import io.revmirror.protocol.rpc.RpcConnection;
+import io.revmirror.protocol.security.Identity;
+import io.revmirror.protocol.security.Role;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -129,6 +137,39 @@ class ClusterConnectionsTest {
 
     assertThat(connections.createNoQuorumFailure().getCode())
         .isEqualTo(ErrorCode.PERMISSION_DENIED);
+  }
+
+  @Test
+  void keepsARevokedNameUntilTheLeaderOmitsIt() {
+    Identity identity = new Identity("peer", Role.READER, List.of());
+    cluster.getNode(1).pushMessage(new RevokedIdentities(List.of("peer")));
+    cluster.runTwoTicks();
+
+    cluster.getNode(1).getMachine().killProcess();
+    cluster.runTwoTicks();
+    assertThat(connections.isRevoked(identity)).as("with only nodes that lag").isTrue();
+
+    Topology topology =
+        new Topology(
+            1,
+            1,
+            cluster.nodes.stream()
+                .map(node -> new Member(node.getId(), node.getEndpoint(), true))
+                .toList());
+    cluster.getNode(1).setFixedReply(Hello.class, new Welcome(CLUSTER_ID, 1, topology));
+    cluster.getNode(1).restartInCluster(CLUSTER_ID);
+    cluster.scheduler.runForMillis(1000);
+    assertThat(getLeaderId()).isEqualTo(1);
+    assertThat(connections.isRevoked(identity)).as("right after the handshake").isTrue();
+
+    cluster
+        .getNode(1)
+        .getRequests(Hello.class)
+        .getLast()
+        .connection()
+        .send(0, new CommitWindow(CommitWindow.MAX_SIZE, 0));
+    cluster.runTwoTicks();
+    assertThat(connections.isRevoked(identity)).isFalse();
   }
 
   private int getLeaderId() {
