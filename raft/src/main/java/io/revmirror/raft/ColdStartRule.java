@@ -22,6 +22,7 @@ final class ColdStartRule {
   private List<Integer> absentIds = List.of();
   private boolean vouched;
   private long vouchTimeMillis;
+  private long minRevision;
 
   ColdStartRule(int nodeId) {
     this.nodeId = nodeId;
@@ -51,7 +52,11 @@ final class ColdStartRule {
     return membership.hasMajority(ballot::hasGrant) && (vouched || !majorityDamaged);
   }
 
-  void vouch(List<Integer> newAbsentIds, long currentTimeMillis, Membership membership) {
+  void vouch(
+      List<Integer> newAbsentIds,
+      long currentTimeMillis,
+      long newMinRevision,
+      Membership membership) {
     if (newAbsentIds.contains(nodeId)
         || (membership.hasVoters() && !membership.hasMajority(id -> !newAbsentIds.contains(id)))) {
       throw new RefusedException(
@@ -65,6 +70,12 @@ final class ColdStartRule {
     absentIds = List.copyOf(newAbsentIds);
     vouched = true;
     vouchTimeMillis = currentTimeMillis;
+    minRevision = newMinRevision;
+  }
+
+  /** Returns the {@link Membership#minRevision} of the current vouch, or 0. */
+  long getMinRevision() {
+    return vouched ? minRevision : 0;
   }
 
   /**

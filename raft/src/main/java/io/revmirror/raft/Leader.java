@@ -39,7 +39,9 @@ final class Leader implements Role {
         context.state().isVerified()
             ? appendEntry(EntryType.NO_OP, new byte[0])
             : appendMembership(
-                log.getMembership().withIncarnations(coldStartVotes.getIncarnationsById()));
+                log.getMembership()
+                    .withIncarnations(coldStartVotes.getIncarnationsById())
+                    .withMinRevision(context.coldStart().getMinRevision()));
     context.state().markVerified();
     context.onLeaderFound();
     followers.updateMembers();

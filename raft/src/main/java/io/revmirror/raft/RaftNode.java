@@ -321,11 +321,12 @@ public final class RaftNode {
    * number of damaged disks. If the statement is false, committed entries are lost. Call it on
    * every remaining node; it lasts until this node finds a leader, restarts or withdraws it.
    *
+   * @param minRevision the {@link Membership#minRevision} if this node wins that cold start
    * @throws RefusedException if a leader is active, or no majority of voters would remain
    */
-  public void vouch(List<Integer> absentIds, long currentTimeMillis) {
+  public void vouch(List<Integer> absentIds, long currentTimeMillis, long minRevision) {
     requireNoActiveLeader();
-    context.coldStart().vouch(absentIds, currentTimeMillis, getMembership());
+    context.coldStart().vouch(absentIds, currentTimeMillis, minRevision, getMembership());
   }
 
   public void withdrawVouch() {

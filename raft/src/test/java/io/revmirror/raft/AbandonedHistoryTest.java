@@ -83,7 +83,7 @@ class AbandonedHistoryTest {
     for (int id : List.of(1, 2)) {
       cluster.getNode(id).replaceDisk(id == 1 ? oldDisk : new DiskImage());
       cluster.getNode(id).start();
-      cluster.getRaft(id).vouch(List.of(3), 0);
+      cluster.getRaft(id).vouch(List.of(3), 0, 0);
     }
     cluster.waitForLeader();
   }

@@ -36,12 +36,12 @@ class ColdStartTest {
     rebootOnly(1, 2);
     assertNoLeader();
     assertThat(cluster.getRaft(1).getStatus().unreachableIds()).containsExactly(3);
-    assertThatThrownBy(() -> cluster.getRaft(1).vouch(List.of(2, 3), 0))
+    assertThatThrownBy(() -> cluster.getRaft(1).vouch(List.of(2, 3), 0, 0))
         .hasMessageContaining("majority");
-    cluster.getRaft(1).vouch(List.of(3), 0);
-    cluster.getRaft(2).vouch(List.of(3), 0);
+    cluster.getRaft(1).vouch(List.of(3), 0, 0);
+    cluster.getRaft(2).vouch(List.of(3), 0, 0);
     assertThat(cluster.commitCommand()).isGreaterThan(index);
-    assertThatThrownBy(() -> cluster.getRaft(1).vouch(List.of(3), 0))
+    assertThatThrownBy(() -> cluster.getRaft(1).vouch(List.of(3), 0, 0))
         .hasMessageContaining("no cold start");
   }
 
@@ -53,7 +53,7 @@ class ColdStartTest {
     cluster.getNode(2).replaceDisk(new DiskImage());
     rebootOnly(1, 2, 3);
     assertNoLeader();
-    cluster.getNodes().forEach(node -> node.getRaft().vouch(List.of(), 0));
+    cluster.getNodes().forEach(node -> node.getRaft().vouch(List.of(), 0, 0));
     assertThat(cluster.commitCommand()).isGreaterThan(index);
   }
 
@@ -74,7 +74,7 @@ class ColdStartTest {
   void emptyDisksNeverFormACluster() {
     cluster.getNodes().forEach(node -> node.replaceDisk(new DiskImage()));
     rebootOnly(1, 2, 3);
-    cluster.getNodes().forEach(node -> node.getRaft().vouch(List.of(), 0));
+    cluster.getNodes().forEach(node -> node.getRaft().vouch(List.of(), 0, 0));
     assertNoLeader();
   }
 

@@ -61,7 +61,7 @@ class PossibleVoterTest {
   void vouchingEndsTheWait() {
     Cluster cluster = Cluster.createSettled(3, 1);
     restartWithUnknownNodes(cluster, 1, 2);
-    IntStream.of(1, 2).forEach(id -> cluster.getRaft(id).vouch(List.of(3, 4), 0));
+    IntStream.of(1, 2).forEach(id -> cluster.getRaft(id).vouch(List.of(3, 4), 0, 0));
 
     assertThat(cluster.waitForLeader().getId()).isIn(1, 2);
   }

@@ -23,8 +23,10 @@ import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.SystemEnvironment;
 import io.revmirror.protocol.security.TlsConfig;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** A blocking client of the wire protocol, for requests that the client library never sends. */
 public final class RawClient implements AutoCloseable {
@@ -32,6 +34,7 @@ public final class RawClient implements AutoCloseable {
 
   private final Environment environment;
   private final RpcConnection connection;
+  private final Queue<Message> pushes = new ConcurrentLinkedQueue<>();
   private long sessionId;
   private long lastSequence;
 
@@ -49,7 +52,12 @@ public final class RawClient implements AutoCloseable {
                   endpoint,
                   hello,
                   TIMEOUT_NANOS,
-                  RpcListener.NONE)
+                  new RpcListener() {
+                    @Override
+                    public void onPush(RpcConnection source, Message message) {
+                      pushes.add(message);
+                    }
+                  })
               .join();
     } catch (CompletionException e) {
       environment.close();
@@ -68,6 +76,11 @@ public final class RawClient implements AutoCloseable {
   /** Returns the code of a failure reply, or null for any other reply. */
   public ErrorCode getErrorCode(Message request) {
     return sendRequest(request) instanceof Failure failure ? failure.code() : null;
+  }
+
+  /** Returns the oldest message that the node has pushed, or null. */
+  public Message pollPush() {
+    return pushes.poll();
   }
 
   public void pushMessage(Message message) {

@@ -38,11 +38,21 @@ class RestoredClusterIdTest {
   }
 
   @Test
-  void startsAboveABackupThatIsAheadOfTheClock() {
+  void refusesAClockThatIsBehindTheBackup() {
+    assertThatThrownBy(() -> RestoredClusterId.generateId(backup, 5000, new Random(1)))
+        .hasMessageContaining("system clock");
     SnapshotManifest laterBackup = createManifest(2000 * TIME_MILLIS);
-    UUID id = RestoredClusterId.generateId(laterBackup, TIME_MILLIS, new Random(1));
-    assertThat(RestoredClusterId.getFirstRevision(id, laterBackup))
-        .isEqualTo(laterBackup.revision() + 86_400_000_000L);
+    assertThatThrownBy(() -> RestoredClusterId.generateId(laterBackup, TIME_MILLIS, new Random(1)))
+        .hasMessageContaining("system clock");
+  }
+
+  @Test
+  void startsAboveAGivenRevisionThatIsAheadOfTheClock() {
+    SnapshotManifest laterBackup = createManifest(2000 * TIME_MILLIS);
+    long usedRevision = laterBackup.revision() + 5999;
+    UUID id =
+        RestoredClusterId.generateIdAbove(laterBackup, usedRevision, TIME_MILLIS, new Random(1));
+    assertThat(RestoredClusterId.getFirstRevision(id, laterBackup)).isEqualTo(usedRevision + 1);
   }
 
   private static SnapshotManifest createManifest(long revision) {

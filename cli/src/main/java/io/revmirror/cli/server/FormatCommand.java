@@ -1,6 +1,7 @@
 package io.revmirror.cli.server;
 
 import io.revmirror.engine.disk.LocalDisk;
+import io.revmirror.server.RestoredClusterId;
 import io.revmirror.server.StoreNode;
 import java.io.IOException;
 import java.util.Map;
@@ -24,6 +25,13 @@ public final class FormatCommand extends NodeCommand {
 
   @Override
   protected void run() throws IOException {
+    if (RestoredClusterId.isRestoredId(clusterId)) {
+      // Both logs would start alike, so the empty one could win the first election.
+      throw new IllegalArgumentException(
+          "--cluster-id "
+              + clusterId
+              + " is a version 7 UUID, which only `restore` generates; run `restore` on this node too");
+    }
     StoreNode.format(createNodeConfig(), new LocalDisk(), clusterId);
     printResult(
         Map.of("cluster_id", clusterId.toString()),

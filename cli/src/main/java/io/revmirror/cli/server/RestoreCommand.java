@@ -58,10 +58,18 @@ public final class RestoreCommand extends NodeCommand {
           "The id that restoring the first node printed. Never reuse one from an earlier restore.")
   @Nullable UUID clusterId;
 
+  @Option(
+      names = "--above-revision",
+      paramLabel = "REVISION",
+      description =
+          "On the first node: start above this revision even if the system clock is behind it.")
+  @Nullable Long usedRevision;
+
   @Override
   protected void run() throws IOException {
     NodeConfig config = createNodeConfig();
     if (Files.isDirectory(backupPath)) {
+      requireClockAfterArchive(backupPath);
       try (ArchivedState state = stateOptions.loadState(backupPath)) {
         restoreState(config, state);
       }
@@ -71,6 +79,7 @@ public final class RestoreCommand extends NodeCommand {
     Path directory = requireNonNull(backupPath.toAbsolutePath().getParent());
     Matcher name = ARCHIVED_SNAPSHOT_NAME.matcher(String.valueOf(backupPath.getFileName()));
     if (name.matches() && CatalogFile.exists(new LocalDisk(), directory)) {
+      requireClockAfterArchive(directory);
       // The catalog has the revocations that followed the snapshot.
       try (ArchivedState state =
           BackupArchive.open(directory).loadState(Long.parseLong(name.group(1)))) {
@@ -79,6 +88,21 @@ public final class RestoreCommand extends NodeCommand {
     } else {
       restoreFile(config, backupPath);
     }
+  }
+
+  /** The directory may end after the state that is restored. */
+  private void requireClockAfterArchive(Path directory) throws IOException {
+    if (clusterId == null && usedRevision == null) {
+      RestoredClusterId.requireCurrentClock(
+          System.currentTimeMillis(), BackupArchive.open(directory).getLastRevision());
+    }
+  }
+
+  private UUID generateId(SnapshotManifest backup) {
+    long timeMillis = System.currentTimeMillis();
+    return usedRevision == null
+        ? RestoredClusterId.generateId(backup, timeMillis, new SecureRandom())
+        : RestoredClusterId.generateIdAbove(backup, usedRevision, timeMillis, new SecureRandom());
   }
 
   private void restoreState(NodeConfig config, ArchivedState state) throws IOException {
@@ -99,10 +123,7 @@ public final class RestoreCommand extends NodeCommand {
     try (SnapshotFile file = SnapshotFile.open(disk, backupFile)) {
       backup = file.getManifest();
     }
-    UUID restoredId =
-        clusterId != null
-            ? clusterId
-            : RestoredClusterId.generateId(backup, System.currentTimeMillis(), new SecureRandom());
+    UUID restoredId = clusterId != null ? clusterId : generateId(backup);
     long revision = StoreNode.restore(config, disk, restoredId, backupFile);
     RevokedIdentities revocations = RevokedIdentities.fromBackup(backup);
     if (revocations == null) {

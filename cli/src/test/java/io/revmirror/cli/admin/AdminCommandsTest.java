@@ -10,6 +10,7 @@ import io.revmirror.protocol.security.Role;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -116,6 +117,9 @@ class AdminCommandsTest {
                 getRestoreArguments(1)))
         .isEqualTo("INVALID_REQUEST");
     String clusterId = runForJson("restore", getRestoreArguments(1)).get("cluster_id").asText();
+    Object[] formatArguments = Arrays.stream(getRestoreArguments(2)).skip(1).toArray();
+    assertThat(runForError("format --cluster-id " + clusterId, formatArguments))
+        .isEqualTo("INVALID_REQUEST");
     runForJson("restore --cluster-id " + clusterId, getRestoreArguments(2));
     cluster = EmbeddedCluster.start(directory.resolve("restored"), 2);
 
@@ -123,6 +127,15 @@ class AdminCommandsTest {
     assertThat(result.at("/rows/0/value").asText()).isEqualTo("saved");
     assertThat(result.get("revision").asLong()).isGreaterThan(lastRevision);
     assertThat(runForJson("status").get("cluster_id").asText()).isEqualTo(clusterId);
+  }
+
+  @Test
+  void restoresAboveAGivenRevision() {
+    runForJson("backup", directory.resolve("backup").toString());
+    long usedRevision = 1L << 52;
+    JsonNode result =
+        runForJson("restore --above-revision " + usedRevision, getRestoreArguments(1));
+    assertThat(result.get("revision").asLong()).isGreaterThan(usedRevision);
   }
 
   private Object[] getRestoreArguments(int nodeId) {

@@ -14,7 +14,7 @@ import java.util.Objects;
  *
  * <pre>
  * batch  = version:u8 historyHash:i64 baseHistoryHash:i64 baseRevision:i64
- *          commitCount:i32 commitBytes:i32 commit* metadata
+ *          commitCount:i32 commitBytes:i32 [skippedCount:i64] commit* metadata
  * commit = changeBytes:i32 transactionId change*
  * change = type:varint fields
  * </pre>
@@ -22,9 +22,13 @@ import java.util.Objects;
  * <p>{@code historyHash} is the XXH3 hash of the bytes from {@code baseHistoryHash} to the end of
  * the commits, so it chains the whole history. A batch without commits keeps the base revision and
  * hash. {@code metadata} is an optional {@link OriginSection}, then state of the store nodes.
+ *
+ * <p>Only a batch of version 2 has {@code skippedCount}: the number of revisions after the base
+ * that no commit takes.
  */
 public final class ChangeBatch {
   static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION_WITH_SKIP = 2;
   static final int HISTORY_HASH_OFFSET = 1;
   static final int COMMIT_COUNT_OFFSET = 25;
   static final int COMMIT_BYTES_OFFSET = 29;
@@ -37,21 +41,26 @@ public final class ChangeBatch {
   private final long baseHistoryHash;
   private final long baseRevision;
   private final int commitCount;
+  private final long skippedCount;
+  private final int commitsOffset;
   private final int metadataOffset;
 
   ChangeBatch(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
     int version = reader.readByte();
-    if (version != FORMAT_VERSION) {
+    if (version != FORMAT_VERSION && version != FORMAT_VERSION_WITH_SKIP) {
       throw new MalformedDataException(
-          "change batch has format version " + version + ", expected " + FORMAT_VERSION);
+          "change batch has format version " + version + ", expected 1 or 2");
     }
     this.bytes = bytes;
     historyHash = reader.readLong();
     baseHistoryHash = reader.readLong();
     baseRevision = reader.readLong();
     commitCount = reader.readInt();
-    reader.skipBytes(reader.readInt());
+    int commitBytes = reader.readInt();
+    skippedCount = version == FORMAT_VERSION_WITH_SKIP ? reader.readLong() : 0;
+    commitsOffset = reader.getPosition();
+    reader.skipBytes(commitBytes - (commitsOffset - HEADER_BYTES));
     metadataOffset = reader.getPosition();
   }
 
@@ -95,7 +104,17 @@ public final class ChangeBatch {
 
   /** Returns the revision of a replica that has applied this batch. */
   public long getRevision() {
-    return baseRevision + commitCount;
+    return baseRevision + skippedCount + commitCount;
+  }
+
+  /** Returns the revision of the first commit. */
+  public long getFirstRevision() {
+    return baseRevision + skippedCount + 1;
+  }
+
+  /** Returns whether revisions between the base and the first commit are unused. */
+  public boolean skipsRevisions() {
+    return skippedCount != 0;
   }
 
   public long getHistoryHash() {
@@ -122,7 +141,7 @@ public final class ChangeBatch {
   /** Returns the commits up to {@code revision}, which must be one of them, without metadata. */
   public ChangeBatch truncateTo(long revision) {
     int keptCount =
-        Math.toIntExact(Objects.checkIndex(revision - baseRevision - 1, commitCount) + 1);
+        Math.toIntExact(Objects.checkIndex(revision - getFirstRevision(), commitCount) + 1);
     ChangeCursor cursor = openCursor();
     for (int index = 0; index < keptCount; index++) {
       cursor.nextCommit();
@@ -135,7 +154,7 @@ public final class ChangeBatch {
   }
 
   public ChangeCursor openCursor() {
-    return new ChangeCursor(this, HEADER_BYTES, metadataOffset);
+    return new ChangeCursor(this, commitsOffset, metadataOffset);
   }
 
   @Override

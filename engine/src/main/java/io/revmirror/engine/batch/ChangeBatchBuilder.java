@@ -18,6 +18,7 @@ public final class ChangeBatchBuilder {
 
   private final ByteWriter writer;
   private final long baseRevision;
+  private long skippedCount;
   private int commitCount;
   private int commitOffset = NO_OPEN_COMMIT;
   private int changesOffset;
@@ -33,6 +34,18 @@ public final class ChangeBatchBuilder {
     this.baseRevision = baseRevision;
     writer.writeByte(ChangeBatch.FORMAT_VERSION).writeLong(baseHistoryHash);
     writer.writeLong(baseHistoryHash).writeLong(baseRevision).writeInt(0).writeInt(0);
+  }
+
+  /** Gives the first commit, which must follow this call, {@code revision}. */
+  public ChangeBatchBuilder skipToRevision(long revision) {
+    if (writer.getSize() != ChangeBatch.HEADER_BYTES || revision <= baseRevision) {
+      throw new IllegalStateException(
+          "cannot skip to revision " + revision + " in a batch at revision " + getRevision());
+    }
+    skippedCount = revision - baseRevision - 1;
+    writer.getBuffer()[0] = ChangeBatch.FORMAT_VERSION_WITH_SKIP;
+    writer.writeLong(skippedCount);
+    return this;
   }
 
   /** Starts the commit with revision {@code getRevision() + 1}. */
@@ -93,7 +106,7 @@ public final class ChangeBatchBuilder {
 
   /** Returns the revision of the last ended commit, or the base revision. */
   public long getRevision() {
-    return baseRevision + commitCount;
+    return baseRevision + skippedCount + commitCount;
   }
 
   public int getCommitCount() {

@@ -53,7 +53,7 @@ public final class ChangeCursor {
     this.batch = batch;
     this.buffer = batch.getBytes();
     this.reader = new ByteReader(buffer, start, end - start);
-    this.revision = batch.getBaseRevision();
+    this.revision = batch.getFirstRevision() - 1;
     this.commitEnd = start;
   }
 
@@ -135,7 +135,7 @@ public final class ChangeCursor {
     if (origins == null) {
       origins = OriginSection.readOrigins(batch);
     }
-    return origins.get((int) (revision - batch.getBaseRevision() - 1));
+    return origins.get((int) (revision - batch.getFirstRevision()));
   }
 
   int getCommitEnd() {

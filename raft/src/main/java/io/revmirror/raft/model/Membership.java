@@ -29,6 +29,10 @@ import org.jspecify.annotations.Nullable;
  * @param formatVersion the format of the newest release that every member has run. Only entries
  *     after such a membership may use other formats that this release introduced.
  * @param revokedNames the identities that nodes refuse, sorted
+ * @param identityNamesById the name in the certificate with which each member last connected to a
+ *     leader. Only an upgraded membership stores it.
+ * @param minRevision the revision that the state machine must reach before it accepts commits,
+ *     because a vouch may have lost lower ones. Only an upgraded membership stores it.
  */
 public record Membership(
     List<Member> members,
@@ -36,7 +40,9 @@ public record Membership(
     List<Integer> removedIds,
     Map<Integer, Long> incarnationsById,
     int formatVersion,
-    List<String> revokedNames) {
+    List<String> revokedNames,
+    Map<Integer, String> identityNamesById,
+    long minRevision) {
   /** The format of 0.5.0. */
   public static final int FORMAT_VERSION = 5;
 
@@ -57,6 +63,7 @@ public record Membership(
     removedIds = List.copyOf(removedIds);
     revokedNames = List.copyOf(new TreeSet<>(revokedNames));
     incarnationsById = Collections.unmodifiableMap(new TreeMap<>(incarnationsById));
+    identityNamesById = Collections.unmodifiableMap(new TreeMap<>(identityNamesById));
     Set<Integer> usedIds = new HashSet<>(removedIds);
     for (Member member : members) {
       if (!usedIds.add(member.id())) {
@@ -67,7 +74,8 @@ public record Membership(
   }
 
   public static Membership of(List<Member> members) {
-    return new Membership(members, Member.NONE, List.of(), Map.of(), FORMAT_VERSION, List.of());
+    return new Membership(
+        members, Member.NONE, List.of(), Map.of(), FORMAT_VERSION, List.of(), Map.of(), 0);
   }
 
   public @Nullable Member findMember(int id) {
@@ -124,12 +132,26 @@ public record Membership(
     List<Member> newMembers = new ArrayList<>(getMembersExcept(member.id()));
     newMembers.add(member);
     return new Membership(
-        newMembers, leavingId, removedIds, incarnationsById, formatVersion, revokedNames);
+        newMembers,
+        leavingId,
+        removedIds,
+        incarnationsById,
+        formatVersion,
+        revokedNames,
+        identityNamesById,
+        minRevision);
   }
 
   public Membership withoutMember(int id) {
     return new Membership(
-        getMembersExcept(id), id, removedIds, incarnationsById, formatVersion, revokedNames);
+        getMembersExcept(id),
+        id,
+        removedIds,
+        incarnationsById,
+        formatVersion,
+        revokedNames,
+        identityNamesById,
+        minRevision);
   }
 
   /** Returns the membership that records the removal of {@link #leavingId} as committed. */
@@ -137,7 +159,14 @@ public record Membership(
     List<Integer> newRemovedIds = new ArrayList<>(removedIds);
     newRemovedIds.add(leavingId);
     return new Membership(
-        members, Member.NONE, newRemovedIds, incarnationsById, formatVersion, revokedNames);
+        members,
+        Member.NONE,
+        newRemovedIds,
+        incarnationsById,
+        formatVersion,
+        revokedNames,
+        identityNamesById,
+        minRevision);
   }
 
   /** Returns a membership in which {@code incarnation} supersedes any other of node {@code id}. */
@@ -149,7 +178,14 @@ public record Membership(
 
   public Membership withIncarnations(Map<Integer, Long> newIncarnationsById) {
     return new Membership(
-        members, leavingId, removedIds, newIncarnationsById, formatVersion, revokedNames);
+        members,
+        leavingId,
+        removedIds,
+        newIncarnationsById,
+        formatVersion,
+        revokedNames,
+        identityNamesById,
+        minRevision);
   }
 
   /** Returns whether every member has run the current version. */
@@ -164,12 +200,51 @@ public record Membership(
 
   public Membership withFormatVersion(int newFormatVersion) {
     return new Membership(
-        members, leavingId, removedIds, incarnationsById, newFormatVersion, revokedNames);
+        members,
+        leavingId,
+        removedIds,
+        incarnationsById,
+        newFormatVersion,
+        revokedNames,
+        identityNamesById,
+        minRevision);
   }
 
   public Membership withRevokedNames(List<String> newRevokedNames) {
     return new Membership(
-        members, leavingId, removedIds, incarnationsById, formatVersion, newRevokedNames);
+        members,
+        leavingId,
+        removedIds,
+        incarnationsById,
+        formatVersion,
+        newRevokedNames,
+        identityNamesById,
+        minRevision);
+  }
+
+  public Membership withIdentityNames(Map<Integer, String> newNamesById) {
+    return new Membership(
+        members,
+        leavingId,
+        removedIds,
+        incarnationsById,
+        formatVersion,
+        revokedNames,
+        newNamesById,
+        minRevision);
+  }
+
+  /** Returns a membership whose {@link #minRevision} is at least {@code revision}. */
+  public Membership withMinRevision(long revision) {
+    return new Membership(
+        members,
+        leavingId,
+        removedIds,
+        incarnationsById,
+        formatVersion,
+        revokedNames,
+        identityNamesById,
+        Math.max(minRevision, revision));
   }
 
   private List<Member> getMembersExcept(int id) {
@@ -181,9 +256,12 @@ public record Membership(
     int maxMemberBytes =
         members.stream().mapToInt(member -> 9 + 3 * member.address().length()).sum();
     int maxNameBytes = revokedNames.stream().mapToInt(name -> 4 + 3 * name.length()).sum();
+    int maxIdentityBytes =
+        identityNamesById.values().stream().mapToInt(name -> 8 + 3 * name.length()).sum();
     ByteBuffer buffer =
         ByteBuffer.allocate(
-            21
+            33
+                + maxIdentityBytes
                 + maxNameBytes
                 + maxMemberBytes
                 + 4 * removedIds.size()
@@ -199,6 +277,11 @@ public record Membership(
     incarnationsById.forEach((id, incarnation) -> buffer.putInt(id).putLong(incarnation));
     buffer.putInt(revokedNames.size());
     revokedNames.forEach(name -> writeString(buffer, name));
+    if (isUpgraded()) {
+      buffer.putInt(identityNamesById.size());
+      identityNamesById.forEach((id, name) -> writeString(buffer.putInt(id), name));
+      buffer.putLong(minRevision);
+    }
     return Arrays.copyOf(buffer.array(), buffer.position());
   }
 
@@ -230,7 +313,9 @@ public record Membership(
           removedIds,
           version == FORMAT_VERSION_WITHOUT_INCARNATIONS ? Map.of() : readIncarnations(buffer),
           Math.max(version, FORMAT_VERSION_OF_0_3_0),
-          version > FORMAT_VERSION_WITHOUT_NAMES ? readNames(buffer) : List.of());
+          version > FORMAT_VERSION_WITHOUT_NAMES ? readNames(buffer) : List.of(),
+          version == FORMAT_VERSION ? readIdentityNames(buffer) : Map.of(),
+          version == FORMAT_VERSION ? buffer.getLong() : 0);
     } catch (BufferUnderflowException e) {
       throw new IllegalArgumentException(
           "membership of " + bytes.length + " bytes is truncated", e);
@@ -243,6 +328,14 @@ public record Membership(
       incarnationsById.put(buffer.getInt(), buffer.getLong());
     }
     return incarnationsById;
+  }
+
+  private static Map<Integer, String> readIdentityNames(ByteBuffer buffer) {
+    Map<Integer, String> namesById = new TreeMap<>();
+    for (int remaining = readLength(buffer); remaining > 0; remaining--) {
+      namesById.put(buffer.getInt(), readString(buffer));
+    }
+    return namesById;
   }
 
   private static List<String> readNames(ByteBuffer buffer) {

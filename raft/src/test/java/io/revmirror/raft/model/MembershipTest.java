@@ -17,11 +17,16 @@ class MembershipTest {
           List.of(2),
           Map.of(1, -7L, 3, 8L),
           Membership.FORMAT_VERSION,
-          List.of());
+          List.of(),
+          Map.of(),
+          0);
 
   @Test
   void decodesWhatItEncodes() {
     assertThat(Membership.decode(membership.encode())).isEqualTo(membership);
+    Membership extended =
+        membership.withIdentityNames(Map.of(1, "nöde-1")).withMinRevision(1L << 50);
+    assertThat(Membership.decode(extended.encode())).isEqualTo(extended);
     Membership revoking = membership.withRevokedNames(List.of("writer", "jöb"));
     assertThat(Membership.decode(revoking.withoutMember(4).encode()).revokedNames())
         .containsExactly("jöb", "writer");

@@ -62,7 +62,7 @@ final class RepeatedVouchRun {
     for (SimulatedNode node : running) {
       node.replaceDisk(node.getId() == 1 ? disk : new DiskImage());
       node.start();
-      node.getRaft().vouch(absent.stream().map(SimulatedNode::getId).toList(), timeMillis);
+      node.getRaft().vouch(absent.stream().map(SimulatedNode::getId).toList(), timeMillis, 0);
     }
     cluster.waitForConvergence();
   }

@@ -13,6 +13,8 @@ import io.revmirror.raft.RefusedException;
 import io.revmirror.server.consensus.FailureReplies;
 import io.revmirror.server.consensus.NodeContext;
 import io.revmirror.server.consensus.RaftDriver;
+import io.revmirror.server.state.RevisionClock;
+import io.revmirror.server.storage.NodeStorage;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +65,11 @@ final class VouchOperation {
       return new Failure(ErrorCode.TIMEOUT, "the vouch timed out before it took effect");
     }
     try {
-      raft.vouch(absentIds, timeMillis);
+      raft.vouch(
+          absentIds,
+          timeMillis,
+          RevisionClock.drawRevisionAfter(
+              getLastRevision(), timeMillis, context.environment().getRandom()));
     } catch (RefusedException e) {
       return FailureReplies.fromException(e);
     }
@@ -77,5 +83,13 @@ final class VouchOperation {
         absentIds);
     driver.scheduleDrain();
     return new Success();
+  }
+
+  /** Returns the revision that this node reaches once its whole log is committed. */
+  private long getLastRevision() {
+    NodeStorage storage = driver.getStorage();
+    return Math.max(
+        raft.getMembership().minRevision(),
+        Math.max(storage.getFeed().getRevision(), storage.getLogIndex().getLastRevision()));
   }
 }

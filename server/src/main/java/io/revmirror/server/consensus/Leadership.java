@@ -34,6 +34,9 @@ public final class Leadership {
   private @Nullable CommitPipeline pipeline;
   private long pipelineTerm;
 
+  /** The last term in which this node proposed to skip revisions. */
+  private long skipTerm;
+
   Leadership(
       NodeContext context,
       RaftNode raft,
@@ -132,6 +135,11 @@ public final class Leadership {
       replica.requestPublication();
       return;
     }
+    long minRevision = raft.getMembership().minRevision();
+    if (replica.getState().getEngine().getRevision() < minRevision) {
+      proposeSkip(minRevision);
+      return;
+    }
     pipelineTerm = raft.getTerm();
     pipeline =
         new CommitPipeline(
@@ -142,6 +150,16 @@ public final class Leadership {
             evaluationWorker,
             history,
             this::proposeBatch);
+  }
+
+  /** Skips the revisions that a vouch may have lost, before any other commit can take one. */
+  private void proposeSkip(long revision) {
+    if (skipTerm != raft.getTerm()) {
+      skipTerm = raft.getTerm();
+      long timeMillis = context.environment().currentTimeMillis();
+      raft.propose(replica.getState().createSkippingBatch(revision, timeMillis).getBytes());
+      drainScheduler.run();
+    }
   }
 
   private void proposeBatch(ChangeBatch batch) {

@@ -44,7 +44,9 @@ final class ConflictWindowRebuild {
   }
 
   private boolean recordBatch(ChangeBatch batch) {
-    if (window == null || batch.getBaseRevision() != recordedRevision) {
+    if (batch.skipsRevisions()) {
+      window = new ConflictWindow(capacityBytes, batch.getRevision());
+    } else if (window == null || batch.getBaseRevision() != recordedRevision) {
       window = new ConflictWindow(capacityBytes, batch.getBaseRevision());
     }
     window.recordBatch(batch, catalog);

@@ -3,10 +3,14 @@ package io.revmirror.server.state;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.batch.ChangeCursor;
+import io.revmirror.engine.batch.CommitAuthor;
+import io.revmirror.engine.batch.OriginSection;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.model.TransactionId;
 import io.revmirror.server.stream.History;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -22,7 +26,7 @@ public final class ReplicatedState {
   private final SessionTable sessions;
   private final long conflictWindowBytes;
   private final long initialRevision;
-  private final ConflictWindow window;
+  private ConflictWindow window;
 
   /** The changes up to {@code initialRevision}, while {@code window} still continues them. */
   private @Nullable ConflictWindow rebuiltWindow;
@@ -51,6 +55,10 @@ public final class ReplicatedState {
   /** Applies {@code batch} to all but the engine, and returns the work that it asks for. */
   public BatchMark apply(ChangeBatch batch) {
     BatchMetadata metadata = BatchMetadata.decode(batch);
+    if (batch.skipsRevisions()) {
+      // A read at a skipped revision saw lost commits, so it must not pass validation.
+      window = new ConflictWindow(conflictWindowBytes, batch.getRevision());
+    }
     catalog = window.recordBatch(batch, catalog);
     if (window.getFloorRevision() > initialRevision) {
       rebuiltWindow = null;
@@ -68,6 +76,25 @@ public final class ReplicatedState {
     bytesSinceCheckpoint =
         metadata.mark() == BatchMark.NONE ? bytesSinceCheckpoint + batch.getBytes().length : 0;
     return metadata.mark();
+  }
+
+  /**
+   * Returns an empty commit that takes the published state to {@code revision}. It compacts the
+   * etcd history, because a watcher may have seen lost commits, and requests the snapshot that
+   * older clients load in its place.
+   */
+  public ChangeBatch createSkippingBatch(long revision, long timeMillis) {
+    OriginSection origins = new OriginSection();
+    origins.addCommit(CommitAuthor.STORE);
+    BatchMetadata metadata =
+        new BatchMetadata(sessions.getClockMillis(), BatchMark.CHECKPOINT, revision, List.of());
+    try (EngineView view = engine.openView()) {
+      return new ChangeBatchBuilder(view.getRevision(), view.getHistoryHash())
+          .skipToRevision(revision)
+          .beginCommit(TransactionId.NONE)
+          .endCommit()
+          .build(metadata.encode(origins.finishSection(timeMillis)));
+    }
   }
 
   /**

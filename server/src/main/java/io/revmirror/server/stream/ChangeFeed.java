@@ -169,7 +169,8 @@ public final class ChangeFeed implements History {
     List<ChangeBatch> batches = new ArrayList<>();
     int remainingBytes = maxBytes;
     ChangeBatch batch = findRecentBatch(afterRevision);
-    while (batch != null && batch.getBytes().length <= remainingBytes) {
+    // Only a subscription checks whether its client can decode a batch that skips revisions.
+    while (batch != null && batch.getBytes().length <= remainingBytes && !batch.skipsRevisions()) {
       batches.add(batch);
       remainingBytes -= batch.getBytes().length;
       batch = findRecentBatch(batch.getRevision());

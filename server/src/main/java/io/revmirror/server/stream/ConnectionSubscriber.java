@@ -3,6 +3,7 @@ package io.revmirror.server.stream;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.stream.BatchFrame;
 import io.revmirror.protocol.stream.CompressedBatchFrame;
@@ -65,9 +66,19 @@ final class ConnectionSubscriber implements BatchSubscriber {
 
   @Override
   public void onBatch(ChangeBatch batch) {
-    if (isReplica
-        && (batch.getBaseRevision() != revision || batch.getBaseHistoryHash() != historyHash)) {
+    boolean isMismatch =
+        isReplica
+            ? batch.getBaseRevision() != revision || batch.getBaseHistoryHash() != historyHash
+            : batch.skipsRevisions() && batch.getBaseRevision() != revision;
+    if (isMismatch) {
       onFailure(createMismatchFailure(revision));
+      return;
+    }
+    if (batch.skipsRevisions() && !connection.getWireVersion().isAtLeast(WireVersion.V0_5_0)) {
+      onFailure(
+          new Failure(
+              ErrorCode.COMPACTED,
+              "a client before 0.5.0 cannot follow the vouch after revision " + revision));
       return;
     }
     revision = batch.getRevision();

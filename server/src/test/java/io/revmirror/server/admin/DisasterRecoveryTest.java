@@ -9,15 +9,21 @@ import io.revmirror.client.RevisionFloor;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.Table;
 import io.revmirror.client.UnavailableException;
+import io.revmirror.client.View;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.Success;
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.admin.StatusRequest;
 import io.revmirror.protocol.admin.VouchRequest;
+import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.Topology;
+import io.revmirror.protocol.stream.BatchFrame;
+import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.server.NodeConfig;
 import io.revmirror.server.RawClient;
 import io.revmirror.server.RestoredClusterId;
@@ -174,7 +180,7 @@ class DisasterRecoveryTest {
   void mirrorDiscardsCommitsThatVouchingLost() throws IOException {
     admin.compact(TIMEOUT).join();
     cluster.stopNode(1);
-    mirror.put(ROWS, "key", "lost");
+    long lostRevision = mirror.put(ROWS, "key", "lost").revision();
     destroyDisks(2, 3);
     for (int nodeId = 1; nodeId <= 3; nodeId++) {
       cluster.startNode(nodeId).getService().join();
@@ -182,8 +188,39 @@ class DisasterRecoveryTest {
     admin.vouch(List.of()).join();
 
     await().atMost(TIMEOUT).until(() -> mirror.getStatistics().reloadCount() > 0);
-    assertThatThrownBy(() -> mirror.read(view -> view.get(ROWS, "key")))
-        .isInstanceOf(UnavailableException.class);
+    waitForSavedValue();
+    assertThat(mirror.read(View::getRevision).revision()).isGreaterThan(lostRevision);
+  }
+
+  @Test
+  void onlyACurrentSubscriberOfTheKeptHistoryFollowsAVouch() throws IOException {
+    long revision = mirror.put(ROWS, "other", "saved").revision();
+    cluster.waitUntilReady();
+    cluster.stopNode(1);
+    destroyDisks(2, 3);
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      cluster.startNode(nodeId).getService().join();
+    }
+    admin.vouch(List.of()).join();
+    cluster.waitUntilReady();
+
+    Hello hello = Hello.forClient(null, "watcher");
+    assertThat(receiveFirstPush(hello, revision)).isInstanceOf(BatchFrame.class);
+    assertThat(((Failure) receiveFirstPush(hello, revision + 1)).code())
+        .isEqualTo(ErrorCode.HISTORY_MISMATCH);
+    assertThat(
+            ((Failure) receiveFirstPush(hello.withWireVersion(WireVersion.V0_4_0), revision))
+                .code())
+        .isEqualTo(ErrorCode.COMPACTED);
+  }
+
+  private Message receiveFirstPush(Hello hello, long afterRevision) {
+    try (RawClient client = new RawClient(cluster.getEndpoints().getFirst(), null, hello)) {
+      client.sendRequest(new Subscribe(afterRevision, 0, Subscribe.Mode.WATCH));
+      return await()
+          .atMost(TIMEOUT)
+          .until(client::pollPush, push -> push instanceof BatchFrame || push instanceof Failure);
+    }
   }
 
   @Test

@@ -85,12 +85,23 @@ final class NodeCaller {
   private CompletableFuture<Message> sendRequest(
       Endpoint endpoint, Message request, long timeoutNanos) {
     if (request instanceof StatusRequest) {
-      return statusConnections.call(endpoint, request, timeoutNanos);
+      // Only a request shows that the node of an idle connection has rebooted.
+      return statusConnections
+          .call(endpoint, request, timeoutNanos)
+          .exceptionallyCompose(
+              exception ->
+                  isConnectionLost(RpcException.from(exception))
+                      ? statusConnections.call(endpoint, request, timeoutNanos)
+                      : CompletableFuture.failedFuture(exception));
     }
     RpcConnectionCache connection = createConnections(clusterId);
     return connection
         .call(endpoint, request, timeoutNanos)
         .whenComplete((_, _) -> connection.close());
+  }
+
+  private static boolean isConnectionLost(RpcException failure) {
+    return failure.getCode() == ErrorCode.UNAVAILABLE && failure.isPossiblySent();
   }
 
   private RpcConnectionCache createConnections(@Nullable UUID expectedClusterId) {

@@ -223,6 +223,12 @@ public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
           engine.getRevision(),
           revision,
           batch -> {
+            if (revision < batch.getFirstRevision()) {
+              throw Failures.fromCode(
+                  ErrorCode.COMPACTED,
+                  "a vouch skipped revision %d; revision %d follows %d"
+                      .formatted(revision, batch.getFirstRevision(), batch.getBaseRevision()));
+            }
             engine.apply(batch.getRevision() > revision ? batch.truncateTo(revision) : batch);
             engine.publish();
           });

@@ -1,0 +1,134 @@
+package io.revmirror.systemtests.simulation;
+
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.client.Mirror;
+import io.revmirror.client.StoreClient;
+import io.revmirror.client.Table;
+import io.revmirror.client.admin.AdminClient;
+import io.revmirror.client.internal.admin.DefaultAdminClient;
+import io.revmirror.engine.disk.SimulatedDisk;
+import io.revmirror.testkit.ApplicationThread;
+import io.revmirror.testkit.Machine;
+import io.revmirror.testkit.SimulatedProcess;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The revisions of a cluster that an operator has vouched for, in simulated time. */
+class VouchRevisionTest {
+  private static final Table<String> ROWS = Table.ofStrings("");
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final List<Integer> NODE_IDS = List.of(1, 2, 3);
+
+  private final SimulatedFleet fleet;
+  private final SimulatedProcess process;
+  private final AdminClient admin;
+  private final Mirror mirror;
+  private final SimulatedDisk.Image oldDisk;
+
+  VouchRevisionTest() throws IOException {
+    fleet = new SimulatedFleet(1, 3, 0, MILLISECONDS.toNanos(2));
+    process = new Machine("app", fleet.scheduler, fleet.network).startProcess();
+    admin = new DefaultAdminClient(fleet.getEndpoints(), process);
+    mirror = fleet.configureBuilder(Mirror.builder(), process).start();
+    fleet.runInterval(1);
+    putThroughNewClient("saved");
+    oldDisk = fleet.getNodeMachine(1).getDisk().copyImage();
+  }
+
+  @AfterEach
+  void closeFleet() {
+    fleet.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, -20_000})
+  void noRevisionIsReusedByTwoVouchesForOneDisk(int clockStepDays) throws IOException {
+    NODE_IDS.forEach(id -> fleet.getNodeMachine(id).stepWallClock(DAYS.toMillis(clockStepDays)));
+    long lostRevision = putThroughNewClient("lost");
+    vouchForOldDisk();
+    long firstRevision = putThroughNewClient("lost later");
+    vouchForOldDisk();
+    long secondRevision = putThroughNewClient("new");
+
+    assertThat(List.of(firstRevision, secondRevision)).allMatch(next -> next > lostRevision);
+    assertThat(
+            clockStepDays == 0
+                ? secondRevision - firstRevision
+                : Math.abs(secondRevision - firstRevision))
+        .isGreaterThan(1_000_000);
+  }
+
+  @Test
+  void mirrorWithoutLostCommitsContinuesAndRestartsSkipNothing() throws IOException {
+    vouchForOldDisk();
+    long revision = putThroughNewClient("new");
+    assertThat(readFreshValue()).contains("new");
+    assertThat(mirror.getStatistics().reloadCount()).isZero();
+
+    for (int nodeId : NODE_IDS) {
+      fleet.getNodeMachine(nodeId).losePower();
+      fleet.startNode(nodeId);
+    }
+    fleet.scheduler.runUntilDone(admin.waitUntilReady(TIMEOUT));
+    assertThat(putThroughNewClient("newer")).isEqualTo(revision + 1);
+  }
+
+  @Test
+  void mirrorWithALostCommitReloadsAndCommits() throws IOException {
+    putThroughNewClient("lost");
+    assertThat(readFreshValue()).contains("lost");
+    vouchForOldDisk();
+    fleet.runInterval(3);
+
+    assertThat(readFreshValue()).contains("saved");
+    runTask(() -> mirror.put(ROWS, "key", "new"));
+    assertThat(readFreshValue()).contains("new");
+  }
+
+  private void vouchForOldDisk() throws IOException {
+    for (int nodeId : NODE_IDS) {
+      fleet.getNodeMachine(nodeId).losePower();
+      fleet.getNodeMachine(nodeId).getDisk().wipeFiles();
+    }
+    fleet.getNodeMachine(1).getDisk().restoreImage(oldDisk);
+    for (int nodeId : NODE_IDS) {
+      fleet.startNode(nodeId);
+    }
+    fleet.runInterval(2);
+    fleet.scheduler.runUntilDone(admin.vouch(List.of()));
+    fleet.scheduler.runUntilDone(admin.waitUntilReady(TIMEOUT));
+  }
+
+  private long putThroughNewClient(String value) {
+    long revision =
+        runTask(
+            () -> {
+              try (StoreClient client =
+                  fleet.configureBuilder(StoreClient.builder(), process).connect()) {
+                return client.put(ROWS, "key", value).revision();
+              }
+            });
+    fleet.runInterval(1);
+    return revision;
+  }
+
+  private Optional<String> readFreshValue() {
+    return runTask(() -> mirror.readFresh(view -> view.get(ROWS, "key")).value());
+  }
+
+  private <T> T runTask(Supplier<T> task) {
+    return fleet.scheduler.runUntilDone(
+        CompletableFuture.supplyAsync(task, action -> ApplicationThread.start(process, action)));
+  }
+}
