@@ -1,13 +1,18 @@
 package io.revmirror.etcd;
 
+import static org.awaitility.Awaitility.await;
+
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.SystemEnvironment;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** An embedded cluster whose nodes serve the etcd API. */
 final class EtcdCluster implements AutoCloseable {
@@ -39,6 +44,35 @@ final class EtcdCluster implements AutoCloseable {
 
   String getAddress(int nodeId) {
     return "127.0.0.1:" + servers.get(nodeId - 1).getPort();
+  }
+
+  /** Returns once the core loop of the node waits for the returned future. */
+  CompletableFuture<Boolean> blockCoreLoop(int nodeId) {
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    AtomicBoolean isBlocked = new AtomicBoolean();
+    Thread callerThread = Thread.currentThread();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .pollInSameThread()
+        .until(
+            () -> {
+              var _ =
+                  store
+                      .getNode(nodeId)
+                      .getService()
+                      .join()
+                      .openLinearizableView()
+                      .thenAccept(
+                          view -> {
+                            view.close();
+                            if (!Thread.currentThread().equals(callerThread)
+                                && !isBlocked.getAndSet(true)) {
+                              release.join();
+                            }
+                          });
+              return isBlocked.get();
+            });
+    return release;
   }
 
   int getFollowerId() {

@@ -37,6 +37,9 @@ public final class EtcdErrors {
       Status.UNAVAILABLE.withDescription(
           "etcdserver: request timed out, possibly due to previous leader failure");
 
+  private static final Status TIMEOUT =
+      Status.UNAVAILABLE.withDescription("etcdserver: request timed out");
+
   private EtcdErrors() {}
 
   public static StatusRuntimeException createUnimplemented(String feature) {
@@ -65,6 +68,7 @@ public final class EtcdErrors {
     return switch (failure.code()) {
       case NO_QUORUM, NOT_LEADER -> NO_LEADER;
       case OUTCOME_UNKNOWN -> OUTCOME_UNKNOWN;
+      case TIMEOUT -> TIMEOUT;
       case OVERLOADED -> TOO_MANY_REQUESTS;
       case QUOTA_EXCEEDED -> NO_SPACE;
       case COMPACTED -> COMPACTED;

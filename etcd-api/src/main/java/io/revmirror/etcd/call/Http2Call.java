@@ -2,6 +2,7 @@ package io.revmirror.etcd.call;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Context;
+import io.grpc.Deadline;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.netty.buffer.ByteBuf;
@@ -16,7 +17,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +40,8 @@ public final class Http2Call {
   private final ChannelHandlerContext context;
   private final Http2ConnectionHandler handler;
   private final Http2Stream stream;
+  private final WriteGate gate;
+  private final WriteGate.Arrival arrival;
   private boolean isFlushScheduled;
 
   /** Call it while {@code channel} handles the request headers of {@code call}. */
@@ -51,6 +53,8 @@ public final class Http2Call {
     context = channel.pipeline().context(Http2ConnectionHandler.class);
     handler = (Http2ConnectionHandler) context.handler();
     stream = handler.connection().stream(handler.connection().remote().lastStreamCreated());
+    gate = WriteGate.getOrInstall(context, handler);
+    arrival = gate.recordArrival();
   }
 
   /** Returns the call of the service method that is running on this thread. */
@@ -59,8 +63,8 @@ public final class Http2Call {
   }
 
   /** See {@link WriteGate#admitWrite}. Call it from the service method. */
-  public CompletableFuture<@Nullable Void> admitWrite() {
-    return WriteGate.getOrInstall(context, handler).admitWrite(Context.current());
+  public CompletableFuture<Deadline> admitWrite() {
+    return gate.admitWrite(arrival, Context.current());
   }
 
   /** Call it from the service method, if the responses are sent with {@link #sendMessages}. */

@@ -1,5 +1,7 @@
 package io.revmirror.etcd.kv;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.Context;
 import io.revmirror.engine.batch.CommitAuthor;
@@ -13,6 +15,7 @@ import io.revmirror.server.commit.Procedure;
 import io.revmirror.server.commit.ProcedureResult;
 import io.revmirror.server.service.StoreService;
 import io.revmirror.server.validation.CommitDraft;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
@@ -39,20 +42,27 @@ final class LeaderWrites {
     return Http2Call.getCurrent()
         .admitWrite()
         .thenCompose(
-            _ ->
+            deadline ->
                 store.callLeader(
-                    request.getClientId(), request.toByteArray(), context::isCancelled))
+                    request.getClientId(),
+                    request.toByteArray(),
+                    Duration.ofNanos(deadline.timeRemaining(NANOSECONDS)),
+                    context::isCancelled))
         .thenCompose(this::completeReply);
   }
 
-  CompletableFuture<byte[]> executeOnLeader(byte[] requestBytes) {
+  CompletableFuture<byte[]> executeOnLeader(byte[] requestBytes, Runnable deadlineCheck) {
     LeaderRequest request;
     try {
       request = LeaderRequest.parseFrom(requestBytes);
     } catch (InvalidProtocolBufferException e) {
       return CompletableFuture.failedFuture(e);
     }
-    Runnable admissionCheck = () -> store.requireNotRevoked(request.getIdentity());
+    Runnable admissionCheck =
+        () -> {
+          store.requireNotRevoked(request.getIdentity());
+          deadlineCheck.run();
+        };
     if (request.hasCompaction()) {
       return store
           .raiseCompactRevision(request.getCompaction().getRevision(), admissionCheck)

@@ -9,9 +9,15 @@ import io.revmirror.protocol.Message;
  *
  * @param token in a request, the latest that the sender received; in a reply, a new one
  * @param isTokenExpired in a reply, that the request was not executed and needs the new token
+ * @param timeoutNanos in a request, the time after the token's issue from which the leader must not
+ *     accept it, or 0 for no limit
  */
-public record ForwardedPayload(byte[] bytes, Token token, boolean isTokenExpired)
+public record ForwardedPayload(byte[] bytes, Token token, boolean isTokenExpired, long timeoutNanos)
     implements Message {
+  public ForwardedPayload(byte[] bytes, Token token, boolean isTokenExpired) {
+    this(bytes, token, isTokenExpired, 0);
+  }
+
   /** A reading of the monotonic clock of the leader of {@code term}. */
   public record Token(long term, long issueNanos) {}
 
@@ -19,12 +25,18 @@ public record ForwardedPayload(byte[] bytes, Token token, boolean isTokenExpired
     return new ForwardedPayload(
         reader.readBytes(),
         new Token(reader.readVarLong(), reader.readLong()),
-        reader.readBoolean());
+        reader.readBoolean(),
+        reader.hasRemaining() ? reader.readLong() : 0);
   }
 
   @Override
   public void writeTo(ByteWriter writer) {
     writer.writeBytes(bytes);
     writer.writeVarLong(token.term()).writeLong(token.issueNanos()).writeBoolean(isTokenExpired);
+  }
+
+  @Override
+  public void writeSecondExtensionTo(ByteWriter writer) {
+    writer.writeLong(timeoutNanos);
   }
 }

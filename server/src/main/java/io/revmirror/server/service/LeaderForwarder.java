@@ -24,7 +24,6 @@ import io.revmirror.server.validation.CommitException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /**
  * Delivers the opaque requests of a protocol adapter to the adapter on the leader. Thread-safe.
@@ -36,6 +35,9 @@ import java.util.function.Function;
  * recent token, and the sender reports an unknown outcome only once that token and then the
  * procedure's timeout have expired, or a later term has a leader. A request that the network or the
  * leader's queue still holds at that point never executes.
+ *
+ * <p>The token also carries the caller's deadline to the leader's clock. It was issued before the
+ * sender received it, so the converted deadline is never late.
  */
 final class LeaderForwarder {
   private static final long FAILOVER_TIMEOUT_NANOS = SECONDS.toNanos(2);
@@ -51,14 +53,19 @@ final class LeaderForwarder {
 
   private static final long SMALL_CLIENT_BYTES = 64 << 10;
 
+  /** Monotonic clocks may differ in rate by 2.5%. */
+  private static final int DRIFT_DIVISOR = 40;
+
+  private record ReceivedToken(Token token, long receiptNanos) {}
+
   private final RaftHandle raft;
   private final NodeContext context;
   private final EventLoop loop;
   private final RpcConnectionCache connections;
-  private volatile Token latestToken = new Token(0, 0);
+  private volatile ReceivedToken latestToken = new ReceivedToken(new Token(0, 0), 0);
   private final MemoryBudget connectionWindow;
-  private volatile Function<byte[], CompletableFuture<byte[]>> handler =
-      _ ->
+  private volatile LeaderHandler handler =
+      (_, _) ->
           CompletableFuture.failedFuture(
               new CommitException(
                   ErrorCode.NOT_LEADER, "the leader has not started its protocol adapter"));
@@ -76,13 +83,14 @@ final class LeaderForwarder {
             CONNECT_TIMEOUT_NANOS);
   }
 
-  void setHandler(Function<byte[], CompletableFuture<byte[]>> handler) {
+  void setHandler(LeaderHandler handler) {
     this.handler = handler;
   }
 
-  CompletableFuture<byte[]> callLeader(long clientId, byte[] request, BooleanSupplier isCanceled) {
+  CompletableFuture<byte[]> callLeader(
+      long clientId, byte[] request, long timeoutNanos, BooleanSupplier isCanceled) {
     long chargedBytes = request.length + CALL_OVERHEAD_BYTES;
-    ForwardedCall call = new ForwardedCall(request, isCanceled);
+    ForwardedCall call = new ForwardedCall(request, timeoutNanos, isCanceled);
     var _ = call.result.whenComplete((_, _) -> connectionWindow.addBytes(clientId, -chargedBytes));
     if (connectionWindow.addBytes(clientId, chargedBytes) > SMALL_CLIENT_BYTES
         && !connectionWindow.tryMakeRoom(clientId, 0)) {
@@ -108,9 +116,25 @@ final class LeaderForwarder {
     } else {
       FailureReplies.sendWhenDone(
           CompletableFuture.completedFuture(request.bytes())
-              .thenCompose(handler)
-              .thenApply(reply -> new ForwardedPayload(reply, newToken, false)),
-          receiver);
+              .thenCompose(bytes -> handler.executeRequest(bytes, () -> checkDeadline(request)))
+              .thenApply(reply -> new ForwardedPayload(reply, createToken(), false)),
+          reply ->
+              receiver.accept(
+                  // An old token makes the deadline early, so the sender may have time left.
+                  reply instanceof Failure failure && failure.code() == ErrorCode.TIMEOUT
+                      ? new ForwardedPayload(new byte[0], createToken(), true)
+                      : reply));
+    }
+  }
+
+  private Token createToken() {
+    return new Token(raft.getTopology().term(), context.getNanoTime());
+  }
+
+  private void checkDeadline(ForwardedPayload request) {
+    if (request.timeoutNanos() > 0
+        && context.getNanoTime() - request.token().issueNanos() >= request.timeoutNanos()) {
+      throw new CommitException(ErrorCode.TIMEOUT, "the deadline of the request has passed");
     }
   }
 
@@ -120,7 +144,10 @@ final class LeaderForwarder {
     final CompletableFuture<byte[]> result = new CompletableFuture<>();
     final long startNanos = context.getNanoTime();
 
-    ForwardedCall(byte[] request, BooleanSupplier isCanceled) {
+    final long deadlineNanos;
+
+    ForwardedCall(byte[] request, long timeoutNanos, BooleanSupplier isCanceled) {
+      this.deadlineNanos = startNanos + timeoutNanos;
       this.request = request;
       this.isCanceled = isCanceled;
     }
@@ -128,24 +155,34 @@ final class LeaderForwarder {
     void sendRequest() {
       Topology topology = raft.getTopology();
       Member leader = topology.findMember(topology.leaderId());
-      if (isCanceled.getAsBoolean()) {
-        failCall(ErrorCode.TIMEOUT, "the caller canceled the request before a leader accepted it");
+      if (isCanceled.getAsBoolean() || context.getNanoTime() - deadlineNanos >= 0) {
+        failCall(
+            ErrorCode.TIMEOUT, "the request timed out or was canceled before a leader accepted it");
       } else if (leader == null) {
         scheduleRetry("no leader is known");
       } else if (leader.id() == context.getNodeId()) {
         Token token = new Token(topology.term(), context.getNanoTime());
-        handleForwarded(new ForwardedPayload(request, token, false), this::onReply);
+        handleForwarded(createPayload(new ReceivedToken(token, token.issueNanos())), this::onReply);
       } else {
-        Token token = latestToken;
+        ForwardedPayload payload = createPayload(latestToken);
         long expiryNanos =
             context.getNanoTime() + TOKEN_NANOS + Procedure.TIMEOUT_NANOS + CLOCK_DRIFT_NANOS;
         DiskTasks.handleResult(
-            connections.call(
-                leader.endpoint(), new ForwardedPayload(request, token, false), CALL_TIMEOUT_NANOS),
+            connections.call(leader.endpoint(), payload, CALL_TIMEOUT_NANOS),
             loop,
             this::onReply,
-            exception -> onNoReply(RpcException.from(exception), token.term(), expiryNanos));
+            exception ->
+                onNoReply(RpcException.from(exception), payload.token().term(), expiryNanos));
       }
+    }
+
+    ForwardedPayload createPayload(ReceivedToken received) {
+      long timeoutNanos = deadlineNanos - received.receiptNanos();
+      return new ForwardedPayload(
+          request,
+          received.token(),
+          false,
+          Math.max(1, timeoutNanos - timeoutNanos / DRIFT_DIVISOR));
     }
 
     void onReply(Message reply) {
@@ -160,7 +197,7 @@ final class LeaderForwarder {
     }
 
     void onPayload(ForwardedPayload reply) {
-      latestToken = reply.token();
+      latestToken = new ReceivedToken(reply.token(), context.getNanoTime());
       if (!reply.isTokenExpired()) {
         result.complete(reply.bytes());
       } else if (context.getNanoTime() - startNanos < CALL_TIMEOUT_NANOS) {

@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoreService {
   private static final long MEMORY_BUDGET_BYTES = 256 << 20;
+  private static final Duration DEFAULT_CALL_TIMEOUT = Duration.ofMinutes(1);
 
   private final RaftHandle raft;
   private final MemoryBudget memoryBudget;
@@ -241,11 +242,7 @@ public final class StoreService {
     return raft.getCompactRevision();
   }
 
-  /**
-   * Sets the function that executes the requests of {@link #callLeader} on this node. It must not
-   * block. It is called again, on the next leader, after it fails with {@code NOT_LEADER}.
-   */
-  public void setLeaderHandler(Function<byte[], CompletableFuture<byte[]>> handler) {
+  public void setLeaderHandler(LeaderHandler handler) {
     forwarder.setHandler(handler);
   }
 
@@ -255,13 +252,16 @@ public final class StoreService {
    * was lost.
    */
   public CompletableFuture<byte[]> callLeader(long clientId, byte[] request) {
-    return callLeader(clientId, request, () -> false);
+    return callLeader(clientId, request, DEFAULT_CALL_TIMEOUT, () -> false);
   }
 
-  /** Like {@link #callLeader(long, byte[])}, but sends nothing once {@code isCanceled} holds. */
+  /**
+   * Like {@link #callLeader(long, byte[])}, but sends nothing once {@code isCanceled} holds, and no
+   * leader accepts the request after {@code timeout}. Both fail with {@code TIMEOUT}.
+   */
   public CompletableFuture<byte[]> callLeader(
-      long clientId, byte[] request, BooleanSupplier isCanceled) {
-    return forwarder.callLeader(clientId, request, isCanceled);
+      long clientId, byte[] request, Duration timeout, BooleanSupplier isCanceled) {
+    return forwarder.callLeader(clientId, request, timeout.toNanos(), isCanceled);
   }
 
   /** Sets who measures commits, and where the status gets the resulting latency. */

@@ -41,7 +41,7 @@ class StoreServiceTest {
       StoreService service = cluster.getNode(nodeId).getService().join();
       service.retainRowHistory(Duration.ofHours(1));
       service.setLeaderHandler(
-          value ->
+          (value, _) ->
               service
                   .submitProcedure(
                       -1,
@@ -102,7 +102,7 @@ class StoreServiceTest {
 
   @Test
   void canceledRequestIsNotForwarded() {
-    assertFails(follower.callLeader(-1, new byte[1], () -> true), ErrorCode.TIMEOUT);
+    assertFails(follower.callLeader(-1, new byte[1], TIMEOUT, () -> true), ErrorCode.TIMEOUT);
   }
 
   @Test
@@ -119,7 +119,7 @@ class StoreServiceTest {
         .getService()
         .join()
         .setLeaderHandler(
-            request -> {
+            (request, _) -> {
               receivedRequest.complete(request);
               return new CompletableFuture<>();
             });

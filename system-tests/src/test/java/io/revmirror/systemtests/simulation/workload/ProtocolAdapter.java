@@ -29,7 +29,7 @@ final class ProtocolAdapter {
   ProtocolAdapter(StoreService service, ClientHistory history) {
     this.service = service;
     this.history = history;
-    service.setLeaderHandler(this::executeRequest);
+    service.setLeaderHandler((request, _) -> executeRequest(request));
   }
 
   void startWrite(List<ItemWrite> writes) {
