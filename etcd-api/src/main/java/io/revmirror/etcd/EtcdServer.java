@@ -39,6 +39,8 @@ public final class EtcdServer implements AutoCloseable {
   private static final int READER_THREAD_COUNT = 4;
   private static final int WATCH_LOOP_COUNT = 2;
   private static final int MAX_CALLS_PER_CONNECTION = 1024;
+  private static final int MAX_CONNECTION_COUNT = 16_384;
+  private static final int CALL_OVERHEAD_BYTES = 2 << 10;
   private static final int MAX_REQUEST_BYTES = Limits.MAX_COMMIT_BYTES;
 
   private final Http2Transport transport;
@@ -53,7 +55,8 @@ public final class EtcdServer implements AutoCloseable {
       Environment environment,
       @Nullable TlsReloader tls) {
     String urlScheme = tls == null ? "http" : "https";
-    transport = new Http2Transport(tls == null ? _ -> {} : tls::registerChannel);
+    transport =
+        new Http2Transport(MAX_CONNECTION_COUNT, tls == null ? _ -> {} : tls::registerChannel);
     readers = environment.createWorkerPool("etcd-reader", READER_THREAD_COUNT);
     watchLoops =
         IntStream.range(0, WATCH_LOOP_COUNT)
@@ -62,7 +65,8 @@ public final class EtcdServer implements AutoCloseable {
     UnaryResponder responder = new UnaryResponder(store);
     MonotonicRevision revisions = new MonotonicRevision(store);
     RequestMeter requestMeter =
-        new RequestMeter(store.getMemoryBudget(), () -> Caller.getCurrent().clientId());
+        new RequestMeter(
+            store.getMemoryBudget(), () -> Caller.getCurrent().clientId(), CALL_OVERHEAD_BYTES);
     server =
         transport
             .configureServer(builder)

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.revmirror.etcd.api.AlarmRequest;
 import io.revmirror.etcd.api.ClusterGrpc;
+import io.revmirror.etcd.api.CompactionRequest;
 import io.revmirror.etcd.api.Event;
 import io.revmirror.etcd.api.KVGrpc;
 import io.revmirror.etcd.api.MaintenanceGrpc;
@@ -127,6 +128,29 @@ class EtcdMonotonicityTest extends ThreeNodeFixture {
       assertThat(revisionsByWatchId.values()).containsOnly(storeRevision);
     }
     assertThat(storeRevision).isEqualTo(lastRevision);
+  }
+
+  @Test
+  void nodeRefusesCompactedRevisionsBeforeItHasAppliedTheCompaction() throws Exception {
+    int followerId = cluster.getFollowerId();
+    try (EtcdConnection follower = new EtcdConnection(cluster.getAddress(followerId))) {
+      long oldRevision = follower.putRow("grant", "granted");
+      long revision = follower.putRow("grant", "revoked");
+      CompletableFuture<Boolean> release = cluster.blockCoreLoop(followerId);
+      try {
+        follower.getKv().compact(CompactionRequest.newBuilder().setRevision(revision).build());
+        follower.createWatcher(selectPrefix("grant").setStartRevision(oldRevision));
+
+        assertThat(follower.takeWatchResponse().getCreated()).isTrue();
+        assertThat(follower.takeWatchResponse().getCompactRevision()).isEqualTo(revision);
+        assertThatThrownBy(
+                () ->
+                    follower.getKv().range(LOCAL_READ.toBuilder().setRevision(oldRevision).build()))
+            .hasMessageContaining("compacted");
+      } finally {
+        release.complete(true);
+      }
+    }
   }
 
   private void assertWatcherIsRefused(long startRevision) {

@@ -42,6 +42,7 @@ public final class Http2Call {
   private final Http2Stream stream;
   private final WriteGate gate;
   private final WriteGate.Arrival arrival;
+  private final ReadProgress progress;
   private boolean isFlushScheduled;
 
   /** Call it while {@code channel} handles the request headers of {@code call}. */
@@ -53,6 +54,7 @@ public final class Http2Call {
     context = channel.pipeline().context(Http2ConnectionHandler.class);
     handler = (Http2ConnectionHandler) context.handler();
     stream = handler.connection().stream(handler.connection().remote().lastStreamCreated());
+    progress = new ReadProgress(context, handler, stream);
     gate = WriteGate.getOrInstall(context, handler);
     arrival = gate.recordArrival();
   }
@@ -84,6 +86,16 @@ public final class Http2Call {
     }
     ByteBuf data = Unpooled.wrappedBuffer(buffers.toArray(ByteBuffer[]::new));
     runAfterMessages(() -> writeData(data, onReleased));
+  }
+
+  /** Returns whether the client has received bytes of a tracked response in the last 2 s. */
+  public boolean isBeingRead() {
+    return progress.isRecent();
+  }
+
+  /** Tracks a response that gRPC sends. Those of {@link #sendMessages} are always tracked. */
+  void trackProgress() {
+    runAfterMessages(progress::startSampling);
   }
 
   /** Runs {@code task} once the earlier messages are queued on the stream. */
@@ -126,6 +138,7 @@ public final class Http2Call {
       onReleased.run();
       return;
     }
+    progress.startSampling();
     var _ =
         handler
             .encoder()

@@ -27,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Owns the sockets of a gRPC server, and makes the {@link Http2Call} of each call current. Register
@@ -34,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Http2Transport implements ServerInterceptor, AutoCloseable {
   private static final int MAX_THREAD_COUNT = 8;
+
+  private static final org.slf4j.Logger LOGGER = LoggerFactory.getLogger(Http2Transport.class);
 
   /** The reference keeps the logger, and with it the filter, from being collected. */
   private static final Logger GRPC_LOGGER = Logger.getLogger("io.grpc.netty.NettyServerHandler");
@@ -55,10 +58,12 @@ public final class Http2Transport implements ServerInterceptor, AutoCloseable {
           new DefaultThreadFactory("etcd-transport", true),
           NioIoHandler.newFactory());
 
+  private final int maxConnectionCount;
   private final Consumer<Channel> channelListener;
 
   /** {@code channelListener} receives each accepted channel before its handshake. */
-  public Http2Transport(Consumer<Channel> channelListener) {
+  public Http2Transport(int maxConnectionCount, Consumer<Channel> channelListener) {
+    this.maxConnectionCount = maxConnectionCount;
     this.channelListener = channelListener;
   }
 
@@ -105,8 +110,15 @@ public final class Http2Transport implements ServerInterceptor, AutoCloseable {
             new ChannelInboundHandlerAdapter() {
               @Override
               public void channelRead(ChannelHandlerContext context, Object accepted) {
-                registerChannel((Channel) accepted);
-                context.fireChannelRead(accepted);
+                Channel channel = (Channel) accepted;
+                if (channelsByAddresses.size() < maxConnectionCount) {
+                  registerChannel(channel);
+                  context.fireChannelRead(accepted);
+                } else {
+                  LOGGER.warn(
+                      "The etcd port refused a connection: the limit is {}", maxConnectionCount);
+                  channel.unsafe().closeForcibly(); // It has no event loop yet.
+                }
               }
             });
     return listener;

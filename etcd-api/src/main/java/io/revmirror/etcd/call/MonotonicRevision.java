@@ -20,6 +20,8 @@ public final class MonotonicRevision {
   private final StoreService store;
   private final AtomicLong maxWriteRevision = new AtomicLong();
 
+  private final AtomicLong maxCompactRevision = new AtomicLong();
+
   public MonotonicRevision(StoreService store) {
     this.store = store;
   }
@@ -27,6 +29,19 @@ public final class MonotonicRevision {
   /** Call it before replying to a write. */
   public void recordWrite(long revision) {
     maxWriteRevision.accumulateAndGet(revision, Math::max);
+  }
+
+  /** Call it before replying to a compaction, which has no revision of its own to wait for. */
+  public void recordCompaction(long compactRevision) {
+    maxCompactRevision.accumulateAndGet(compactRevision, Math::max);
+  }
+
+  /**
+   * Returns the revision below which history is refused, including each compaction that this node
+   * has confirmed.
+   */
+  public long getCompactRevision() {
+    return Math.max(store.getCompactRevision(), maxCompactRevision.get());
   }
 
   /** Yields the revision of the feed once it is not below any that this node has reported. */

@@ -19,17 +19,24 @@ import org.jspecify.annotations.Nullable;
  * direct executor.
  *
  * <p>A call is refused while its message is still arriving, and the service then never sees that
- * message, so a refused write has no effect. Small requests are always admitted.
+ * message, so a refused write has no effect. Small requests are admitted beyond the share of a
+ * connection, and its first few even if the budget is exhausted.
  */
 public final class RequestMeter extends ServerStreamTracer.Factory implements ServerInterceptor {
   private static final long SMALL_REQUEST_BYTES = 16 << 10;
+  private static final long SMALL_CONNECTION_BYTES = 32 << 10;
   private static final Context.Key<StreamUsage> USAGE_KEY = Context.key("stream-usage");
 
   private final MemoryBudget budget;
   private final LongSupplier clientIdSupplier;
+  private final long callOverheadBytes;
 
-  /** {@code clientIdSupplier} identifies the connection of the call that is starting. */
-  public RequestMeter(MemoryBudget budget, LongSupplier clientIdSupplier) {
+  /**
+   * {@code clientIdSupplier} identifies the connection of the call that is starting. Each open call
+   * is charged {@code callOverheadBytes}.
+   */
+  public RequestMeter(MemoryBudget budget, LongSupplier clientIdSupplier, long callOverheadBytes) {
+    this.callOverheadBytes = callOverheadBytes;
     this.budget = budget;
     this.clientIdSupplier = clientIdSupplier;
   }
@@ -42,8 +49,11 @@ public final class RequestMeter extends ServerStreamTracer.Factory implements Se
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> handler) {
-    RefusableCall<Q, R> refusable = new RefusableCall<>(call);
-    USAGE_KEY.get().attachCall(refusable);
+    StreamUsage usage = USAGE_KEY.get();
+    RefusableCall<Q, R> refusable = new RefusableCall<>(call, usage::releaseMessage);
+    if (!usage.tryAttachCall(refusable)) {
+      return CallerInterceptor.refuseCall(refusable, EtcdErrors.TOO_MANY_REQUESTS);
+    }
     return new SimpleForwardingServerCallListener<>(handler.startCall(refusable, headers)) {
       @Override
       public void onMessage(Q message) {
@@ -57,14 +67,23 @@ public final class RequestMeter extends ServerStreamTracer.Factory implements Se
   private final class StreamUsage extends ServerStreamTracer {
     private @Nullable RefusableCall<?, ?> call;
     private long clientId;
-    private long streamBytes;
+    private long wireBytes;
+    private long uncompressedBytes;
+    private long chargedBytes;
     private boolean isClosed;
 
-    synchronized void attachCall(RefusableCall<?, ?> startedCall) {
+    synchronized boolean tryAttachCall(RefusableCall<?, ?> startedCall) {
       call = startedCall;
-      budget.addBytes(clientId, -streamBytes);
       clientId = clientIdSupplier.getAsLong();
-      budget.addBytes(clientId, streamBytes);
+      updateCharge();
+      return hasRoom();
+    }
+
+    /** The service of a stream holds each message until it requests the next. */
+    synchronized void releaseMessage() {
+      wireBytes = 0;
+      uncompressedBytes = 0;
+      updateCharge();
     }
 
     @Override
@@ -73,44 +92,66 @@ public final class RequestMeter extends ServerStreamTracer.Factory implements Se
     }
 
     @Override
-    public synchronized void inboundWireSize(long byteCount) {
-      if (isClosed) {
-        return;
-      }
-      streamBytes += byteCount;
-      budget.addBytes(clientId, byteCount);
-      if (streamBytes > SMALL_REQUEST_BYTES && call != null && !budget.tryMakeRoom(clientId, 0)) {
-        call.refuseCall();
-      }
+    public void inboundWireSize(long byteCount) {
+      addBytes(byteCount, 0);
     }
 
+    /** For a compressed message, gRPC calls this while it parses, before the service gets it. */
     @Override
-    public synchronized void inboundMessageRead(
-        int sequence, long wireBytes, long uncompressedBytes) {
-      if (call != null && !call.isUnary()) {
-        releaseBytes();
-      }
+    public void inboundUncompressedSize(long byteCount) {
+      addBytes(0, byteCount);
     }
 
     @Override
     public synchronized void streamClosed(Status status) {
       isClosed = true;
-      releaseBytes();
+      updateCharge();
     }
 
-    private void releaseBytes() {
-      budget.addBytes(clientId, -streamBytes);
-      streamBytes = 0;
+    private synchronized void addBytes(long addedWireBytes, long addedUncompressedBytes) {
+      wireBytes += addedWireBytes;
+      uncompressedBytes += addedUncompressedBytes;
+      updateCharge();
+      if (call != null && !isClosed && !hasRoom()) {
+        call.refuseCall();
+      }
+    }
+
+    private boolean hasRoom() {
+      if (Math.max(wireBytes, uncompressedBytes) > SMALL_REQUEST_BYTES) {
+        return budget.tryMakeRoom(clientId, 0);
+      }
+      return !budget.isExhausted()
+          || budget.getClientBytes(clientId) <= SMALL_CONNECTION_BYTES
+          || budget.tryMakeRoom(clientId, 0);
+    }
+
+    private void updateCharge() {
+      if (call != null) {
+        long byteCount = isClosed ? 0 : callOverheadBytes + Math.max(wireBytes, uncompressedBytes);
+        budget.addBytes(clientId, byteCount - chargedBytes);
+        chargedBytes = byteCount;
+      }
     }
   }
 
   /** Serializes a refusal, which comes from the transport's thread, with the service's output. */
   private static final class RefusableCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
+    private final Runnable onStreamRequest;
     private boolean isClosed;
     private boolean hasAcceptedMessage;
 
-    RefusableCall(ServerCall<Q, R> call) {
+    RefusableCall(ServerCall<Q, R> call, Runnable onStreamRequest) {
       super(call);
+      this.onStreamRequest = onStreamRequest;
+    }
+
+    @Override
+    public void request(int messageCount) {
+      if (!isUnary()) {
+        onStreamRequest.run();
+      }
+      super.request(messageCount);
     }
 
     boolean isUnary() {

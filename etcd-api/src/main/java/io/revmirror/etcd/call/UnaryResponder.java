@@ -29,6 +29,16 @@ public final class UnaryResponder {
         budget.tryMakeRoom(clientId, responseBytes), EtcdErrors.TOO_MANY_REQUESTS);
   }
 
+  /** Charges {@code responseBytes} while {@code operation} runs, or throws if they do not fit. */
+  public <T> CompletableFuture<T> runWithReservation(
+      long clientId, long responseBytes, Supplier<CompletableFuture<T>> operation) {
+    EtcdErrors.requireCondition(
+        budget.tryReserveBytes(clientId, responseBytes), EtcdErrors.TOO_MANY_REQUESTS);
+    return CompletableFuture.completedFuture(operation)
+        .thenCompose(Supplier::get)
+        .whenComplete((_, _) -> budget.addBytes(clientId, -responseBytes));
+  }
+
   /** Runs {@code operation} and sends its result or failure. Call it from the service method. */
   public <T extends MessageLite> void sendResponse(
       StreamObserver<T> observer, Supplier<CompletableFuture<T>> operation) {
@@ -71,9 +81,13 @@ public final class UnaryResponder {
 
   private UnsentResponse chargeResponse(Http2Call call, long clientId, int byteCount) {
     budget.addBytes(clientId, byteCount);
+    if (byteCount > ReadProgress.MIN_PROGRESS_BYTES) {
+      call.trackProgress();
+    }
     return budget.addResponse(
         clientId,
         () -> budget.addBytes(clientId, -byteCount),
-        () -> call.resetStream(Http2Error.CANCEL));
+        () -> call.resetStream(Http2Error.CANCEL),
+        call::isBeingRead);
   }
 }

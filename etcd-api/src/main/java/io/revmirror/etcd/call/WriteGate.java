@@ -12,6 +12,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
+import io.netty.util.AttributeKey;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
  * its first request may have waited in a proxy or in the listen backlog.
  */
 final class WriteGate extends Http2FrameListenerDecorator {
+  private static final AttributeKey<WriteGate> KEY = AttributeKey.valueOf("write-gate");
   private static final long MAX_PING_AGE_NANOS = SECONDS.toNanos(1);
 
   /** The time after a PING by which a write is accepted, whatever its timeout. */
@@ -87,11 +89,12 @@ final class WriteGate extends Http2FrameListenerDecorator {
   }
 
   static WriteGate getOrInstall(ChannelHandlerContext context, Http2ConnectionHandler handler) {
-    if (handler.decoder().frameListener() instanceof WriteGate gate) {
-      return gate;
+    WriteGate gate = context.channel().attr(KEY).get();
+    if (gate == null) {
+      gate = new WriteGate(context, handler);
+      handler.decoder().frameListener(gate);
+      context.channel().attr(KEY).set(gate);
     }
-    WriteGate gate = new WriteGate(context, handler);
-    handler.decoder().frameListener(gate);
     return gate;
   }
 

@@ -64,7 +64,7 @@ public final class KvService implements BindableService {
     this.revisions = revisions;
     this.responder = responder;
     this.readers = readers;
-    writes = new LeaderWrites(store, this::executeWrite);
+    writes = new LeaderWrites(store, responder, this::executeWrite);
     store.setLeaderHandler(writes::executeOnLeader);
     store.retainRowHistory(ROW_HISTORY_RETENTION);
   }
@@ -145,15 +145,12 @@ public final class KvService implements BindableService {
                       .setCompaction(request)
                       .setIdentity(Caller.getCurrent().identity().name())
                       .build())
-              .thenCompose(this::finishCompaction);
+              .thenApply(
+                  reply -> {
+                    revisions.recordCompaction(request.getRevision());
+                    return CompactionResponse.newBuilder().setHeader(reply.getHeader()).build();
+                  });
         });
-  }
-
-  /** A compaction has no revision to wait for, so a read waits until this node has applied it. */
-  private CompletableFuture<CompactionResponse> finishCompaction(EncodedTxnResponse reply) {
-    return revisions
-        .getLinearizableRevision()
-        .handle((_, _) -> CompactionResponse.newBuilder().setHeader(reply.getHeader()).build());
   }
 
   private static TxnRequest toTransaction(RequestOp.Builder operation) {
@@ -232,7 +229,7 @@ public final class KvService implements BindableService {
     try (EngineView view = store.openLocalView();
         ResponseMemory memory = new ResponseMemory(MAX_WRITE_RESPONSE_BYTES)) {
       return new TxnExecutor(
-              view, draft, store.getCompactRevision(), pageCounts, draft.getMeter(), memory)
+              view, draft, revisions.getCompactRevision(), pageCounts, draft.getMeter(), memory)
           .executeTransaction(request);
     }
   }
@@ -248,7 +245,7 @@ public final class KvService implements BindableService {
           new TxnExecutor(
                   view,
                   null,
-                  store.getCompactRevision(),
+                  revisions.getCompactRevision(),
                   pageCounts,
                   new CostMeter(maxCostNanos),
                   memory)

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.Context;
+import io.grpc.Deadline;
 import io.revmirror.engine.batch.CommitAuthor;
 import io.revmirror.etcd.api.EncodedTxnResponse;
 import io.revmirror.etcd.api.LeaderRequest;
@@ -11,6 +12,7 @@ import io.revmirror.etcd.api.ResponseHeader;
 import io.revmirror.etcd.api.TxnRequest;
 import io.revmirror.etcd.call.EtcdMessages;
 import io.revmirror.etcd.call.Http2Call;
+import io.revmirror.etcd.call.UnaryResponder;
 import io.revmirror.server.commit.Procedure;
 import io.revmirror.server.commit.ProcedureResult;
 import io.revmirror.server.service.StoreService;
@@ -26,14 +28,28 @@ import java.util.function.BiFunction;
  */
 final class LeaderWrites {
 
+  /** Aborts a write whose response exceeds what the receiving node has reserved. */
+  private static final class OversizedResponseException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+    private final int responseBytes;
+
+    OversizedResponseException(int responseBytes) {
+      super("the response has " + responseBytes + " bytes", null, false, false);
+      this.responseBytes = responseBytes;
+    }
+  }
+
   private final StoreService store;
+  private final UnaryResponder responder;
   private final BiFunction<TxnRequest, CommitDraft, EncodedTxnResponse.Builder> transactionExecutor;
 
   LeaderWrites(
       StoreService store,
+      UnaryResponder responder,
       BiFunction<TxnRequest, CommitDraft, EncodedTxnResponse.Builder> transactionExecutor) {
     this.transactionExecutor = transactionExecutor;
     this.store = store;
+    this.responder = responder;
   }
 
   /** Call it from the service method. */
@@ -42,13 +58,34 @@ final class LeaderWrites {
     return Http2Call.getCurrent()
         .admitWrite()
         .thenCompose(
-            deadline ->
-                store.callLeader(
-                    request.getClientId(),
-                    request.toByteArray(),
-                    Duration.ofNanos(deadline.timeRemaining(NANOSECONDS)),
-                    context::isCancelled))
-        .thenCompose(this::completeReply);
+            deadline -> callLeader(request, KvService.SMALL_RESPONSE_BYTES, deadline, context));
+  }
+
+  /**
+   * The response of an applied write cannot be refused, so a large one needs a reservation first.
+   */
+  private CompletableFuture<EncodedTxnResponse> callLeader(
+      LeaderRequest request, long maxResponseBytes, Deadline deadline, Context context) {
+    return store
+        .callLeader(
+            request.getClientId(),
+            request.toBuilder().setMaxResponseBytes(maxResponseBytes).build().toByteArray(),
+            Duration.ofNanos(deadline.timeRemaining(NANOSECONDS)),
+            context::isCancelled)
+        .thenCompose(this::completeReply)
+        .thenCompose(
+            response -> {
+              long requiredBytes = response.getOversizedResponseBytes();
+              if (requiredBytes == 0) {
+                return CompletableFuture.completedFuture(response);
+              }
+              long reservedBytes =
+                  requiredBytes + requiredBytes / 4; // The rows may grow meanwhile.
+              return responder.runWithReservation(
+                  request.getClientId(),
+                  reservedBytes,
+                  () -> callLeader(request, reservedBytes, deadline, context));
+            });
   }
 
   CompletableFuture<byte[]> executeOnLeader(byte[] requestBytes, Runnable deadlineCheck) {
@@ -75,18 +112,32 @@ final class LeaderWrites {
         .submitProcedure(
             request.getClientId(),
             requestBytes.length,
-            createProcedure(request.getTxn(), author, admissionCheck))
-        .thenCompose(result -> encodeResult(request, result));
+            createProcedure(
+                request.getTxn(), request.getMaxResponseBytes(), author, admissionCheck))
+        .thenCompose(result -> encodeResult(request, result))
+        .exceptionallyCompose(
+            error ->
+                error.getCause() instanceof OversizedResponseException oversized
+                    ? CompletableFuture.completedFuture(
+                        encodeReply(
+                            EncodedTxnResponse.newBuilder()
+                                .setOversizedResponseBytes(oversized.responseBytes),
+                            0))
+                    : CompletableFuture.failedFuture(error));
   }
 
   private Procedure<EncodedTxnResponse> createProcedure(
-      TxnRequest request, CommitAuthor author, Runnable admissionCheck) {
+      TxnRequest request, long maxResponseBytes, CommitAuthor author, Runnable admissionCheck) {
     return new Procedure<>() {
       @Override
       public EncodedTxnResponse execute(CommitDraft draft) {
         checkAdmission(); // An error of the transaction would reveal rows too.
         EncodedTxnResponse response = transactionExecutor.apply(request, draft).build();
-        var _ = response.getSerializedSize(); // Memoized, so the core loop need not compute it.
+        int responseBytes =
+            response.getSerializedSize(); // Memoized, so the core loop need not compute it.
+        if (maxResponseBytes > 0 && responseBytes > maxResponseBytes) {
+          throw new OversizedResponseException(responseBytes);
+        }
         return response;
       }
 

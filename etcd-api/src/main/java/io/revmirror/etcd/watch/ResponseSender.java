@@ -48,7 +48,10 @@ final class ResponseSender {
   void sendResponse(WatchResponse.Builder response, long revision) {
     context.store().requireNotRevoked(identityName);
     Runnable releaseCharge =
-        context.memory().chargeResponse(this::evictStream, RESPONSE_OVERHEAD_BYTES, null);
+        context
+            .memory()
+            .chargeResponse(
+                this::evictStream, transport::isBeingRead, RESPONSE_OVERHEAD_BYTES, null);
     sendMessages(
         List.of(encodeResponse(response, revision)), RESPONSE_OVERHEAD_BYTES, releaseCharge);
   }
@@ -59,7 +62,9 @@ final class ResponseSender {
     long overheadBytes = RESPONSE_OVERHEAD_BYTES * events.fragments().size();
     EncodedEvents shared = context.memory().retainEvents(events);
     Runnable releaseCharge =
-        context.memory().chargeResponse(this::evictStream, overheadBytes, shared);
+        context
+            .memory()
+            .chargeResponse(this::evictStream, transport::isBeingRead, overheadBytes, shared);
     List<EncodedEvents.Fragment> fragments = shared.fragments();
     List<ByteString> messages = new ArrayList<>();
     for (EncodedEvents.Fragment fragment : fragments) {

@@ -3,6 +3,7 @@ package io.revmirror.etcd.watch;
 import io.revmirror.server.scheduler.MemoryBudget;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,11 +25,7 @@ final class WatchMemory {
   }
 
   boolean tryChargeWatcher(long byteCount) {
-    boolean hasRoom = budget.tryMakeRoom(WATCHERS_CLIENT_ID, byteCount);
-    if (hasRoom) {
-      budget.addBytes(WATCHERS_CLIENT_ID, byteCount);
-    }
-    return hasRoom;
+    return budget.tryReserveBytes(WATCHERS_CLIENT_ID, byteCount);
   }
 
   void releaseWatcher(long byteCount) {
@@ -64,12 +61,18 @@ final class WatchMemory {
    * @param events a result of {@link #retainEvents}, which is released with the response
    */
   Runnable chargeResponse(
-      Runnable evictStream, long exclusiveBytes, @Nullable EncodedEvents events) {
+      Runnable evictStream,
+      BooleanSupplier isBeingRead,
+      long exclusiveBytes,
+      @Nullable EncodedEvents events) {
     budget.addBytes(RESPONSES_CLIENT_ID, exclusiveBytes);
     budget.makeRoom(RESPONSES_CLIENT_ID);
     MemoryBudget.UnsentResponse response =
         budget.addResponse(
-            RESPONSES_CLIENT_ID, () -> releaseBytes(exclusiveBytes, events), evictStream);
+            RESPONSES_CLIENT_ID,
+            () -> releaseBytes(exclusiveBytes, events),
+            evictStream,
+            isBeingRead);
     return () -> budget.releaseResponse(response);
   }
 

@@ -38,6 +38,7 @@ public final class WatchService extends WatchGrpc.WatchImplBase {
     WatchStream stream = new WatchStream(context, call, transport, Caller.getCurrent());
     call.disableAutoRequest();
     call.setOnCancelHandler(() -> stream.runOnLoop(stream::releaseWatchers));
+    call.setOnCloseHandler(() -> stream.runOnLoop(stream::releaseWatchers));
     stream.runOnLoop(stream::tick);
     stream.runOnLoop(stream::resumeSending);
     return stream;

@@ -272,7 +272,7 @@ final class WatchStream implements StreamObserver<WatchRequest> {
     long oldestRevision = store.getFeed().getOldestRevision();
     long compactRevision =
         Math.max(
-            store.getCompactRevision(),
+            context.revisions().getCompactRevision(),
             oldestRevision == Engine.INITIAL_REVISION ? oldestRevision : oldestRevision + 1);
     if (startRevision < compactRevision) {
       cancelWatcher(watchId, compactRevision);

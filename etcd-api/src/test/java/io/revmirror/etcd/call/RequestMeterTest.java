@@ -31,7 +31,7 @@ class RequestMeterTest {
   @Test
   void refusesLargeRequestsUntilOpenCallsEnd() throws IOException {
     // One connection may fill half.
-    RequestMeter meter = new RequestMeter(new MemoryBudget(200_000, () -> 0), () -> 1);
+    RequestMeter meter = new RequestMeter(new MemoryBudget(200_000, () -> 0), () -> 1, 0);
     KVGrpc.KVImplBase silentService =
         new KVGrpc.KVImplBase() {
           @Override

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -17,7 +18,7 @@ import java.util.function.LongSupplier;
  * first. Thread-safe.
  */
 public final class MemoryBudget {
-  private static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(2);
+  public static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
   private final long capacityBytes;
   private final LongSupplier nanoClock;
@@ -60,15 +61,29 @@ public final class MemoryBudget {
     return true;
   }
 
+  /** Charges {@code byteCount} if {@link #tryMakeRoom} allows it. */
+  public synchronized boolean tryReserveBytes(long clientId, long byteCount) {
+    boolean hasRoom = tryMakeRoom(clientId, byteCount);
+    if (hasRoom) {
+      addBytes(clientId, byteCount);
+    }
+    return hasRoom;
+  }
+
+  public boolean isExhausted() {
+    return totalBytes.get() >= capacityBytes;
+  }
+
   /**
-   * Registers a charged response that its client has yet to receive. Neither callback may block.
+   * Registers a charged response that its client has yet to receive. No callback may block.
    *
    * @param releaseBytes releases the charge. It runs once, on any thread.
    * @param cancelCall discards the response, on any thread
+   * @param isBeingRead whether the client has recently received bytes of that call
    */
   public synchronized UnsentResponse addResponse(
-      long clientId, Runnable releaseBytes, Runnable cancelCall) {
-    unsentResponses.add(new UnsentResponse(clientId, releaseBytes, cancelCall));
+      long clientId, Runnable releaseBytes, Runnable cancelCall, BooleanSupplier isBeingRead) {
+    unsentResponses.add(new UnsentResponse(clientId, releaseBytes, cancelCall, isBeingRead));
     return unsentResponses.getLast();
   }
 
@@ -79,10 +94,15 @@ public final class MemoryBudget {
     }
   }
 
-  /** For a client that cannot be refused: cancels its own oldest responses too, stalled or not. */
+  /**
+   * For a client that cannot be refused: cancels its own oldest responses too, stalled or not, but
+   * keeps an eighth of the capacity however much the others hold.
+   */
   public void makeRoom(long clientId) {
     boolean hasCanceled = true;
-    while (hasCanceled && !tryMakeRoom(clientId, 0)) {
+    while (hasCanceled
+        && !tryMakeRoom(clientId, 0)
+        && getClientBytes(clientId) > capacityBytes / 8) {
       hasCanceled = cancelOldestResponse(clientId);
     }
   }
@@ -95,12 +115,17 @@ public final class MemoryBudget {
   }
 
   private synchronized boolean cancelStalledResponse() {
-    if (unsentResponses.isEmpty()
-        || nanoClock.getAsLong() - unsentResponses.getFirst().sendNanos < STALL_TIMEOUT_NANOS) {
-      return false;
+    long nowNanos = nanoClock.getAsLong();
+    for (UnsentResponse response : unsentResponses) {
+      if (nowNanos - response.sendNanos < STALL_TIMEOUT_NANOS) {
+        return false;
+      }
+      if (!response.isBeingRead.getAsBoolean()) {
+        cancelResponse(response);
+        return true;
+      }
     }
-    cancelResponse(unsentResponses.getFirst());
-    return true;
+    return false;
   }
 
   private void cancelResponse(UnsentResponse response) {
@@ -115,7 +140,11 @@ public final class MemoryBudget {
     private final Runnable releaseBytes;
     private final Runnable cancelCall;
 
-    private UnsentResponse(long clientId, Runnable releaseBytes, Runnable cancelCall) {
+    private final BooleanSupplier isBeingRead;
+
+    private UnsentResponse(
+        long clientId, Runnable releaseBytes, Runnable cancelCall, BooleanSupplier isBeingRead) {
+      this.isBeingRead = isBeingRead;
       this.clientId = clientId;
       this.releaseBytes = releaseBytes;
       this.cancelCall = cancelCall;

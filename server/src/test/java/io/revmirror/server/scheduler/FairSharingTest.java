@@ -71,7 +71,8 @@ class FairSharingTest {
           budget.addResponse(
               clientId,
               () -> budget.addBytes(clientId, -300),
-              () -> canceledClientIds.add(clientId)));
+              () -> canceledClientIds.add(clientId),
+              () -> false));
     }
     assertThat(budget.tryMakeRoom(4, 50)).isTrue();
     assertThat(budget.tryMakeRoom(4, 51)).isFalse();
@@ -84,5 +85,19 @@ class FairSharingTest {
     responses.forEach(budget::releaseResponse);
     assertThat(canceledClientIds).containsExactly(3L, 1L);
     assertThat(List.of(1L, 2L, 3L)).allMatch(clientId -> budget.getClientBytes(clientId) == 0);
+  }
+
+  @Test
+  void clientThatCannotBeRefusedKeepsItsFewResponsesWhenAnotherFillsTheBudget() {
+    MemoryBudget budget = new MemoryBudget(1000, () -> 0);
+    List<Long> canceledClientIds = new ArrayList<>();
+    budget.addBytes(1, 100);
+    budget.addResponse(
+        1, () -> budget.addBytes(1, -100), () -> canceledClientIds.add(1L), () -> false);
+    budget.addBytes(2, 900);
+
+    budget.makeRoom(1);
+
+    assertThat(canceledClientIds).isEmpty();
   }
 }
