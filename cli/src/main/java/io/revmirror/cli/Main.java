@@ -16,6 +16,7 @@ import io.revmirror.cli.server.RestoreCommand;
 import io.revmirror.cli.server.ServerCommand;
 import io.revmirror.cli.shell.ShellCommand;
 import io.revmirror.cli.transfer.TransferCommands;
+import io.revmirror.protocol.ErrorCode;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +30,11 @@ public final class Main {
     PrintWriter output = new PrintWriter(System.out, true, UTF_8);
     PrintWriter errorOutput = new PrintWriter(System.err, true, UTF_8);
     int exitCode = runCommand(output, errorOutput, arguments);
-    System.exit(exitCode == 0 && output.checkError() ? 1 : exitCode);
+    if (exitCode == 0 && output.checkError()) {
+      errorOutput.println(ErrorCode.STORAGE_FAILURE + ": cannot write to standard output");
+      exitCode = 1;
+    }
+    System.exit(exitCode);
   }
 
   /** Runs one command line and returns its exit code. */

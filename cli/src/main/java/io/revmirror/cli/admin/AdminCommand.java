@@ -1,6 +1,7 @@
 package io.revmirror.cli.admin;
 
 import io.revmirror.cli.command.Subcommand;
+import io.revmirror.cli.command.UsageException;
 import io.revmirror.client.admin.AdminClient;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,14 +23,14 @@ abstract class AdminCommand extends Subcommand {
 
   static Duration toTimeout(int timeoutSeconds) {
     if (timeoutSeconds < 0) {
-      throw new IllegalArgumentException("--timeout must not be negative: " + timeoutSeconds);
+      throw new UsageException("--timeout must not be negative: " + timeoutSeconds);
     }
     return Duration.ofSeconds(timeoutSeconds);
   }
 
   static int requireNodeId(int nodeId) {
     if (nodeId <= 0) {
-      throw new IllegalArgumentException("a node id must be positive: " + nodeId);
+      throw new UsageException("a node id must be positive: " + nodeId);
     }
     return nodeId;
   }

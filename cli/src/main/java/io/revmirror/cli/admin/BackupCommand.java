@@ -3,6 +3,7 @@ package io.revmirror.cli.admin;
 import io.revmirror.cli.command.Invocation;
 import io.revmirror.cli.command.OutputFile;
 import io.revmirror.cli.command.ShutdownDelay;
+import io.revmirror.cli.command.UsageException;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.history.ContinuousBackup;
 import io.revmirror.client.history.model.BackupSchedule;
@@ -70,9 +71,9 @@ final class BackupCommand extends AdminCommand {
     if (backupDirectory != null && backupFile == null) {
       saveContinuously(backupDirectory);
     } else if (backupFile == null || backupDirectory != null) {
-      throw new IllegalArgumentException("backup needs either FILE or --continuous DIR");
+      throw new UsageException("backup needs either FILE or --continuous DIR");
     } else if (snapshotInterval != null || retention != null) {
-      throw new IllegalArgumentException("--snapshot-interval and --retention need --continuous");
+      throw new UsageException("--snapshot-interval and --retention need --continuous");
     } else {
       saveFile(admin, backupFile);
     }
@@ -126,8 +127,7 @@ final class BackupCommand extends AdminCommand {
       return defaultValue;
     }
     if (!DURATION.matcher(text).matches()) {
-      throw new IllegalArgumentException(
-          optionName + " must be a number followed by s, m, h or d: " + text);
+      throw new UsageException(optionName + " must be a number followed by s, m, h or d: " + text);
     }
     return Duration.parse((text.endsWith("d") ? "P" : "PT") + text);
   }

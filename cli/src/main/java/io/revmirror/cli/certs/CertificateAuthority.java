@@ -1,5 +1,6 @@
 package io.revmirror.cli.certs;
 
+import io.revmirror.cli.command.UsageException;
 import io.revmirror.protocol.security.CertificateIdentity;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.PemDecoder;
@@ -165,7 +166,7 @@ public final class CertificateAuthority {
 
   private static void validateName(String name) {
     if (!NAME.matcher(name).matches()) {
-      throw new IllegalArgumentException(
+      throw new UsageException(
           "name '" + name + "' must be 1 to 64 letters, digits or the characters _.@-");
     }
   }
@@ -173,12 +174,11 @@ public final class CertificateAuthority {
   static void validateRequest(Identity identity, List<String> hosts) {
     validateName(identity.name());
     if (identity.role() == Role.NODE && hosts.isEmpty()) {
-      throw new IllegalArgumentException("a node certificate needs at least one host");
+      throw new UsageException("a node certificate needs at least one host");
     }
     for (String host : hosts) {
       if (!IPAddress.isValid(host) && !DNS_NAME.matcher(host).matches()) {
-        throw new IllegalArgumentException(
-            "host '" + host + "' is not a DNS name or an IP address");
+        throw new UsageException("host '" + host + "' is not a DNS name or an IP address");
       }
     }
   }

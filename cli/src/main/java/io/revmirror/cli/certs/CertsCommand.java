@@ -1,6 +1,7 @@
 package io.revmirror.cli.certs;
 
 import io.revmirror.cli.command.Subcommand;
+import io.revmirror.cli.command.UsageException;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;
 import java.io.IOException;
@@ -46,7 +47,7 @@ public final class CertsCommand {
 
     final Duration getValidity() {
       if (validityDays < 1 || validityDays > MAX_VALIDITY_DAYS) {
-        throw new IllegalArgumentException(
+        throw new UsageException(
             "--days is " + validityDays + ", expected 1 to " + MAX_VALIDITY_DAYS);
       }
       return Duration.ofDays(validityDays);

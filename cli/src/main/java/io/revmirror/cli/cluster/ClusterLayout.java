@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import io.revmirror.cli.command.CommandException;
 import io.revmirror.cli.command.DocumentReader;
 import io.revmirror.cli.command.Json;
+import io.revmirror.cli.command.UsageException;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import java.io.IOException;
@@ -40,11 +41,10 @@ public record ClusterLayout(UUID clusterId, int nodeCount, int basePort) {
 
   public ClusterLayout {
     if (nodeCount < 1 || nodeCount > MAX_NODE_COUNT) {
-      throw new IllegalArgumentException(
-          "node count " + nodeCount + " is outside 1.." + MAX_NODE_COUNT);
+      throw new UsageException("node count " + nodeCount + " is outside 1.." + MAX_NODE_COUNT);
     }
     if (basePort < 1 || basePort > 65_500) {
-      throw new IllegalArgumentException("base port " + basePort + " is outside 1..65500");
+      throw new UsageException("base port " + basePort + " is outside 1..65500");
     }
   }
 

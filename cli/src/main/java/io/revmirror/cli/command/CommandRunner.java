@@ -73,7 +73,7 @@ public final class CommandRunner {
     } else {
       printError(error, invocation.isJson());
     }
-    return ExitCode.SOFTWARE;
+    return exception instanceof UsageException ? ExitCode.USAGE : ExitCode.SOFTWARE;
   }
 
   private int reportUsageError(ParameterException exception, String[] arguments) {

@@ -100,7 +100,7 @@ public final class Invocation implements AutoCloseable {
     try {
       return text == null ? null : UUID.fromString(text);
     } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException("the expected cluster id '" + text + "' is not a UUID", e);
+      throw new UsageException("the expected cluster id '" + text + "' is not a UUID", e);
     }
   }
 

@@ -4,6 +4,7 @@ import io.revmirror.cli.command.CommandException;
 import io.revmirror.cli.command.ProgressTimer;
 import io.revmirror.cli.command.ShutdownDelay;
 import io.revmirror.cli.command.TerminalText;
+import io.revmirror.cli.command.UsageException;
 import io.revmirror.client.CommitResult;
 import io.revmirror.client.DeletionResult;
 import io.revmirror.client.Query;
@@ -41,12 +42,12 @@ final class DeleteCommand extends WriteCommand {
   @Override
   protected void run() throws IOException {
     if ((key == null) == (prefix == null)) {
-      throw new IllegalArgumentException("delete needs either KEY or --prefix");
+      throw new UsageException("delete needs either KEY or --prefix");
     }
     if (prefix == null) {
       super.run();
     } else if (prefix.isEmpty()) {
-      throw new IllegalArgumentException("--prefix must not be empty");
+      throw new UsageException("--prefix must not be empty");
     } else if (isConfirmed) {
       deleteRows(prefix);
     } else {

@@ -1,5 +1,6 @@
 package io.revmirror.cli.data;
 
+import io.revmirror.cli.command.UsageException;
 import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.InstantFormat;
@@ -20,7 +21,7 @@ final class IndexFieldSyntax {
   static IndexField parseField(String text) {
     Matcher matcher = FIELD.matcher(text);
     if (!matcher.matches()) {
-      throw new IllegalArgumentException(
+      throw new UsageException(
           "field '"
               + text
               + "' is neither a JSON Pointer such as /owner nor a key segment such as key:0");
@@ -33,7 +34,7 @@ final class IndexFieldSyntax {
           case "boolean" -> FieldType.BOOLEAN;
           case "instant" -> FieldType.INSTANT;
           default ->
-              throw new IllegalArgumentException(
+              throw new UsageException(
                   "field '" + text + "' must end in :string, :integer, :boolean or :instant");
         };
     String pointer = matcher.group("pointer");

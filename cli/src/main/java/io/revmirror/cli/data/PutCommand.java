@@ -2,6 +2,7 @@ package io.revmirror.cli.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.revmirror.cli.command.UsageException;
 import io.revmirror.client.CommitResult;
 import io.revmirror.engine.model.Limits;
 import java.io.IOException;
@@ -38,7 +39,7 @@ final class PutCommand extends WriteCommand {
       return value.getBytes(UTF_8);
     }
     if (value != null || valueFile == null) {
-      throw new IllegalArgumentException("put needs either VALUE or --value-file");
+      throw new UsageException("put needs either VALUE or --value-file");
     }
     try (InputStream input = Files.newInputStream(valueFile)) {
       return input.readNBytes(

@@ -8,6 +8,7 @@ import io.revmirror.cli.command.ReasonOption;
 import io.revmirror.cli.command.ShutdownDelay;
 import io.revmirror.cli.command.Subcommand;
 import io.revmirror.cli.command.TerminalText;
+import io.revmirror.cli.command.UsageException;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.UnavailableException;
 import io.revmirror.client.history.BackupArchive;
@@ -71,12 +72,11 @@ public final class RevertCommand extends Subcommand {
   @Override
   protected void run() throws IOException {
     if (!options.hasBothBounds()) {
-      throw new IllegalArgumentException(
+      throw new UsageException(
           "revert needs --from-revision or --from-time, and --to-revision or --to-time");
     }
     if (isConfirmed && outputPlanFile != null) {
-      throw new IllegalArgumentException(
-          "--save-plan is for a preview; apply it with --plan and --yes");
+      throw new UsageException("--save-plan is for a preview; apply it with --plan and --yes");
     }
     List<PendingRow> reviewedRows = planFile == null ? null : PlanFile.readRows(planFile);
     BackupArchive archive = BackupArchive.open(options.directory);

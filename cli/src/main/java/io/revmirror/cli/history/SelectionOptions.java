@@ -1,5 +1,6 @@
 package io.revmirror.cli.history;
 
+import io.revmirror.cli.command.UsageException;
 import io.revmirror.client.history.BackupArchive;
 import io.revmirror.client.history.model.ChangeSelection;
 import io.revmirror.engine.model.Keys;
@@ -64,7 +65,7 @@ final class SelectionOptions {
 
   ChangeSelection createSelection(BackupArchive archive) throws IOException {
     if (firstRevision != null && lastRevision != null && lastRevision < firstRevision) {
-      throw new IllegalArgumentException(
+      throw new UsageException(
           "--to-revision %d is below --from-revision %d".formatted(lastRevision, firstRevision));
     }
     ChangeSelection selection =

@@ -1,5 +1,6 @@
 package io.revmirror.cli.history;
 
+import io.revmirror.cli.command.UsageException;
 import io.revmirror.client.history.ArchivedState;
 import io.revmirror.client.history.BackupArchive;
 import java.io.IOException;
@@ -25,14 +26,13 @@ public final class StateOptions {
 
   public void requireUnset() {
     if (revision != null || time != null) {
-      throw new IllegalArgumentException(
-          "--revision and --time need the directory of a continuous backup");
+      throw new UsageException("--revision and --time need the directory of a continuous backup");
     }
   }
 
   public ArchivedState loadState(Path directory) throws IOException {
     if (revision != null && time != null) {
-      throw new IllegalArgumentException("pass either --revision or --time");
+      throw new UsageException("pass either --revision or --time");
     }
     BackupArchive archive = BackupArchive.open(directory);
     return archive.loadState(

@@ -3,6 +3,7 @@ package io.revmirror.cli.server;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.revmirror.cli.command.UsageException;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.server.NodeConfig;
 import io.revmirror.server.quota.QuotaSource;
@@ -95,7 +96,7 @@ record HostQuotas(
 
   private static void requireInRange(String option, @Nullable Long value) {
     if (value != null && (value < MIN_QUOTA_BYTES || value > Quotas.UNLIMITED_BYTES)) {
-      throw new IllegalArgumentException(
+      throw new UsageException(
           "%s is %d, expected %d to %d"
               .formatted(option, value, MIN_QUOTA_BYTES, Quotas.UNLIMITED_BYTES));
     }

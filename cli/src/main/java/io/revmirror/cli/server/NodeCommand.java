@@ -1,6 +1,7 @@
 package io.revmirror.cli.server;
 
 import io.revmirror.cli.command.Subcommand;
+import io.revmirror.cli.command.UsageException;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.security.TlsConfig;
 import io.revmirror.server.NodeConfig;
@@ -169,13 +170,13 @@ public abstract class NodeCommand extends Subcommand {
     for (String member : members) {
       String[] parts = member.split("=", 2);
       if (parts.length != 2 || !parts[0].strip().matches("[1-9]\\d{0,8}")) {
-        throw new IllegalArgumentException(
+        throw new UsageException(
             "member '" + member + "' is not of the form ID=HOST:PORT with a positive ID");
       }
       Endpoint endpoint = Endpoint.parse(parts[1]);
       if (endpoints.containsValue(endpoint)
           || endpoints.put(Integer.valueOf(parts[0].strip()), endpoint) != null) {
-        throw new IllegalArgumentException("member '" + member + "' repeats an id or an endpoint");
+        throw new UsageException("member '" + member + "' repeats an id or an endpoint");
       }
     }
     return endpoints;

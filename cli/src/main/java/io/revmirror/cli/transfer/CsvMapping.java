@@ -9,6 +9,7 @@ import java.io.StringWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -29,10 +30,21 @@ final class CsvMapping {
   private final int valueEncodingColumn;
   private final ColumnType[] types;
 
-  /** The cell count of the first row, or of the header if that is higher; 0 before that row. */
+  private final IntPredicate isUniformWidth;
+
+  /** The cell count of the header, or the higher one that all rows are known to have. */
   private int rowWidth;
 
-  CsvMapping(CsvHeader header, @Nullable String keyField, Map<String, ColumnType> typesByName) {
+  private boolean isFirstRow = true;
+
+  /** {@code isUniformWidth} tells whether the file has several rows, all with that cell count. */
+  CsvMapping(
+      CsvHeader header,
+      @Nullable String keyField,
+      Map<String, ColumnType> typesByName,
+      IntPredicate isUniformWidth) {
+    this.isUniformWidth = isUniformWidth;
+    rowWidth = header.names().size();
     this.header = header;
     keyColumn = header.requireColumn(keyField == null ? "key" : keyField);
     keyEncodingColumn = keyField == null ? header.findColumn("key_encoding") : -1;
@@ -48,13 +60,14 @@ final class CsvMapping {
 
   RowParser.ParsedRow convertRow(List<String> cells) throws IOException {
     requireCellsMatchHeader(cells);
-    if (rowWidth == 0
+    if (isFirstRow
         && valueColumn < 0
         && cells.get(keyColumn).equalsIgnoreCase(header.names().get(keyColumn))) {
       throw new IllegalArgumentException(
           "this row and the one above it both name the key column; remove the one that is not the header");
     }
-    requireConstantWidth(Math.max(cells.size(), types.length));
+    isFirstRow = false;
+    requireConstantWidth(cells.size());
     CsvCell key = getCell(cells, keyColumn, keyEncodingColumn);
     if (key.encoding().isBlank()) {
       requireUnalteredKey(key.text());
@@ -82,7 +95,13 @@ final class CsvMapping {
   }
 
   private void requireCellsMatchHeader(List<String> cells) {
-    if (cells.containsAll(header.names())) {
+    if (cells.getFirst().startsWith("\uFEFF")) {
+      throw new IllegalArgumentException(
+          "the row starts with a byte order mark, as the header of an appended file does; remove the header or the mark");
+    }
+    if (header.names().stream()
+        .allMatch(
+            name -> name.isEmpty() || cells.stream().anyMatch(cell -> cell.strip().equals(name)))) {
       throw new IllegalArgumentException("the row repeats the header");
     }
     for (int column = 0; column < Math.max(cells.size(), types.length); column++) {
@@ -100,12 +119,12 @@ final class CsvMapping {
 
   /** An unquoted delimiter shifts the later cells, and the excess one may be empty. */
   private void requireConstantWidth(int width) {
-    if (rowWidth != 0 && width != rowWidth) {
+    if (width > rowWidth && !isUniformWidth.test(width)) {
       throw new IllegalArgumentException(
-          "the row has %d cells and an earlier row has %d; quote each cell that contains '%c'"
-              .formatted(width, rowWidth, header.delimiter()));
+          "the row has %d cells and the header has %d; quote each cell that contains '%c', or end the header with one if every row does"
+              .formatted(width, types.length, header.delimiter()));
     }
-    rowWidth = width;
+    rowWidth = Math.max(rowWidth, width);
   }
 
   private static void requireUnalteredKey(String key) {

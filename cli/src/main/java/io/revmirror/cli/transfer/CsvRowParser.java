@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,7 @@ final class CsvRowParser implements RowParser {
   private final Map<String, ColumnType> typesByName;
   private final QuoteMode quoteMode;
   private final Consumer<String> noteOutput;
+  private final IntPredicate isUniformWidth;
   private @Nullable Body body;
   private List<String> cells = List.of();
   private long lineNumber;
@@ -32,12 +34,14 @@ final class CsvRowParser implements RowParser {
       @Nullable String keyField,
       Map<String, ColumnType> typesByName,
       QuoteMode quoteMode,
-      Consumer<String> noteOutput) {
+      Consumer<String> noteOutput,
+      IntPredicate isUniformWidth) {
     this.reader = reader;
     this.keyField = keyField;
     this.typesByName = typesByName;
     this.quoteMode = quoteMode;
     this.noteOutput = noteOutput;
+    this.isUniformWidth = isUniformWidth;
   }
 
   @Override
@@ -48,7 +52,7 @@ final class CsvRowParser implements RowParser {
           new Body(
               header,
               header.createRowParser(reader),
-              new CsvMapping(header, keyField, typesByName),
+              new CsvMapping(header, keyField, typesByName, isUniformWidth),
               lineNumber);
     }
     while (body.parser().nextToken() != null) {
@@ -71,6 +75,10 @@ final class CsvRowParser implements RowParser {
   @Override
   public long getLineNumber() {
     return lineNumber;
+  }
+
+  int getCellCount() {
+    return cells.size();
   }
 
   private CsvHeader readHeader() throws IOException {

@@ -66,7 +66,9 @@ final class ExportCommand extends Subcommand {
   @Override
   protected void run() throws IOException {
     if (file.equals(FileFormat.STANDARD_STREAM)) {
-      getErrorOutput().println(describeResult(writeRows(getOutput())));
+      Result result = writeRows(getOutput());
+      requireWritableOutput();
+      getErrorOutput().println(describeResult(result));
     } else {
       Result result = writeFile();
       printResult(result, describeResult(result));

@@ -8,6 +8,7 @@ import io.revmirror.cli.command.ProgressTimer;
 import io.revmirror.cli.command.ReasonOption;
 import io.revmirror.cli.command.ShutdownDelay;
 import io.revmirror.cli.command.Subcommand;
+import io.revmirror.cli.command.UsageException;
 import io.revmirror.client.BulkWriter;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.View;
@@ -22,16 +23,19 @@ import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.Reader;
 import java.nio.channels.Channels;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -94,19 +98,21 @@ final class ImportCommand extends Subcommand {
   @Override
   protected void run() throws IOException {
     if (firstLine < 1) {
-      throw new IllegalArgumentException("--from-line must be positive: " + firstLine);
+      throw new UsageException("--from-line must be positive: " + firstLine);
     }
     if (!typesByName.isEmpty() && (keyField == null || !isCsv())) {
-      throw new IllegalArgumentException("--type needs a CSV file and --key-field");
+      throw new UsageException("--type needs a CSV file and --key-field");
     }
     // An interrupt ends a blocked read only on a channel.
     try (FileChannel channel =
         file.equals(FileFormat.STANDARD_STREAM)
             ? new FileInputStream(FileDescriptor.in).getChannel()
             : FileChannel.open(file)) {
-      InputStream input = Channels.newInputStream(channel);
+      Reader text = decodeText(Channels.newInputStream(channel));
+      Reader input =
+          isSeekable(channel) ? text : new PipeEndCheck(text, /* requiresLineBreak= */ isCsv());
       if (isDryRun) {
-        long rowCount = readRows(input, (_, _) -> {});
+        long rowCount = readRows(input, _ -> {}, (_, _) -> {});
         printResult(new DryRunResult(rowCount), rowCount + " rows are well-formed");
       } else {
         importRows(input);
@@ -114,7 +120,7 @@ final class ImportCommand extends Subcommand {
     }
   }
 
-  private void importRows(InputStream input) {
+  private void importRows(Reader input) {
     IndexedNameCheck nameCheck =
         new IndexedNameCheck(allowsSimilarNames ? List.of() : listIndexes());
     BulkWriter writer = getClient().openBulkWriter(reason.createOptions());
@@ -125,6 +131,7 @@ final class ImportCommand extends Subcommand {
       try {
         readRows(
             input,
+            job::advanceToLine,
             (lineNumber, row) -> {
               nameCheck.checkRow(row);
               job.addRow(lineNumber, row);
@@ -151,13 +158,23 @@ final class ImportCommand extends Subcommand {
     return getClient().read(View::listIndexes).value().stream().map(IndexDefinition::spec).toList();
   }
 
-  /** Passes on each row with its line number, and returns their count. */
-  private long readRows(InputStream input, BiConsumer<Long, RowParser.ParsedRow> action) {
-    RowLengthLimit limit = new RowLengthLimit(new InputStreamReader(input, charset.newDecoder()));
+  /**
+   * Passes on each row with its line number, and returns their count. {@code onFailure} gets the
+   * line of a row that cannot be read.
+   */
+  private long readRows(
+      Reader input, LongConsumer onFailure, BiConsumer<Long, RowParser.ParsedRow> action) {
+    RowLengthLimit limit = new RowLengthLimit(input);
     BufferedReader reader = new BufferedReader(limit);
     RowParser parser =
         isCsv()
-            ? new CsvRowParser(reader, keyField, typesByName, quoteMode, getErrorOutput()::println)
+            ? new CsvRowParser(
+                reader,
+                keyField,
+                typesByName,
+                quoteMode,
+                getErrorOutput()::println,
+                this::isUniformWidth)
             : new JsonLinesParser(reader, keyField);
     long rowCount = 0;
     try {
@@ -171,11 +188,53 @@ final class ImportCommand extends Subcommand {
         }
       }
       return rowCount;
+    } catch (CommandException e) {
+      onFailure.accept(parser.getLineNumber());
+      throw e;
     } catch (IOException | IllegalArgumentException e) {
+      onFailure.accept(parser.getLineNumber());
       throw createLineError(
           e instanceof ClosedByInterruptException ? ErrorCode.CLOSED : ErrorCode.INVALID_REQUEST,
           Math.max(1, parser.getLineNumber()),
           describeCause(e));
+    }
+  }
+
+  /**
+   * Reads the CSV file again, and returns whether it has several rows, all with {@code width}
+   * cells. Standard input cannot be read again. The rows after a malformed one do not count.
+   */
+  private boolean isUniformWidth(int width) {
+    if (file.equals(FileFormat.STANDARD_STREAM) || !Files.isRegularFile(file)) {
+      return false;
+    }
+    long rowCount = 0;
+    try (RowLengthLimit limit = new RowLengthLimit(decodeText(Files.newInputStream(file)))) {
+      BufferedReader reader = new BufferedReader(limit);
+      skipByteOrderMark(reader);
+      CsvRowParser parser =
+          new CsvRowParser(reader, keyField, typesByName, quoteMode, _ -> {}, _ -> false);
+      for (; parser.nextRow(); rowCount++) {
+        limit.startRow();
+        if (parser.getCellCount() != width) {
+          return false;
+        }
+      }
+    } catch (IOException | IllegalArgumentException _) {
+      // The import reports this error when it reaches that row.
+    }
+    return rowCount > 1;
+  }
+
+  private Reader decodeText(InputStream input) {
+    return new InputStreamReader(input, charset.newDecoder());
+  }
+
+  private static boolean isSeekable(FileChannel channel) {
+    try {
+      return channel.position() >= 0;
+    } catch (IOException _) {
+      return false;
     }
   }
 

@@ -30,6 +30,11 @@ final class ImportJob {
     writer.put(row.key(), row.value());
   }
 
+  /** Records that every row before {@code lineNumber} has been added. */
+  void advanceToLine(long lineNumber) {
+    nextLine = Math.max(nextLine, lineNumber);
+  }
+
   /** Returns the first unsaved line, which after a rejection is that of the rejected row. */
   long getResumeLine() {
     dropSavedLines();

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.revmirror.cli.command.Json;
 import io.revmirror.cli.command.Subcommand;
 import io.revmirror.cli.command.TerminalText;
+import io.revmirror.cli.command.UsageException;
 import io.revmirror.cli.data.JsonRow;
 import io.revmirror.cli.data.OriginFormat;
 import io.revmirror.client.Row;
@@ -49,10 +50,10 @@ final class WatchCommand extends Subcommand {
   @Override
   protected void run() {
     if (maxChangeCount < 1) {
-      throw new IllegalArgumentException("--limit must be positive: " + maxChangeCount);
+      throw new UsageException("--limit must be positive: " + maxChangeCount);
     }
     if (afterRevision < 0) {
-      throw new IllegalArgumentException("--after must not be negative: " + afterRevision);
+      throw new UsageException("--after must not be negative: " + afterRevision);
     }
     ClusterSelector selector =
         new ClusterSelector(getInvocation().getEndpoints(), getInvocation().getExpectedClusterId());

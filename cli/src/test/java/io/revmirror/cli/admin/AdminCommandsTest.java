@@ -89,7 +89,12 @@ class AdminCommandsTest {
   void changesMembersAndTheLeader() throws IOException {
     Endpoint endpoint = cluster.startNode(4).getEndpoint();
     assertThat(runForError("member replace 9 4 " + endpoint)).isEqualTo("PRECONDITION_FAILED");
-    assertThat(runForError("member remove 0")).isEqualTo("INVALID_REQUEST");
+    assertThat(
+            CommandRun.startWithJson(cluster.getEndpoints(), "member remove 0")
+                .waitForJson(2)
+                .get("error")
+                .asText())
+        .isEqualTo("INVALID_REQUEST");
     runForJson("member add 4 --learner " + endpoint);
     runForJson("ready");
     assertThat(runForJson("status").at("/nodes/3/role").asText()).isEqualTo("learner");

@@ -45,8 +45,9 @@ class DataCommandsTest {
         .hasToString(
             "{\"revision\":5,\"deleted_count\":0,\"matched_count\":2,\"first_keys\":[\"a/1\",\"a/2\"]}");
     assertThat(
-            CommandRun.start(cluster.getEndpoints(), "delete", "--prefix", "", "--yes")
-                .waitForError())
+            CommandRun.startWithJson(cluster.getEndpoints(), "delete --yes", "--prefix", "")
+                .waitForJson(2)
+                .toString())
         .contains("must not be empty");
     assertThat(runForJson("delete --prefix a/ --yes"))
         .hasToString("{\"revision\":6,\"deleted_count\":2}");

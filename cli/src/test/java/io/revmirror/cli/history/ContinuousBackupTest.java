@@ -275,10 +275,13 @@ class ContinuousBackupTest extends BackupFixture {
     String period = " --from-time=" + time + " --to-time=" + time.plusMillis(1);
     assertThat(runOnBackup("history a" + period).waitForJson(0).get("changes")).isEmpty();
     assertThat(runOnBackup("history" + period).waitForJson(0).get("writers")).isEmpty();
-    for (String words :
-        List.of("revert --yes" + period, "history a --from-revision=3 --to-revision=2")) {
-      assertThat(getErrorCode(runOnBackup(words))).isEqualTo("INVALID_REQUEST");
-    }
+    assertThat(getErrorCode(runOnBackup("revert --yes" + period))).isEqualTo("INVALID_REQUEST");
+    assertThat(
+            runOnBackup("history a --from-revision=3 --to-revision=2")
+                .waitForJson(2)
+                .get("error")
+                .asText())
+        .isEqualTo("INVALID_REQUEST");
   }
 
   @Test

@@ -2,9 +2,11 @@ package io.revmirror.cli.transfer;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import io.revmirror.cli.CommandRun;
+import io.revmirror.cli.Main;
 import io.revmirror.cli.command.Json;
 import io.revmirror.client.Row;
 import io.revmirror.client.StoreClient;
@@ -16,7 +18,12 @@ import io.revmirror.engine.model.Limits;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.Reader;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.io.Writer;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -141,7 +148,12 @@ class ImportExportTest {
               .collect(Collectors.joining(fragments.get(random.nextInt(3))));
       RowParser parser =
           new CsvRowParser(
-              new BufferedReader(Reader.of(content)), "id", Map.of(), QuoteMode.ENCLOSING, _ -> {});
+              new BufferedReader(Reader.of(content)),
+              "id",
+              Map.of(),
+              QuoteMode.ENCLOSING,
+              _ -> {},
+              _ -> false);
       assertThat(parser.nextRow()).as(content).isTrue();
       assertThat(Json.MAPPER.readValue(parser.parseRow().value(), Object.class))
           .as(content)
@@ -218,6 +230,17 @@ class ImportExportTest {
         arguments("csv", "key,value\na, \"1\nb,2\"\n", "line 2: column 2 has a space before"),
         arguments("csv", "key,value\na,1\nb,2,\n", "line 3: the row has 3 cells"),
         arguments("csv", "key,value\na,1\nvalue,key\n", "line 3: the row repeats the header"),
+        arguments("csv", "key,value\na,1,\nb,2,\nc,3\n", "line 2: the row has 3 cells"),
+        arguments("csv", "key,value\na,1,\n", "line 2: the row has 3 cells"),
+        arguments("csv", "key, value ,\na,1\nkey, value \n", "line 3: the row repeats the header"),
+        arguments(
+            "csv",
+            "\uFEFFkey,value\na,1\n\uFEFFkey,value\n",
+            "line 3: the row starts with a byte order mark"),
+        arguments(
+            "csv",
+            "key,value\na,1\n\uFEFF\"key\",\"value\"\n",
+            "line 3: the row starts with a byte order mark"),
         arguments("csv", "key;value,key\n", "depending on the delimiter"),
         arguments("csv", "\n\"title\nkey,value\n", "line 2: malformed CSV"),
         arguments("csv", "\"a\nb\" c,key\n", "none of the first 20 lines"),
@@ -296,6 +319,103 @@ class ImportExportTest {
     importText("rows.csv", "id,owner\n3\n4,acme\n", options).waitForOutput();
 
     assertThat(readRows("resumed/")).containsOnlyKeys("2", "4");
+  }
+
+  @Test
+  void raggedFirstRowIsNotSaved() throws IOException {
+    String content = "id,owner,region\n1,Acme, Inc,\n2,Foo, Ltd,\n3,globex,eu\n";
+    String options = "--key-field=id --prefix=ragged/ --from-line=";
+
+    assertThat(importText("rows.csv", content, options + 1).waitForError())
+        .contains("line 2: the row has 4 cells");
+    assertThat(importText("rows.csv", content, options + 3).waitForError())
+        .contains("line 3: the row has 4 cells");
+    importText("rows.csv", content, options + 4).waitForOutput();
+    importText("rows.csv", "id,owner\n4,a,\n5,b,\n", options + 1).waitForOutput();
+
+    assertThat(readRows("ragged/")).containsOnlyKeys("3", "4", "5");
+  }
+
+  @Test
+  void resumeLineIsThatOfTheMalformedRow() throws IOException {
+    assertThat(
+            importText(
+                    "rows.csv", "id,note\n1,\"a\nb\"\n\n2\n", "--key-field=id --prefix=multiline/")
+                .waitForError())
+        .contains("line 5: ", "1 rows saved", "--from-line 5");
+    assertThat(
+            importText("rows.csv", "id,note\n1,a\n\n,b\n", "--key-field=id --prefix=multiline/")
+                .waitForError())
+        .contains("line 4: the key is empty", "--from-line 4");
+  }
+
+  @Test
+  void pipeThatEndsWithinARowDoesNotSaveIt() throws Exception {
+    Path pipe = directory.resolve("pipe.csv");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    CommandRun run =
+        CommandRun.start(
+            cluster.getEndpoints(), "import", pipe, "--key-field=id", "--prefix=piped/");
+    Files.writeString(pipe, "id,role\n1,viewer\n2,admin");
+
+    assertThat(run.waitForError()).contains("line 3: ", "may be truncated", "--from-line 3");
+    assertThat(readRows("piped/")).containsOnlyKeys("1");
+  }
+
+  @Test
+  void signalAfterTheEndOfAPipeInterruptsTheImport() {
+    Reader closedPipe =
+        new StringReader("") {
+          @Override
+          public int read(char[] target, int offset, int length) {
+            Thread.currentThread().interrupt(); // As the signal handler does.
+            return -1;
+          }
+        };
+    assertThatThrownBy(() -> new PipeEndCheck(closedPipe, false).read())
+        .isInstanceOf(ClosedByInterruptException.class);
+    assertThat(Thread.interrupted()).isTrue();
+  }
+
+  @Test
+  void exportFailsIfStandardOutputCannotBeWritten() throws IOException {
+    client.put(Table.ofStrings("unwritable/"), "a", "1");
+    StringWriter errorOutput = new StringWriter();
+    PrintWriter output = new PrintWriter(Writer.nullWriter());
+    output.close();
+
+    int exitCode =
+        Main.runCommand(
+            output,
+            new PrintWriter(errorOutput),
+            "export",
+            "--prefix=unwritable/",
+            "--endpoints=" + cluster.getEndpoints().getFirst());
+
+    assertThat(exitCode).isOne();
+    assertThat(errorOutput.toString()).contains("STORAGE_FAILURE").doesNotContain("exported");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "import x --from-line=0",
+        "import x --type=a=json",
+        "watch --limit=0",
+        "put k",
+        "delete",
+        "backup",
+        "revert",
+        "export --revision=1",
+        "index create i --prefix=a --field=owner"
+      })
+  void invalidCommandLineExitsWithTwo(String words) {
+    assertThat(
+            CommandRun.startWithJson(cluster.getEndpoints(), words)
+                .waitForJson(2)
+                .get("error")
+                .asText())
+        .isEqualTo("INVALID_REQUEST");
   }
 
   private CommandRun importText(String fileName, String content, String options)
