@@ -3,6 +3,7 @@ package io.revmirror.examples;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static org.junit.platform.engine.discovery.DiscoverySelectors.selectClass;
 
 import io.revmirror.client.Client;
@@ -13,7 +14,9 @@ import io.revmirror.client.Row;
 import io.revmirror.client.Table;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.protocol.ErrorCode;
 import io.revmirror.server.embedded.EmbeddedCluster;
+import io.revmirror.server.quota.Quotas;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.reflect.Method;
@@ -24,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -78,10 +82,13 @@ class DocumentationSnippetsTest {
   @TempDir Path directory;
   @AutoClose private EmbeddedCluster store;
   @AutoClose private Mirror mirror;
+  private volatile Quotas quotas = Quotas.UNLIMITED;
 
   @BeforeEach
   void startStore() throws IOException {
-    store = EmbeddedCluster.start(directory.resolve("store"), 1);
+    store =
+        EmbeddedCluster.start(
+            directory.resolve("store"), 1, null, config -> config.withQuotaSource(_ -> quotas));
     mirror = Mirror.builder().endpoints(store.getEndpoints()).connect();
   }
 
@@ -146,6 +153,32 @@ class DocumentationSnippetsTest {
       assertThat(listener.getSummary().getFailures()).map(Failure::getException).isEmpty();
       assertThat(listener.getSummary().getTestsSucceededCount()).isEqualTo(3);
       runStatements(loader);
+    }
+  }
+
+  @Test
+  void tutorialRevokesAUserAtAQuota() throws Exception {
+    try (URLClassLoader loader = compileBlocks(Path.of("../docs/tutorial.md"))) {
+      Class<?> type = loader.loadClass("com.example.PermissionService");
+      Object service = type.getConstructor(Mirror.class).newInstance(mirror);
+      mirror.put(Table.ofStrings("grants/"), "ann/billing", "{}");
+      for (int index = 0; index < 20; index++) {
+        mirror.put(Table.ofStrings("padding/"), "row" + index, "x".repeat(250_000));
+      }
+      quotas = new Quotas(4 << 20, Quotas.UNLIMITED_BYTES, Quotas.UNLIMITED_BYTES);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(
+              () ->
+                  assertThatThrownBy(() -> mirror.put(DEVICES, UUID.randomUUID().toString(), "{}"))
+                      .isInstanceOfSatisfying(
+                          RejectedException.class,
+                          e -> assertThat(e.getCode()).isEqualTo(ErrorCode.QUOTA_EXCEEDED)));
+
+      assertThat(
+              type.getMethod("revokeUser", String.class, String.class)
+                  .invoke(service, "ann", "OPS-7"))
+          .isEqualTo(1L);
     }
   }
 
