@@ -55,8 +55,11 @@ public final class ConflictWindow {
     while (cursor.nextCommit()) {
       while (cursor.nextChange()) {
         switch (cursor.getType()) {
-          case PUT_ROW, DELETE_ROW, DELETE_ABSENT_KEY, DELETE_ABSENT_RANGE ->
-              recordRowChange(cursor);
+          case PUT_ROW, DELETE_ROW, DELETE_ABSENT_KEY -> recordRowChange(cursor);
+          case DELETE_ABSENT_RANGE -> {
+            recordRowChange(cursor);
+            DeletedRanges.recordRange(ring, cursor.copyKeyRange(), cursor.getRevision());
+          }
           case ADD_INDEX_MEMBER, REMOVE_INDEX_MEMBER -> recordMemberChange(cursor, catalog);
           case PUT_INDEX -> catalog = catalog.withIndex(cursor.getIndexDefinition());
           case DROP_INDEX -> catalog = catalog.withoutIndex(cursor.getIndexId());
@@ -92,6 +95,11 @@ public final class ConflictWindow {
       }
     }
     return null;
+  }
+
+  public @Nullable RecentChange findRangeDeletion(
+      RangeSet keys, long readRevision, Runnable onComparison) {
+    return DeletedRanges.findByHash(ring, keys, readRevision, onComparison);
   }
 
   public @Nullable RecentChange findMemberChange(

@@ -4,8 +4,10 @@ import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A union of key ranges with logarithmic lookup. */
 public final class RangeSet {
@@ -41,6 +43,18 @@ public final class RangeSet {
   /** Returns disjoint, non-empty ranges in ascending order. */
   public List<KeyRange> getRanges() {
     return ranges;
+  }
+
+  /** Returns the lowest key of the set that is in {@code range}, or null. */
+  public byte @Nullable [] findFirstKey(KeyRange range) {
+    if (contains(range.from(), 0, range.from().length)) {
+      return range.isEmpty() ? null : range.from();
+    }
+    // No range starts at range.from(), so the search gives the insertion point.
+    int nextIndex = -Collections.binarySearch(ranges, range, BY_START) - 1;
+    return nextIndex < ranges.size() && range.contains(ranges.get(nextIndex).from())
+        ? ranges.get(nextIndex).from()
+        : null;
   }
 
   /** Returns whether the set holds the key at [start, end) of {@code buffer}. */

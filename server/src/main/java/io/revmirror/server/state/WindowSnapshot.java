@@ -16,4 +16,8 @@ public final class WindowSnapshot {
   public @Nullable RecentChange findChange(int space, RangeSet positions) {
     return ring.findInSpace(space, readRevision, positions::contains);
   }
+
+  public @Nullable RecentChange findRangeDeletion(RangeSet keys) {
+    return DeletedRanges.findInSpace(ring, keys, readRevision);
+  }
 }

@@ -1,9 +1,12 @@
 package io.revmirror.server.validation;
 
 import io.revmirror.engine.batch.ChangeBatchBuilder;
+import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.server.index.MemberChange;
+import io.revmirror.server.state.RangeSet;
+import io.revmirror.server.state.RecentChange;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +57,21 @@ public record ChangeSet(
       }
     }
     return false;
+  }
+
+  /** Returns the change of one of {@code keys} by a range deletion. Those are the last changes. */
+  @Nullable RecentChange findRangeDeletion(RangeSet keys) {
+    for (RowChange change : rowChanges.reversed()) {
+      KeyRange range = change.absentRange();
+      if (range == null) {
+        break;
+      }
+      RecentChange deletion = RecentChange.ofDeletedRange(range, keys, revision);
+      if (deletion != null) {
+        return deletion;
+      }
+    }
+    return null;
   }
 
   public boolean isEmpty() {

@@ -1,5 +1,6 @@
 package io.revmirror.server.validation;
 
+import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.server.state.RangeSet;
@@ -83,6 +84,15 @@ public final class ReadScan {
 
   private void searchChanges(Changes changes) {
     reads.rangesBySpace().forEach((space, ranges) -> searchSpace(changes, space, ranges));
+    RangeSet keys = reads.rangesBySpace().get(Keys.ROW_SPACE);
+    if (keys != null) {
+      changes
+          .windows()
+          .forEach(window -> recordChange(Keys.ROW_SPACE, window.findRangeDeletion(keys)));
+      changes
+          .commits()
+          .forEach(commit -> recordChange(Keys.ROW_SPACE, commit.findRangeDeletion(keys)));
+    }
     for (ChangeSet commit : changes.commits()) {
       var _ =
           commit.changesPosition(

@@ -9,6 +9,7 @@ import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.ReadRange;
+import io.revmirror.protocol.commit.Write;
 import io.revmirror.server.state.ConflictWindow;
 import io.revmirror.server.state.RangeSet;
 import io.revmirror.server.state.RecentChange;
@@ -28,6 +29,9 @@ public final class ReadValidator {
   /** The core loop looks up this many keys in about 0.4 ms. */
   private static final int MAX_INLINE_KEY_COUNT = 2048;
 
+  private static final List<byte[]> RANGE_DELETION_KEYS =
+      List.of(Write.DeleteAbsentKeys.getConflictKey());
+
   private final ReplicatedState state;
   private final PendingState pending;
 
@@ -38,12 +42,13 @@ public final class ReadValidator {
 
   /** Returns the scan for a worker to run, or null if the core loop decides the reads quickly. */
   public @Nullable ReadScan createScan(CommitRequest request) {
+    List<ConflictWindow> windows = state.findConflictWindows(request.readRevision());
     boolean needsScan =
-        !request.readRanges().isEmpty() || request.readKeys().size() > MAX_INLINE_KEY_COUNT;
+        !request.readRanges().isEmpty()
+            || request.readKeys().size() > MAX_INLINE_KEY_COUNT
+            || (!request.readKeys().isEmpty() && hasRangeDeletion(request.readRevision(), windows));
     // A rebuilt window may be attached later, and the scan would then lack its changes.
-    return needsScan && !state.findConflictWindows(request.readRevision()).isEmpty()
-        ? new ReadScan(state, pending, request)
-        : null;
+    return needsScan && !windows.isEmpty() ? new ReadScan(state, pending, request) : null;
   }
 
   /**
@@ -82,6 +87,9 @@ public final class ReadValidator {
     }
     RecentChange newest = findKeyChange(request.readKeys(), readRevision, windows);
     Runnable onComparison = () -> searchMeter.chargeChangeVisits(1);
+    if (hasRangeDeletion(readRevision, windows)) {
+      newest = RecentChange.selectLater(newest, findRangeDeletion(request, windows, onComparison));
+    }
     for (Map.Entry<Integer, RangeSet> reads :
         SortedReads.of(request.readRanges(), List.of()).rangesBySpace().entrySet()) {
       int space = reads.getKey();
@@ -140,6 +148,33 @@ public final class ReadValidator {
           RecentChange.selectLater(newest, pending.getChanges().findKeyChange(key, readRevision));
       for (ConflictWindow window : windows) {
         newest = RecentChange.selectLater(newest, window.findKeyChange(key, readRevision));
+      }
+    }
+    return newest;
+  }
+
+  private boolean hasRangeDeletion(long readRevision, List<ConflictWindow> windows) {
+    return findKeyChange(RANGE_DELETION_KEYS, readRevision, windows) != null;
+  }
+
+  private @Nullable RecentChange findRangeDeletion(
+      CommitRequest request, List<ConflictWindow> windows, Runnable onComparison) {
+    RangeSet keys =
+        SortedReads.of(request.readRanges(), request.readKeys())
+            .rangesBySpace()
+            .get(Keys.ROW_SPACE);
+    if (keys == null) {
+      return null;
+    }
+    RecentChange newest = null;
+    for (ConflictWindow window : windows) {
+      newest =
+          RecentChange.selectLater(
+              newest, window.findRangeDeletion(keys, request.readRevision(), onComparison));
+    }
+    for (ChangeSet commit : pending.getChanges().listCommits()) {
+      if (commit.revision() > request.readRevision()) {
+        newest = RecentChange.selectLater(newest, commit.findRangeDeletion(keys));
       }
     }
     return newest;

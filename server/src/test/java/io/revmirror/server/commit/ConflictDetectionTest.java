@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ConflictDetectionTest {
   private final TestLeader leader = new TestLeader(TestLeader.CONFIG);
@@ -118,6 +120,44 @@ class ConflictDetectionTest {
     delayedPut.expectConflict();
     rangeValidator.expectConflict();
     otherReader.expectCommit();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"pending, 0", "applied, 0", "restarted, 0", "pending, 3000", "applied, 3000"})
+  void rangeDeletionConflictsOnlyWithTheReadsInItsRange(String state, int otherKeyCount) {
+    List<String> keys = List.of("b/", "b/1", "b", "b0");
+    List<TestTransaction> delayedPuts = new ArrayList<>();
+    for (String key : keys) {
+      TestTransaction put = session.beginTransaction().readKey(key).putRow(key, "");
+      for (int index = 0; index < otherKeyCount; index++) {
+        put.readKey((index % 2 == 0 ? "a/" : "c/") + index);
+      }
+      delayedPuts.add(put);
+    }
+    // No key is as long as the end of the second range.
+    var _ =
+        session
+            .beginTransaction()
+            .addWrite(new Write.DeleteAbsentKeys(KeyRange.ofPrefix(Keys.fromString("b/"))))
+            .addWrite(
+                new Write.DeleteAbsentKeys(
+                    new KeyRange(Keys.fromString("y"), Keys.fromString("z".repeat(70_000)))))
+            .submit();
+    if (!state.equals("pending")) {
+      leader.commitAll();
+    }
+    if (state.equals("restarted")) {
+      leader.restartFromCheckpoint();
+    }
+
+    var replies = delayedPuts.stream().map(TestTransaction::submit).toList();
+    leader.commitAll();
+
+    assertThat(replies)
+        .map(reply -> reply.resultNow() instanceof Committed)
+        .containsExactly(false, false, true, true);
+    assertThat(((Conflict) replies.get(1).resultNow()).key()).isEqualTo(Keys.fromString("b/1"));
+    session.beginTransaction().readKey("b/2").putRow("b/2", "").expectCommit();
   }
 
   @Test

@@ -1,0 +1,65 @@
+package io.revmirror.server.state;
+
+import io.revmirror.engine.codec.ByteReader;
+import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Limits;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The key ranges that prefix deletions have emptied, as records of a {@link ChangeRing}. Each
+ * counts as a write of all its keys, so a delayed put cannot create a row in it.
+ */
+final class DeletedRanges {
+  /** No index has this id. It is also the hash of every record. */
+  private static final int SPACE = -1;
+
+  /** Truncating a bound to this length changes its order relative to no valid key. */
+  private static final int MAX_BOUND_BYTES = Limits.MAX_KEY_BYTES + 1;
+
+  private DeletedRanges() {}
+
+  static void recordRange(ChangeRing ring, KeyRange range, long revision) {
+    byte[] end = range.toExclusive();
+    ByteWriter writer = new ByteWriter();
+    new KeyRange(truncateBound(range.from()), end == null ? null : truncateBound(end))
+        .writeTo(writer);
+    byte[] position = writer.toByteArray();
+    ring.append(revision, SPACE, SPACE, position, 0, position.length);
+  }
+
+  /** Returns the newest deletion of one of {@code keys}, as a change of that key. */
+  static @Nullable RecentChange findByHash(
+      ChangeRing ring, RangeSet keys, long readRevision, Runnable onComparison) {
+    return toKeyChange(
+        ring.findByHash(SPACE, SPACE, readRevision, createFilter(keys, onComparison)), keys);
+  }
+
+  /** Like {@link #findByHash}, for a snapshot of a ring. */
+  static @Nullable RecentChange findInSpace(ChangeRing ring, RangeSet keys, long readRevision) {
+    return toKeyChange(ring.findInSpace(SPACE, readRevision, createFilter(keys, () -> {})), keys);
+  }
+
+  private static ChangeRing.PositionFilter createFilter(RangeSet keys, Runnable onComparison) {
+    return (buffer, start, end) -> {
+      onComparison.run();
+      return keys.findFirstKey(readRange(buffer, start, end)) != null;
+    };
+  }
+
+  private static @Nullable RecentChange toKeyChange(@Nullable RecentChange record, RangeSet keys) {
+    return record == null
+        ? null
+        : RecentChange.ofDeletedRange(
+            readRange(record.position(), 0, record.position().length), keys, record.revision());
+  }
+
+  private static KeyRange readRange(byte[] buffer, int start, int end) {
+    return KeyRange.readFrom(new ByteReader(buffer, start, end - start));
+  }
+
+  private static byte[] truncateBound(byte[] bound) {
+    return Arrays.copyOf(bound, Math.min(bound.length, MAX_BOUND_BYTES));
+  }
+}
