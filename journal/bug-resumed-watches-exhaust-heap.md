@@ -13,4 +13,7 @@ subscribes again if `ChangedRows.Cache` has evicted it.
 Cost: up to 16 MiB of heap stays in use after a replay, and a stalled subscriber may cause a second read of an extent. The cache has its own
 bound instead of a charge to `MemoryBudget`, where a replay could have canceled the responses of other clients.
 
+Each stream still examines every batch. In one run on three busy shared cores, with a heap of 768 MiB, 6,000 streams replayed 100 MB in 163 s. Puts took at most
+0.5 s meanwhile, a live watcher kept receiving them, and no stream was ended.
+
 Test: `LogReplayMemoryTest`. Both cases fail without the fix.
