@@ -35,7 +35,7 @@ class RevisionSkipTest {
     ReplicatedState restarted = new ReplicatedState(engine, new byte[0], WINDOW_BYTES);
     restarted.rebuildConflictWindow(
         (_, _, visitor) -> {
-          visitor.test(batch);
+          assertThat(visitor.test(batch)).isTrue();
           return CompletableFuture.allOf();
         },
         Runnable::run);
