@@ -78,8 +78,13 @@ final class Leader implements Role {
     return round;
   }
 
-  boolean hasCommittedInTerm() {
+  private boolean hasCommittedInTerm() {
     return log.getCommitIndex() >= termStartIndex;
+  }
+
+  /** See {@link MembershipChanger}. */
+  boolean canChangeMembership() {
+    return hasCommittedInTerm() && log.isMembershipCommitted();
   }
 
   boolean hasColdStartVote(int id, long incarnation) {
@@ -120,6 +125,7 @@ final class Leader implements Role {
     }
     advanceCommitIndex();
     recordCommittedRemoval();
+    recordIdentityNames();
     confirmReads();
     if (context.timeouts().hasHeartbeatIntervalElapsed(roundStartNanos)) {
       startRound();
@@ -151,6 +157,12 @@ final class Leader implements Role {
     Membership membership = log.getMembership();
     if (membership.leavingId() != Member.NONE && log.isMembershipCommitted()) {
       appendMembership(membership.withRemovalCommitted());
+    }
+  }
+
+  private void recordIdentityNames() {
+    if (context.identityNames().hasNewName(log.getMembership()) && canChangeMembership()) {
+      appendMembership(context.identityNames().addNamesTo(log.getMembership()));
     }
   }
 

@@ -56,17 +56,13 @@ final class MembershipChanger {
 
   void upgradeCluster(IntPredicate runsCurrentVersion) {
     Membership membership = context.getMembership();
-    if (canChangeMembership()
+    if (leader.canChangeMembership()
         && membership.leavingId() == Member.NONE
         && membership.members().stream()
             .mapToInt(Member::id)
             .allMatch(runsCurrentVersion.or(id -> id == context.getNodeId()))) {
       leader.appendMembership(membership.withUpgraded(true));
     }
-  }
-
-  private boolean canChangeMembership() {
-    return leader.hasCommittedInTerm() && context.log().isMembershipCommitted();
   }
 
   private Member requireMember(int id) {
@@ -83,7 +79,7 @@ final class MembershipChanger {
       throw new RefusedException(
           RefusedException.Reason.INVALID_ARGUMENT, "the last voter cannot be removed");
     }
-    if (!canChangeMembership()) {
+    if (!leader.canChangeMembership()) {
       throw new RefusedException(
           RefusedException.Reason.NOT_READY,
           "the previous membership change or the leader's first entry has not committed");

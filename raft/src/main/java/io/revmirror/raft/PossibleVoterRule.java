@@ -42,6 +42,12 @@ final class PossibleVoterRule {
       }
     }
     long grantCount = membership.countVoters(id -> preVotes.hasVerifiedGrant(id, membership));
+    return hasEnoughGrants(grantCount, voterCount, learnerCount, unknownCount);
+  }
+
+  /** {@code learnerCount} and {@code unknownCount} are the possible voters that do not grant. */
+  static boolean hasEnoughGrants(
+      long grantCount, long voterCount, long learnerCount, long unknownCount) {
     return 2 * grantCount > voterCount + unknownCount + Math.max(0, learnerCount - 1);
   }
 }

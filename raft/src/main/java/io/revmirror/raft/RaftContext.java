@@ -18,7 +18,8 @@ record RaftContext(
     LocalReads reads,
     ColdStartRule coldStart,
     PossibleVoterRule possibleVoters,
-    CampaignOrder campaignOrder) {
+    CampaignOrder campaignOrder,
+    IdentityNames identityNames) {
 
   static RaftContext create(
       RaftConfig config, RecoveredState recovered, RandomGenerator random, long nowNanos) {
@@ -36,7 +37,8 @@ record RaftContext(
         new LocalReads(random.nextLong(), timeouts),
         new ColdStartRule(config.nodeId()),
         new PossibleVoterRule(),
-        new CampaignOrder());
+        new CampaignOrder(),
+        new IdentityNames());
   }
 
   int getNodeId() {

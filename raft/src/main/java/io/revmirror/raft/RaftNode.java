@@ -91,6 +91,14 @@ public final class RaftNode {
     context.possibleVoters().setConnectionRefused(peerId, isRefused);
   }
 
+  /**
+   * Reports the identity of this node or of a connected peer, for {@link
+   * Membership#identityNamesById}.
+   */
+  public void setIdentityName(int id, String name) {
+    context.identityNames().setName(id, name);
+  }
+
   private void observeTerm(long term) {
     if (term > getTerm()) {
       context.advanceTerm(term);
@@ -103,6 +111,7 @@ public final class RaftNode {
    * follower counts as inactive until it responds again.
    */
   public void onPeerDisconnected(int peerId) {
+    context.identityNames().removeName(peerId);
     if (role instanceof Follower follower && peerId == follower.getLeaderId()) {
       follower.expireTimeout();
     } else if (role instanceof Leader leader) {
@@ -313,6 +322,25 @@ public final class RaftNode {
   public boolean isSafeToStop(int id) {
     FollowerSet followers = requireLeader().getFollowers();
     return getMembership().hasMajority(voterId -> voterId != id && followers.isHealthy(voterId));
+  }
+
+  /**
+   * Returns whether the healthy voters other than {@code id} could start an election.
+   *
+   * @param unknownCount the number of configured nodes that would be stopped and were never members
+   * @throws RefusedException if this node is not the leader
+   */
+  public boolean canElectWithout(int id, long unknownCount) {
+    FollowerSet followers = requireLeader().getFollowers();
+    Membership membership = getMembership();
+    return PossibleVoterRule.hasEnoughGrants(
+        membership.countVoters(voterId -> voterId != id && followers.isHealthy(voterId)),
+        membership.countVoters(_ -> true),
+        followers.getStatuses().stream()
+            .filter(follower -> !membership.isVoter(follower.id()))
+            .filter(learner -> learner.id() == id || !learner.active())
+            .count(),
+        unknownCount);
   }
 
   /**

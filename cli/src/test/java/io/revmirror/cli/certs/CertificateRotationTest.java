@@ -24,6 +24,8 @@ import io.revmirror.protocol.security.PemDecoder;
 import io.revmirror.protocol.security.Role;
 import io.revmirror.protocol.security.TlsConfig;
 import io.revmirror.protocol.security.TlsReloader;
+import io.revmirror.server.NodeConfig;
+import io.revmirror.server.StoreNode;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -35,6 +37,7 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -250,6 +253,36 @@ class CertificateRotationTest {
 
       admin.reinstateIdentity("app", TIMEOUT).join();
       waitUntil(() -> catchThrowable(() -> mirror.put(TABLE, "key", "value")) == null);
+    }
+  }
+
+  @Test
+  void identityOfAStoppedMemberIsNotRevokedAfterTheOthersRestart() throws Exception {
+    Map<Integer, NodeConfig> configsById = new HashMap<>();
+    try (EmbeddedCluster cluster =
+            EmbeddedCluster.start(
+                directory.resolve("store"),
+                3,
+                issueCertificate("node", Role.NODE),
+                config -> configsById.computeIfAbsent(config.nodeId(), _ -> config));
+        AdminClient admin =
+            AdminClient.create(cluster.getEndpoints(), issueCertificate("admin", Role.ADMIN))) {
+      cluster.stopNode(3);
+      try (Environment environment =
+              SystemEnvironment.create(issueCertificate("node-3", Role.NODE));
+          StoreNode _ = StoreNode.start(configsById.get(3), environment)) {
+        admin.waitUntilReady(TIMEOUT).join();
+        admin.revokeIdentity("app", TIMEOUT).join();
+      }
+      List.of(1, 2).forEach(cluster::stopNode);
+      cluster.startNode(1);
+      cluster.startNode(2);
+      admin.waitForLeader(TIMEOUT).join();
+
+      assertThatThrownBy(admin.revokeIdentity("node-3", TIMEOUT)::join)
+          .hasMessageContaining("belongs to a member");
+      admin.removeMember(3, TIMEOUT).join();
+      admin.revokeIdentity("node-3", TIMEOUT).join();
     }
   }
 

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * are safe to call again. Futures complete on the client's event loop, and those still pending at
  * {@link #close} fail with {@code CLOSED} on the thread that calls it.
  *
- * <p>A node has <em>caught up</em> if it is ready and has applied every commit acknowledged before
- * the call.
+ * <p>A node has <em>caught up</em> if it is ready and has applied and synced every commit
+ * acknowledged before the call.
  */
 public abstract class AdminClient implements AutoCloseable {
   /** Only the library extends this class. */

@@ -101,6 +101,11 @@ public record Membership(
     return incarnationsById.getOrDefault(id, NO_INCARNATION);
   }
 
+  /** Returns whether a current member last connected as {@code name}. */
+  public boolean isMemberIdentity(String name) {
+    return members.stream().anyMatch(member -> name.equals(identityNamesById.get(member.id())));
+  }
+
   public long countVoters(IntPredicate predicate) {
     return members.stream().filter(member -> member.voter() && predicate.test(member.id())).count();
   }

@@ -10,6 +10,7 @@ import io.revmirror.protocol.Success;
 import io.revmirror.protocol.admin.RevocationRequest;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.raft.RaftNode;
+import io.revmirror.raft.RaftStatus;
 import io.revmirror.raft.model.LogPosition;
 import io.revmirror.raft.model.Membership;
 import io.revmirror.server.consensus.RaftDriver;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +70,16 @@ final class MembershipOperations {
     }
     int id = member.id();
     if (raft.getMembership().findMember(id) == null) {
+      List<Integer> stoppedIds = listStoppedLearnerIds();
+      if (!stoppedIds.isEmpty()) {
+        // The new node may be stopped too, and an election disregards only one stopped learner.
+        return new Failure(
+            ErrorCode.NOT_READY,
+            "the learners "
+                + stoppedIds
+                + " are unreachable; start or remove them before adding node "
+                + id);
+      }
       raft.addLearner(id, member.endpoint().toString());
     } else if (committed.equals(raft.getMembership())) {
       if (committed.isVoter(id) == member.voter()) {
@@ -107,6 +119,11 @@ final class MembershipOperations {
           "an identity name has 1 to " + MAX_NAME_LENGTH + " characters, not " + name.length());
     }
     driver.getLeadership().requirePipeline();
+    if (request.revoked() && raft.getMembership().isMemberIdentity(name)) {
+      throw new CommitException(
+          ErrorCode.PRECONDITION_FAILED,
+          "identity '" + name + "' belongs to a member; remove the member first");
+    }
     Set<String> names = new TreeSet<>(raft.getMembership().revokedNames());
     if (request.revoked()) {
       names.add(name);
@@ -167,13 +184,40 @@ final class MembershipOperations {
     if (committed.findMember(id) == null && !committed.removedIds().contains(id)) {
       return new Failure(ErrorCode.PRECONDITION_FAILED, "node " + id + " is not a member");
     }
-    return raft.isSafeToStop(id)
+    if (!raft.isSafeToStop(id)) {
+      return new Failure(
+          ErrorCode.NOT_READY,
+          "without node "
+              + id
+              + ", no majority of the voters is reachable, verified and caught up");
+    }
+    List<Integer> unknownIds = listStoppedUnknownIds(id);
+    return raft.canElectWithout(id, unknownIds.size())
         ? new Success()
         : new Failure(
             ErrorCode.NOT_READY,
-            "without node "
-                + id
-                + ", no majority of the voters is reachable, verified and caught up");
+            "without node %d, the voters could elect no leader, because stopped nodes may be voters; start or remove the learners %s and the nodes %s, which only `members` lists"
+                .formatted(id, listStoppedLearnerIds(), unknownIds));
+  }
+
+  private List<Integer> listStoppedLearnerIds() {
+    return raft.getStatus().followers().stream()
+        .filter(follower -> !follower.active() && !raft.getMembership().isVoter(follower.id()))
+        .map(RaftStatus.FollowerStatus::id)
+        .toList();
+  }
+
+  /** Returns the stopped nodes that only the configuration of a running member lists. */
+  private List<Integer> listStoppedUnknownIds(int excludedMemberId) {
+    Membership membership = raft.getMembership();
+    return membership.members().stream()
+        .map(member -> member.id())
+        .filter(id -> id != excludedMemberId && (id == nodeId || driver.isPeerConnected(id)))
+        .flatMap(id -> Stream.ofNullable(driver.findConfiguredIds(id)).flatMap(List::stream))
+        .filter(id -> membership.findMember(id) == null && !driver.isPeerConnected(id))
+        .filter(id -> id != membership.leavingId() && !membership.removedIds().contains(id))
+        .distinct()
+        .toList();
   }
 
   /** Throws unless this node leads, because only the leader knows what is committed. */

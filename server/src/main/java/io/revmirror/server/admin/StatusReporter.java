@@ -175,7 +175,10 @@ final class StatusReporter {
         raft.unreachableIds().stream().map(String::valueOf).collect(Collectors.joining(","));
     if (raft.diskState() == DiskState.VERIFIED) {
       return "no leader: an election needs a majority of verified voters"
-          + (absentIds.isEmpty() ? "" : "; unreachable nodes: " + absentIds);
+          + (absentIds.isEmpty() ? "" : "; unreachable nodes: " + absentIds)
+          + (raft.unreachableIds().stream().allMatch(membership::isVoter)
+              ? ""
+              : ". Except for one learner, each of them counts as a voter, which it may have become");
     }
     if (!absentIds.isEmpty()) {
       return "cannot prove that its disk is current, so an election needs every member; unreachable nodes: "

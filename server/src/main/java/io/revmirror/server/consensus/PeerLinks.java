@@ -164,11 +164,23 @@ final class PeerLinks implements PeerConnection.Listener {
       return false;
     }
     raft.setConnectionRefused(peerId, false);
-    return getOrCreateLink(peerId)
-        .tryEstablish(
-            connection,
-            firstState.processId(),
-            raft.getMembership().hasIncarnation(peerId, firstState.incarnation()));
+    boolean isEstablished =
+        getOrCreateLink(peerId)
+            .tryEstablish(
+                connection,
+                firstState.processId(),
+                raft.getMembership().hasIncarnation(peerId, firstState.incarnation()));
+    if (isEstablished) {
+      context
+          .environment()
+          .getCertificateStatus()
+          .ifPresent(
+              own -> {
+                raft.setIdentityName(context.getNodeId(), own.identityName());
+                raft.setIdentityName(peerId, connection.getIdentityName());
+              });
+    }
+    return isEstablished;
   }
 
   @Override

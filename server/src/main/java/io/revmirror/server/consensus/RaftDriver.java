@@ -141,6 +141,11 @@ public final class RaftDriver {
     return peers.findConfiguredIds(nodeId);
   }
 
+  public boolean isPeerConnected(int nodeId) {
+    context.coreLoop().checkThread();
+    return peers.isConnected(nodeId);
+  }
+
   public NodeContext getContext() {
     return context;
   }

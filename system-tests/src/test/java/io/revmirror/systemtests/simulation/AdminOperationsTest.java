@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.internal.admin.DefaultAdminClient;
+import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.cluster.Member;
 import io.revmirror.testkit.Machine;
 import io.revmirror.testkit.SimulatedProcess;
 import java.io.IOException;
@@ -75,6 +77,69 @@ class AdminOperationsTest {
     fleet.getNodeMachine(fleet.getFollowerIds().getFirst()).getProcess().pauseFor(FAULT_NANOS);
     waitForResult(admin.revokeIdentity("app", TIMEOUT));
     waitForResult(admin.reinstateIdentity("app", TIMEOUT));
+  }
+
+  @Test
+  void followerWhoseDiskHasStalledHasNotCaughtUp() {
+    List<Integer> followerIds = fleet.getFollowerIds();
+    fleet.getNodeMachine(followerIds.get(0)).getProcess().setPoolPaused("log-writer", true);
+    waitForResult(admin.revokeIdentity("app", TIMEOUT));
+    assertFails(admin.waitUntilReady(TIMEOUT), ErrorCode.NOT_READY);
+
+    fleet.getNodeMachine(followerIds.get(1)).killProcess();
+    assertFails(admin.waitUntilSafeToStop(followerIds.get(2), TIMEOUT), ErrorCode.NOT_READY);
+    assertFails(admin.removeMember(followerIds.get(2), TIMEOUT), ErrorCode.NOT_READY);
+    waitForResult(admin.waitUntilSafeToStop(followerIds.get(0), TIMEOUT));
+
+    fleet.getNodeMachine(followerIds.get(0)).getProcess().setPoolPaused("log-writer", false);
+    waitForResult(admin.waitUntilSafeToStop(followerIds.get(2), TIMEOUT));
+  }
+
+  @Test
+  void additionsThatTimeOutDoNotPreventAnElection() {
+    for (int nodeId : List.of(6, 7)) {
+      assertFails(
+          admin.addMember(new Member(nodeId, fleet.addEmptyNode(nodeId), true), TIMEOUT),
+          ErrorCode.NOT_READY);
+    }
+    fleet.getNodeMachine(fleet.getFollowerIds().getFirst()).killProcess();
+    int leaderId = waitForResult(admin.waitForLeader(TIMEOUT)).id();
+    waitForResult(admin.waitUntilSafeToStop(leaderId, TIMEOUT));
+    fleet.getNodeMachine(leaderId).killProcess();
+
+    waitForResult(admin.waitForLeader(TIMEOUT));
+  }
+
+  @Test
+  void safeToStopCountsLearnersThatHaveStopped() throws IOException {
+    for (int nodeId : List.of(6, 7)) {
+      Endpoint endpoint = fleet.addEmptyNode(nodeId);
+      fleet.startNode(nodeId);
+      waitForResult(admin.addMember(new Member(nodeId, endpoint, false), TIMEOUT));
+      waitForResult(admin.waitUntilReady(TIMEOUT));
+    }
+    List.of(fleet.getFollowerIds().getFirst(), 6, 7)
+        .forEach(id -> fleet.getNodeMachine(id).killProcess());
+    int leaderId = waitForResult(admin.waitForLeader(TIMEOUT)).id();
+
+    assertFails(admin.waitUntilSafeToStop(leaderId, TIMEOUT), ErrorCode.NOT_READY);
+    waitForResult(admin.removeMember(7, TIMEOUT));
+    waitForResult(admin.waitUntilSafeToStop(leaderId, TIMEOUT));
+  }
+
+  @Test
+  void safeToStopCountsAStoppedNodeThatOnlyAConfigurationLists() throws IOException {
+    List<Integer> followerIds = fleet.getFollowerIds();
+    fleet.addEmptyNode(6);
+    followerIds.subList(0, 2).forEach(id -> fleet.getNodeMachine(id).killProcess());
+    fleet.startNode(followerIds.getFirst());
+    int leaderId = waitForResult(admin.waitForLeader(TIMEOUT)).id();
+
+    assertFails(admin.waitUntilSafeToStop(leaderId, TIMEOUT), ErrorCode.NOT_READY);
+    fleet.startNode(6);
+    waitForResult(admin.waitUntilSafeToStop(leaderId, TIMEOUT));
+    fleet.getNodeMachine(leaderId).killProcess();
+    waitForResult(admin.waitForLeader(TIMEOUT));
   }
 
   /** Cuts the power of all nodes, and starts {@code nodeIds} and the other machines. */

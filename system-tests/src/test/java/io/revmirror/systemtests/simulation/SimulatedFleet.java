@@ -91,6 +91,13 @@ final class SimulatedFleet implements AutoCloseable {
         .executor(task -> ApplicationThread.start(process, task));
   }
 
+  /** Adds a stopped machine. Nodes that start from now on are configured with it. */
+  Endpoint addEmptyNode(int nodeId) {
+    nodeMachines.put(nodeId, new Machine("store" + nodeId, scheduler, network));
+    endpoints.put(nodeId, new Endpoint("store" + nodeId, Endpoint.DEFAULT_PORT));
+    return endpoints.get(nodeId);
+  }
+
   void startNode(int nodeId) throws IOException {
     nodes.put(nodeId, StoreNode.start(createConfig(nodeId), getNodeMachine(nodeId).startProcess()));
   }

@@ -85,16 +85,15 @@ public final class DefaultAdminClient extends AdminClient {
     long deadlineNanos = caller.getDeadlineNanos(timeout);
     return calls.trackCall(
         waitForLeader(timeout)
-            .thenApply(StatusChecks::getRevision)
+            .thenApply(StatusChecks::getStatus)
             .thenCompose(
-                revision ->
+                target ->
                     caller.retryUntil(
                         deadlineNanos,
                         () ->
                             statusQuery
                                 .querySelectedCluster()
-                                .thenApply(
-                                    status -> StatusChecks.requireReady(status, revision)))));
+                                .thenApply(status -> StatusChecks.requireReady(status, target)))));
   }
 
   @Override
@@ -133,8 +132,8 @@ public final class DefaultAdminClient extends AdminClient {
   public CompletableFuture<Success> removeMember(int nodeId, Duration timeout) {
     return calls.trackCall(
         callLeader(
-            (status, revision) -> {
-              StatusChecks.requireMajorityWithout(status, nodeId, /* isRemoved= */ true, revision);
+            (status, target) -> {
+              StatusChecks.requireMajorityWithout(status, nodeId, /* isRemoved= */ true, target);
               return new RemoveMemberRequest(nodeId);
             },
             Success.class,
@@ -178,8 +177,8 @@ public final class DefaultAdminClient extends AdminClient {
     }
     return calls.trackCall(
         callLeader(
-                (status, revision) -> {
-                  StatusChecks.requireNodeCaughtUp(status, nodeId, revision);
+                (status, target) -> {
+                  StatusChecks.requireNodeCaughtUp(status, nodeId, target);
                   return new TransferLeadershipRequest(nodeId);
                 },
                 Success.class,
@@ -191,8 +190,8 @@ public final class DefaultAdminClient extends AdminClient {
   public CompletableFuture<Success> waitUntilSafeToStop(int nodeId, Duration timeout) {
     return calls.trackCall(
         callLeader(
-            (status, revision) -> {
-              StatusChecks.requireMajorityWithout(status, nodeId, /* isRemoved= */ false, revision);
+            (status, target) -> {
+              StatusChecks.requireMajorityWithout(status, nodeId, /* isRemoved= */ false, target);
               return new SafeToStopRequest(nodeId);
             },
             Success.class,
@@ -264,8 +263,8 @@ public final class DefaultAdminClient extends AdminClient {
 
   private CompletableFuture<Success> promoteLearner(Member voter, Duration timeout) {
     return callLeader(
-        (status, revision) -> {
-          StatusChecks.requireNodeCaughtUp(status, voter.id(), revision);
+        (status, target) -> {
+          StatusChecks.requireNodeCaughtUp(status, voter.id(), target);
           return new AddMemberRequest(voter);
         },
         Success.class,
@@ -275,36 +274,36 @@ public final class DefaultAdminClient extends AdminClient {
   /**
    * Repeats a request to the current leader.
    *
-   * @param requestFactory receives the status before each attempt and the leader's revision at the
-   *     start of this call, and fails the attempt by throwing
+   * @param requestFactory receives the status before each attempt and the leader's at the start of
+   *     this call, and fails the attempt by throwing
    */
   private <T extends Message> CompletableFuture<T> callLeader(
-      BiFunction<ClusterStatus, Long, AdminRequest> requestFactory,
+      BiFunction<ClusterStatus, NodeStatus, AdminRequest> requestFactory,
       Class<T> replyType,
       Duration timeout) {
     return retryWithStatus(
         caller.getDeadlineNanos(timeout),
-        waitForLeader(limitToFailover(timeout)).thenApply(StatusChecks::getRevision),
-        (status, revision) ->
+        waitForLeader(limitToFailover(timeout)).thenApply(StatusChecks::getStatus),
+        (status, target) ->
             caller.callNode(
                 StatusChecks.requireLeader(status).endpoint(),
-                requestFactory.apply(status, revision),
+                requestFactory.apply(status, target),
                 replyType,
                 CALL_TIMEOUT_NANOS));
   }
 
-  private <T> CompletableFuture<T> retryWithStatus(
+  private <S, T> CompletableFuture<T> retryWithStatus(
       long deadlineNanos,
-      CompletableFuture<Long> startRevision,
-      BiFunction<ClusterStatus, Long, CompletableFuture<T>> step) {
-    return startRevision.thenCompose(
-        revision ->
+      CompletableFuture<S> start,
+      BiFunction<ClusterStatus, S, CompletableFuture<T>> step) {
+    return start.thenCompose(
+        target ->
             caller.retryUntil(
                 deadlineNanos,
                 () ->
                     statusQuery
                         .querySelectedCluster()
-                        .thenCompose(status -> step.apply(status, revision))));
+                        .thenCompose(status -> step.apply(status, target))));
   }
 
   private static Duration limitToFailover(Duration timeout) {

@@ -6,6 +6,7 @@ import io.revmirror.client.admin.ClusterStatus;
 import io.revmirror.client.admin.NodeReport;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.admin.LogStatus;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.admin.VerifyReply;
 import io.revmirror.protocol.cluster.Member;
@@ -21,19 +22,18 @@ final class StatusChecks {
   private StatusChecks() {}
 
   /**
-   * Returns {@code status} if there is a leader and every member has caught up with {@code
-   * revision}.
+   * Returns {@code status} if there is a leader and every member has caught up with {@code target}.
    */
-  static ClusterStatus requireReady(ClusterStatus status, long revision) {
+  static ClusterStatus requireReady(ClusterStatus status, NodeStatus target) {
     requireLeader(status);
-    requireCaughtUp(status.nodes(), status.nodes().size(), revision, "");
+    requireCaughtUp(status.nodes(), status.nodes().size(), target, "");
     return status;
   }
 
   /** Passes if {@code nodeId} is not a member, which the leader reports. */
-  static void requireNodeCaughtUp(ClusterStatus status, int nodeId, long revision) {
+  static void requireNodeCaughtUp(ClusterStatus status, int nodeId, NodeStatus target) {
     List<NodeReport> nodes = status.nodes().stream().filter(node -> node.id() == nodeId).toList();
-    requireCaughtUp(nodes, nodes.size(), revision, "node " + nodeId + " has not caught up: ");
+    requireCaughtUp(nodes, nodes.size(), target, "node " + nodeId + " has not caught up: ");
   }
 
   /**
@@ -42,7 +42,7 @@ final class StatusChecks {
    * @param isRemoved whether {@code nodeId} also stops counting toward the size of a majority
    */
   static void requireMajorityWithout(
-      ClusterStatus status, int nodeId, boolean isRemoved, long revision) {
+      ClusterStatus status, int nodeId, boolean isRemoved, NodeStatus target) {
     List<Integer> voterIds = getVoterIds(status);
     List<NodeReport> others =
         status.nodes().stream()
@@ -55,7 +55,7 @@ final class StatusChecks {
     requireCaughtUp(
         others,
         voterCount / 2 + 1,
-        revision,
+        target,
         "without node "
             + nodeId
             + ", no majority of the voters is reachable, verified and caught up: ");
@@ -63,7 +63,7 @@ final class StatusChecks {
 
   /** Also passes after the replacement. The leader then reports an old id that never existed. */
   static void requireReplaceable(NodeReport leader, int oldNodeId, int newNodeId) {
-    Topology topology = requireNonNull(DefaultNodeReport.getStatus(leader)).topology();
+    Topology topology = getStatus(leader).topology();
     Member newMember = topology.findMember(newNodeId);
     boolean isAdded = newMember != null && newMember.voter();
     if (oldNodeId == newNodeId || (topology.findMember(oldNodeId) == null && !isAdded)) {
@@ -91,7 +91,7 @@ final class StatusChecks {
   }
 
   static NodeStatus getLeaderStatus(ClusterStatus status) {
-    return requireNonNull(DefaultNodeReport.getStatus(requireLeader(status)));
+    return getStatus(requireLeader(status));
   }
 
   static NodeReport requireLeader(ClusterStatus status) {
@@ -135,9 +135,13 @@ final class StatusChecks {
         .id();
   }
 
-  /** Returns the applied revision of {@code node}, which must have answered. */
-  static long getRevision(NodeReport node) {
-    return requireNonNull(DefaultNodeReport.getStatus(node)).replica().revision();
+  /** Returns the status of {@code node}, which must have answered. */
+  static NodeStatus getStatus(NodeReport node) {
+    return requireNonNull(DefaultNodeReport.getStatus(node));
+  }
+
+  private static long getRevision(NodeReport node) {
+    return getStatus(node).replica().revision();
   }
 
   /**
@@ -164,11 +168,13 @@ final class StatusChecks {
   }
 
   /**
-   * A node has caught up if it is ready, which bounds its lag to 2 s, and has applied {@code
-   * revision}. The leader knows only what a node has synced, which may take long to apply.
+   * A node has caught up if it is ready, which bounds its lag to 2 s, and has applied and synced
+   * the log of {@code target}, an earlier status of a leader. Applying may take long after a sync,
+   * and a node whose disk has stalled still applies.
    */
   private static void requireCaughtUp(
-      List<NodeReport> nodes, int requiredCount, long revision, String messagePrefix) {
+      List<NodeReport> nodes, int requiredCount, NodeStatus target, String messagePrefix) {
+    long revision = target.replica().revision();
     List<String> causes = new ArrayList<>();
     for (NodeReport node : nodes) {
       if (!node.isReady()) {
@@ -176,10 +182,24 @@ final class StatusChecks {
       } else if (getRevision(node) < revision) {
         causes.add(
             node.endpoint() + " has applied revision " + getRevision(node) + " of " + revision);
+      } else if (!hasSynced(getStatus(node).log(), target)) {
+        causes.add(
+            node.endpoint()
+                + " has synced its log up to index "
+                + getStatus(node).log().index()
+                + " of "
+                + target.replica().appliedIndex());
       }
     }
     if (nodes.size() - causes.size() < requiredCount) {
       throw Failures.fromCode(ErrorCode.NOT_READY, messagePrefix + String.join("; ", causes));
     }
+  }
+
+  /** An index alone may belong to entries that the leader has replaced. */
+  private static boolean hasSynced(LogStatus log, NodeStatus leader) {
+    long term = leader.topology().term();
+    return log.term() > term
+        || (log.term() == term && log.index() >= leader.replica().appliedIndex());
   }
 }

@@ -27,10 +27,12 @@ class StatusChecksTest {
   void nodeThatHasSyncedButNotAppliedTheLogHasNotCaughtUp() {
     ClusterStatus status = createCluster(LOG_REVISION, 1267, LOG_REVISION);
 
-    StatusChecks.requireNodeCaughtUp(status, 3, LOG_REVISION);
-    assertThatThrownBy(() -> StatusChecks.requireNodeCaughtUp(status, 2, LOG_REVISION))
+    StatusChecks.requireNodeCaughtUp(status, 3, StatusChecks.getLeaderStatus(status));
+    assertThatThrownBy(
+            () -> StatusChecks.requireNodeCaughtUp(status, 2, StatusChecks.getLeaderStatus(status)))
         .hasMessageContaining("has applied revision 1267 of 5547");
-    assertThatThrownBy(() -> StatusChecks.requireReady(status, LOG_REVISION))
+    assertThatThrownBy(
+            () -> StatusChecks.requireReady(status, StatusChecks.getLeaderStatus(status)))
         .hasMessageContaining("has applied revision 1267 of 5547");
     assertThat(StatusChecks.selectSuccessor(status)).isEqualTo(3);
   }
@@ -39,12 +41,14 @@ class StatusChecksTest {
   void laggingVoterCountsTowardNoMajority() {
     ClusterStatus status = createCluster(LOG_REVISION, 1267, LOG_REVISION, LOG_REVISION);
 
-    StatusChecks.requireMajorityWithout(status, 2, /* isRemoved= */ false, LOG_REVISION);
-    StatusChecks.requireMajorityWithout(status, 4, /* isRemoved= */ true, LOG_REVISION);
+    StatusChecks.requireMajorityWithout(
+        status, 2, /* isRemoved= */ false, StatusChecks.getLeaderStatus(status));
+    StatusChecks.requireMajorityWithout(
+        status, 4, /* isRemoved= */ true, StatusChecks.getLeaderStatus(status));
     assertThatThrownBy(
             () ->
                 StatusChecks.requireMajorityWithout(
-                    status, 4, /* isRemoved= */ false, LOG_REVISION))
+                    status, 4, /* isRemoved= */ false, StatusChecks.getLeaderStatus(status)))
         .hasMessageContaining("without node 4, no majority");
   }
 

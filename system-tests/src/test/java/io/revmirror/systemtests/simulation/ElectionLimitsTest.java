@@ -1,0 +1,124 @@
+package io.revmirror.systemtests.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.client.admin.AdminClient;
+import io.revmirror.client.internal.admin.DefaultAdminClient;
+import io.revmirror.engine.ExpectedFailure;
+import io.revmirror.engine.disk.SimulatedDisk;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.cluster.Member;
+import io.revmirror.server.NodeConfig;
+import io.revmirror.server.StoreNode;
+import io.revmirror.testkit.Machine;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Known issues of elections. In each, the nodes have the same disks, configuration and messages as
+ * in another run that needs the opposite result.
+ */
+class ElectionLimitsTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final long PARTITION_NANOS = SECONDS.toNanos(600);
+  private static final Path DATA_DIRECTORY = Path.of("/data");
+
+  @AutoClose private SimulatedFleet fleet;
+
+  @Test
+  void formerHostsOfAMovedMajorityElectNoLeader() throws IOException {
+    startFleet(3);
+    List<Machine> formerHosts = new ArrayList<>();
+    List<Machine> newHosts = new ArrayList<>();
+    Map<Integer, Endpoint> newEndpoints = new TreeMap<>();
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      formerHosts.add(fleet.getNodeMachine(nodeId));
+      formerHosts.getLast().losePower();
+      newHosts.add(new Machine("moved" + nodeId, fleet.scheduler, fleet.network));
+      newHosts.getLast().getDisk().restoreImage(formerHosts.getLast().getDisk().copyImage());
+      newEndpoints.put(nodeId, new Endpoint("moved" + nodeId, Endpoint.DEFAULT_PORT));
+    }
+    List<StoreNode> movedNodes = new ArrayList<>();
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      movedNodes.add(startNode(nodeId, newEndpoints, newHosts.get(nodeId - 1)));
+    }
+    fleet.runInterval(5);
+    assertThat(movedNodes).allMatch(StoreNode::isReady);
+
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      fleet.startNode(nodeId);
+    }
+    fleet.runInterval(5);
+
+    ExpectedFailure.assertFails(
+        "former hosts that do not lead",
+        () -> assertThat(fleet.getFollowerIds()).as("former hosts that do not lead").hasSize(3));
+  }
+
+  @Test
+  void founderWhoseDiskAndConfigurationPrecedeAGrowthElectsNoLeader() throws IOException {
+    AdminClient admin = startFleet(1);
+    Machine founder = fleet.getNodeMachine(1);
+    SimulatedDisk.Image oldDisk = founder.getDisk().copyImage();
+    Map<Integer, Endpoint> oldEndpoints = Map.of(1, fleet.getEndpoints().getFirst());
+    List<Member> newMembers =
+        List.of(
+            new Member(2, fleet.addEmptyNode(2), true), new Member(3, fleet.addEmptyNode(3), true));
+    founder.killProcess();
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      fleet.startNode(nodeId);
+    }
+    newMembers.forEach(member -> fleet.scheduler.runUntilDone(admin.addMember(member, TIMEOUT)));
+
+    founder.losePower();
+    founder.getDisk().restoreImage(oldDisk);
+    fleet.network.blockLinks(fleet.network.getMachines(), List.of(founder), PARTITION_NANOS);
+    StoreNode node = startNode(1, oldEndpoints, founder);
+    fleet.runInterval(5);
+
+    ExpectedFailure.assertFails(
+        "the founder leads", () -> assertThat(node.isLeader()).as("the founder leads").isFalse());
+  }
+
+  @Test
+  void threeOfFiveVotersElectALeaderAfterTwoLearnersHaveStopped() throws IOException {
+    AdminClient admin = startFleet(5);
+    for (int nodeId : List.of(6, 7)) {
+      Endpoint endpoint = fleet.addEmptyNode(nodeId);
+      fleet.startNode(nodeId);
+      fleet.scheduler.runUntilDone(admin.addMember(new Member(nodeId, endpoint, false), TIMEOUT));
+      fleet.scheduler.runUntilDone(admin.waitUntilReady(TIMEOUT));
+    }
+    fleet.scheduler.runUntilDone(admin.transferLeadership(5, TIMEOUT));
+    List.of(4, 5, 6, 7).forEach(nodeId -> fleet.getNodeMachine(nodeId).killProcess());
+    fleet.runInterval(10);
+
+    boolean hasLeader = fleet.scheduler.runUntilDone(admin.getStatus()).findLeader().isPresent();
+    ExpectedFailure.assertFails(
+        "a voter leads", () -> assertThat(hasLeader).as("a voter leads").isTrue());
+
+    fleet.scheduler.runUntilDone(admin.vouch(List.of(4, 5, 6, 7)));
+    fleet.scheduler.runUntilDone(admin.waitForLeader(TIMEOUT));
+  }
+
+  private AdminClient startFleet(int nodeCount) throws IOException {
+    fleet = new SimulatedFleet(1, nodeCount, 0, MILLISECONDS.toNanos(2));
+    Machine machine = new Machine("admin", fleet.scheduler, fleet.network);
+    return new DefaultAdminClient(fleet.getEndpoints(), machine.startProcess());
+  }
+
+  private static StoreNode startNode(int nodeId, Map<Integer, Endpoint> members, Machine machine)
+      throws IOException {
+    NodeConfig config = NodeConfig.createDefault(nodeId, members, DATA_DIRECTORY);
+    return StoreNode.start(config.withClientLoopCount(2), machine.startProcess());
+  }
+}
