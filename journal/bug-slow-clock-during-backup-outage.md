@@ -11,5 +11,5 @@ Cost: the times of commits that arrive late do not count while a member is unrea
 Still open, because every observation is the same as with right clocks: a leader's clock that goes wrong after the last saved commit and is corrected before
 the backup resumes, and a leader and a backup whose clocks are wrong alike.
 
-Tests: `ArchiveFilesTest.wrongClockDuringAnOutageOfTheBackupSelectsNoRevision`, and the expected failure
+Tests: `ArchiveFilesTest.wrongClockDuringAnOutageOfTheBackupSelectsNoRevision`, and the expected failures `clocksThatAreWrongAlikeSelectNoOtherRevision` and
 `clockThatIsWrongOnlyDuringAnOutageOfTheBackupSelectsNoLaterRevision`.

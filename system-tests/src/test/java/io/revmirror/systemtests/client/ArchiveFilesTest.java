@@ -329,6 +329,14 @@ class ArchiveFilesTest {
     ExpectedFailure.assertFails("15", () -> assertThat(revision).isEqualTo(13));
   }
 
+  @Test
+  void clocksThatAreWrongAlikeSelectNoOtherRevision() throws IOException {
+    leaderSkewMillisByRevision = _ -> 4000;
+    localSkewMillisByRevision = _ -> 4000;
+    long revision = findRevisionAt(createBackup(), 9000);
+    ExpectedFailure.assertFails("5", () -> assertThat(revision).isEqualTo(9));
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {-2, 2})
   void timeRangeSelectsExactlyTheCommitsWithSuchTimes(long leaderSkewDays) throws IOException {
