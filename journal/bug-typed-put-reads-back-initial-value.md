@@ -8,6 +8,9 @@
 differs. A member that decodes to null stays omitted, so `NON_EMPTY` keeps its effect on records. If the class cannot read the stored member
 either, the put fails. A merge that changes a member which the mapper never writes is refused. Refusing every such put was the alternative, but it leaves no way to store the value.
 
+The first version paired array elements by index, and so refused puts of a `HashSet` whose elements omit different members. It now counts the values at
+each path. It also refused a change to any field with only a setter, such as a dirty flag; that now needs `WRITE_ONLY` or a stored value.
+
 **Cost.** One more encoding for each typed write; a decoding and a third encoding if the mapper omitted something.
 
-**Tests.** `JsonCodecTest.writesAnOmittedMemberThatWouldDecodeToItsInitialValue` and the two tests after it.
+**Tests.** `JsonCodecTest.writesAnOmittedMemberThatWouldDecodeToItsInitialValue` and the four tests after it.

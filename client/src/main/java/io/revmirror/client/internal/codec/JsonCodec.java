@@ -1,12 +1,11 @@
 package io.revmirror.client.internal.codec;
 
 import io.revmirror.client.ValueCodec;
-import io.revmirror.client.internal.codec.ValueEncoder.UnwrittenMember;
 import io.revmirror.client.internal.codec.decoder.RecordDecoder;
 import io.revmirror.client.internal.codec.decoder.SpellingVerifier;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** JSON values bound to a class. An update stores only what the application changed. */
@@ -106,7 +105,7 @@ public final class JsonCodec<T> implements ValueCodec<T> {
           Arrays.equals(encode(previous), previousBytes)
               ? updatedBytes
               : mergeUpdate(previousBytes, encoder.encodeTree(previous), encoder.encodeTree(value));
-      checkUnwrittenMembers(value, mergedBytes);
+      checkUnwrittenMembers(value, updatedBytes, mergedBytes);
       return mergedBytes;
     } catch (IOException e) {
       throw new IOException(
@@ -127,19 +126,22 @@ public final class JsonCodec<T> implements ValueCodec<T> {
             merged, updated, tree -> encoder.encodeTree(decode(JsonText.writeTree(tree)))));
   }
 
-  /** The merge cannot see a change to a member that the mapper only reads, and would lose it. */
-  private void checkUnwrittenMembers(T value, byte[] mergedBytes) throws IOException {
-    Map<UnwrittenMember, Integer> expected = encoder.countUnwrittenMembers(value);
-    if (expected.isEmpty()) {
-      return;
+  /**
+   * The merge cannot see a change to a member that the mapper only reads, and would lose it. A
+   * field that merely has a setter is the application's own state, unless the row stores it.
+   */
+  private void checkUnwrittenMembers(T value, byte[] updatedBytes, byte[] mergedBytes)
+      throws IOException {
+    T merged = decode(mergedBytes);
+    Optional<String> path = encoder.findUnwrittenChange(value, merged, MemberScope.DECLARED);
+    if (path.isEmpty()
+        && !Arrays.equals(updatedBytes, mergedBytes)
+        && encoder.findUnwrittenChange(value, merged, MemberScope.COMPLETE).isPresent()) {
+      path = encoder.findUnwrittenChange(decode(updatedBytes), merged, MemberScope.COMPLETE);
     }
-    Map<UnwrittenMember, Integer> actual = encoder.countUnwrittenMembers(decode(mergedBytes));
-    for (Map.Entry<UnwrittenMember, Integer> member : expected.entrySet()) {
-      if (!member.getValue().equals(actual.get(member.getKey()))) {
-        throw new IOException(
-            "the put changes member %s, which the mapper does not write"
-                .formatted(member.getKey().path()));
-      }
+    if (path.isPresent()) {
+      throw new IOException(
+          "the put changes member %s, which the mapper does not write".formatted(path.get()));
     }
   }
 

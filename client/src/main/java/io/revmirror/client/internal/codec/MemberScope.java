@@ -12,7 +12,10 @@ public enum MemberScope {
   /** Also those that it omits because of their value, as under {@code @JsonInclude}. */
   UNFILTERED,
 
-  /** Also those that it only reads. Such an encoding is compared, and never stored. */
+  /** Also those declared {@code WRITE_ONLY}. Such an encoding is compared, and never stored. */
+  DECLARED,
+
+  /** Also the others that it only reads, such as a private field with a setter. */
   COMPLETE;
 
   public static final JsonInclude.Value INCLUDE_ALWAYS =
@@ -23,8 +26,10 @@ public enum MemberScope {
    * private field that has only a setter or a creator parameter.
    */
   public @Nullable Access widenAccess(@Nullable Access configured, boolean isMutator) {
-    boolean isRead =
-        configured == Access.WRITE_ONLY || (isMutator && configured != Access.READ_ONLY);
-    return this == COMPLETE && isRead ? Access.READ_WRITE : configured;
+    boolean isAdded =
+        configured == Access.WRITE_ONLY
+            ? this == DECLARED || this == COMPLETE
+            : this == COMPLETE && isMutator && configured != Access.READ_ONLY;
+    return isAdded ? Access.READ_WRITE : configured;
   }
 }

@@ -10,8 +10,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * another value than null, such as the initial value of its field.
  */
 final class ValueEncoder {
-  /** A member that the mapper only reads. {@code path} has no array indexes. */
-  record UnwrittenMember(String path, JsonTree value) {}
+  /** A member that an encoding lacks. {@code path} has no array indexes, so sets compare too. */
+  private record OmittedMember(String path, JsonTree value) {}
 
   private final JsonBinding<?> binding;
 
@@ -53,19 +56,28 @@ final class ValueEncoder {
     return null;
   }
 
-  /** Returns the number of occurrences in {@code value} of each member that is only read. */
-  Map<UnwrittenMember, Integer> countUnwrittenMembers(Object value) throws IOException {
-    byte[] complete = tryWrite(value, MemberScope.COMPLETE);
+  /**
+   * Returns the path of a member in {@code scope} that the mapper only reads, and that differs
+   * between the two values.
+   */
+  Optional<String> findUnwrittenChange(Object expected, Object actual, MemberScope scope)
+      throws IOException {
+    Map<OmittedMember, Integer> expectedCounts = countUnwrittenMembers(expected, scope);
+    Map<OmittedMember, Integer> actualCounts =
+        expectedCounts.isEmpty() ? Map.of() : countUnwrittenMembers(actual, scope);
+    return expectedCounts.entrySet().stream()
+        .filter(entry -> !entry.getValue().equals(actualCounts.get(entry.getKey())))
+        .map(entry -> entry.getKey().path())
+        .findFirst();
+  }
+
+  private Map<OmittedMember, Integer> countUnwrittenMembers(Object value, MemberScope scope)
+      throws IOException {
+    byte[] wide = tryWrite(value, scope);
     byte[] written = tryWrite(value, MemberScope.UNFILTERED);
-    Map<UnwrittenMember, Integer> counts = new HashMap<>();
-    if (complete != null && written != null && !Arrays.equals(complete, written)) {
-      visitOmittedMembers(
-          JsonText.parseTree(written),
-          JsonText.parseTree(complete),
-          "",
-          (path, member) -> counts.merge(new UnwrittenMember(path, member), 1, Integer::sum));
-    }
-    return counts;
+    return wide == null || written == null || Arrays.equals(wide, written)
+        ? Map.of()
+        : countOmittedMembers(JsonText.parseTree(written), JsonText.parseTree(wide));
   }
 
   private byte[] restoreOmittedMembers(Object value, byte[] configured) throws IOException {
@@ -79,75 +91,97 @@ final class ValueEncoder {
     }
     JsonTree configuredTree = JsonText.parseTree(configured);
     JsonTree expectedTree = JsonText.parseTree(expected);
-    JsonTree restoredTree =
-        addAlteredMembers(
-            configuredTree, expectedTree, JsonText.parseTree(actual), JsonTree::isNullOrAbsent);
-    if (restoredTree.equals(configuredTree)) {
+    Set<OmittedMember> altered = countOmittedMembers(configuredTree, expectedTree).keySet();
+    retainAlteredMembers(altered, expectedTree, actual, JsonTree::isNullOrAbsent);
+    if (altered.isEmpty()) {
       return configured;
     }
-    byte[] restored = JsonText.writeTree(restoredTree);
+    byte[] restored = JsonText.writeTree(addMembers(configuredTree, expectedTree, "", altered));
     byte[] restoredActual = tryReencode(restored);
-    // A class may read a stored null as an empty value.
-    JsonTree alteredTree =
-        restoredActual == null
-            ? restoredTree
-            : addAlteredMembers(
-                configuredTree,
-                expectedTree,
-                JsonText.parseTree(restoredActual),
-                JsonTree::isDefaultValue);
-    List<String> alteredPaths = new ArrayList<>();
-    visitOmittedMembers(configuredTree, alteredTree, "", (path, _) -> alteredPaths.add(path));
-    if (!alteredPaths.isEmpty()) {
+    if (restoredActual != null) {
+      // A class may read a stored null as an empty value.
+      retainAlteredMembers(altered, expectedTree, restoredActual, JsonTree::isDefaultValue);
+    }
+    if (!altered.isEmpty()) {
       throw new IOException(
           "member %s would not decode to the new value, whether it is omitted or written"
-              .formatted(alteredPaths.getFirst()));
+              .formatted(altered.iterator().next().path()));
     }
     return restored;
   }
 
   /**
-   * Returns {@code configured} with each omitted member of {@code expected} that has another value
-   * in {@code actual}, unless that value satisfies {@code isAccepted}.
+   * Retains the members at whose path {@code actual} has more other values than {@code expected}.
+   * Values that satisfy {@code isAccepted} do not count.
    */
-  private static JsonTree addAlteredMembers(
-      JsonTree configured, JsonTree expected, JsonTree actual, Predicate<JsonTree> isAccepted) {
-    if (expected.equals(actual) || isAccepted.test(actual)) {
-      return configured;
-    }
-    if (configured instanceof ObjectTree) {
-      Map<String, JsonTree> members = new LinkedHashMap<>(configured.members());
-      for (Map.Entry<String, JsonTree> member : expected.members().entrySet()) {
-        String name = member.getKey();
-        members.put(
-            name,
-            addAlteredMembers(
-                configured.getMember(name), member.getValue(), actual.getMember(name), isAccepted));
-      }
+  private static void retainAlteredMembers(
+      Set<OmittedMember> members, JsonTree expected, byte[] actual, Predicate<JsonTree> isAccepted)
+      throws IOException {
+    Map<String, List<JsonTree>> expectedValues = collectValues(expected, "", new HashMap<>());
+    Map<String, List<JsonTree>> actualValues =
+        collectValues(JsonText.parseTree(actual), "", new HashMap<>());
+    members.removeIf(
+        member -> {
+          Predicate<JsonTree> isOther = isAccepted.or(member.value()::equals).negate();
+          return actualValues.getOrDefault(member.path(), List.of()).stream()
+                  .filter(isOther)
+                  .count()
+              <= expectedValues.getOrDefault(member.path(), List.of()).stream()
+                  .filter(isOther)
+                  .count();
+        });
+  }
+
+  private static Map<String, List<JsonTree>> collectValues(
+      JsonTree tree, String path, Map<String, List<JsonTree>> valuesByPath) {
+    tree.members()
+        .forEach(
+            (name, member) -> {
+              String memberPath = path + "/" + name;
+              valuesByPath.computeIfAbsent(memberPath, _ -> new ArrayList<>()).add(member);
+              collectValues(member, memberPath, valuesByPath);
+            });
+    tree.elements().forEach(element -> collectValues(element, path, valuesByPath));
+    return valuesByPath;
+  }
+
+  /** Returns {@code narrow} with the {@code added} members of {@code wide}, of the same value. */
+  private static JsonTree addMembers(
+      JsonTree narrow, JsonTree wide, String path, Set<OmittedMember> added) {
+    if (narrow instanceof ObjectTree) {
+      Map<String, JsonTree> members = new LinkedHashMap<>(narrow.members());
+      wide.members()
+          .forEach(
+              (name, member) ->
+                  members.put(
+                      name, addMembers(narrow.getMember(name), member, path + "/" + name, added)));
       members.values().removeIf(Scalar.ABSENT::equals);
       return new ObjectTree(members);
     }
-    if (configured instanceof ArrayTree) {
-      List<JsonTree> elements = new ArrayList<>(configured.elements());
-      for (int index = 0; index < elements.size(); index++) {
-        elements.set(
-            index,
-            addAlteredMembers(
-                elements.get(index),
-                expected.getElement(index),
-                actual.getElement(index),
-                isAccepted));
-      }
-      return new ArrayTree(elements);
+    if (narrow instanceof ArrayTree) {
+      return new ArrayTree(
+          IntStream.range(0, narrow.elements().size())
+              .mapToObj(
+                  index ->
+                      addMembers(narrow.getElement(index), wide.getElement(index), path, added))
+              .toList());
     }
-    return configured.equals(Scalar.ABSENT) ? expected : configured;
+    return narrow.equals(Scalar.ABSENT) && added.contains(new OmittedMember(path, wide))
+        ? wide
+        : narrow;
+  }
+
+  private static Map<OmittedMember, Integer> countOmittedMembers(JsonTree narrow, JsonTree wide) {
+    Map<OmittedMember, Integer> counts = new LinkedHashMap<>();
+    visitOmittedMembers(narrow, wide, "", member -> counts.merge(member, 1, Integer::sum));
+    return counts;
   }
 
   /** Visits the members of {@code wide} that {@code narrow}, of the same value, lacks. */
   private static void visitOmittedMembers(
-      JsonTree narrow, JsonTree wide, String path, BiConsumer<String, JsonTree> visitor) {
+      JsonTree narrow, JsonTree wide, String path, Consumer<OmittedMember> visitor) {
     if (narrow.equals(Scalar.ABSENT)) {
-      visitor.accept(path, wide);
+      visitor.accept(new OmittedMember(path, wide));
       return;
     }
     wide.members()
@@ -173,7 +207,7 @@ final class ValueEncoder {
   private byte @Nullable [] tryWrite(Object value, MemberScope scope) {
     try {
       return binding.writeValue(value, scope);
-    } catch (IOException _) {
+    } catch (IOException | RuntimeException _) {
       return null;
     }
   }

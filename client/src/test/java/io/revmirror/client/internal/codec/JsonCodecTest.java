@@ -15,6 +15,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.revmirror.client.internal.codec.jackson2.Jackson2Binding;
 import java.io.IOException;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -338,6 +339,41 @@ class JsonCodecTest {
             TestCodecs.toSingleQuoted(
                 TestCodecs.createCodec(version, Club.class).encode(new Club(List.of(member)))))
         .isEqualTo("{'members':[" + expected + "]}");
+  }
+
+  @Test
+  void omittedMembersOfAReorderedSetStayOmitted() throws IOException {
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Contact(String email, String phone) {}
+    record Book(Set<Contact> contacts) {}
+    List<Contact> contacts = List.of(new Contact("a", null), new Contact(null, "1"));
+    JsonCodec<Book> codec = TestCodecs.createCodec(version, Book.class);
+
+    assertThat(TestCodecs.toSingleQuoted(codec.encode(new Book(new LinkedHashSet<>(contacts)))))
+        .isEqualTo("{'contacts':[{'email':'a'},{'phone':'1'}]}");
+    assertThat(
+            TestCodecs.toSingleQuoted(
+                codec.encode(new Book(new LinkedHashSet<>(contacts.reversed())))))
+        .isEqualTo("{'contacts':[{'phone':'1'},{'email':'a'}]}");
+  }
+
+  static final class Draft {
+    public String text;
+    boolean dirty;
+
+    public void setDirty(boolean dirty) {
+      this.dirty = dirty;
+    }
+  }
+
+  @Test
+  void changeOfAFieldWithoutAGetterIsRefusedOnlyIfTheRowStoresIt() throws IOException {
+    Draft draft = new Draft();
+    draft.text = "b";
+    assertRefused("{'text':'a','dirty':true}", draft, "/dirty");
+    draft.setDirty(true);
+    assertThat(putValue("{'text':'a'}", draft)).isEqualTo("{'text':'b'}");
+    assertThat(putValue("{'text':'a','x':1}", draft)).isEqualTo("{'text':'b','x':1}");
   }
 
   static final class Subscription {
