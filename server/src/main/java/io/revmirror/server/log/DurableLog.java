@@ -5,6 +5,7 @@ import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.raft.model.LogEntry;
 import io.revmirror.raft.model.LogRead;
 import io.revmirror.raft.model.LogWrite;
+import io.revmirror.raft.model.Member;
 import io.revmirror.server.disk.BackgroundIo;
 import io.revmirror.server.disk.DataDirectory;
 import java.io.Closeable;
@@ -118,6 +119,27 @@ public final class DurableLog implements Closeable {
       onFailure.accept(e);
       throw e;
     }
+  }
+
+  /**
+   * Returns consecutive entries from {@code fromIndex} on that no pending write replaces, or none
+   * if that index is compacted or not durable yet. Blocks.
+   */
+  public List<LogEntry> readStableEntries(long fromIndex) throws IOException {
+    return readEntries(new LogRead(Member.NONE, fromIndex, getStableIndex(), Integer.MAX_VALUE));
+  }
+
+  /** Returns the index at which the log will end once the pending writes are durable. */
+  public synchronized long getLastSubmittedIndex() {
+    for (LogWrite write : pendingWrites.reversed()) {
+      if (!write.entries().isEmpty()) {
+        return write.entries().getLast().index();
+      }
+      if (write.resetPosition() != null) {
+        return write.resetPosition().index();
+      }
+    }
+    return index.getLastPosition().index();
   }
 
   /**

@@ -87,7 +87,7 @@ public final class LogIndex {
     return index;
   }
 
-  synchronized long getBaseIndex() {
+  public synchronized long getBaseIndex() {
     return baseIndex;
   }
 

@@ -7,51 +7,86 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.Resolved;
+import io.revmirror.server.state.BatchMetadata;
 import io.revmirror.server.state.Session;
+import io.revmirror.server.state.SessionChange;
 import io.revmirror.server.stream.History;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Looks for a transaction id, which can no longer commit, in the retained history. Its absence
- * means "not committed" only if every revision that could hold it was read.
+ * means "not committed" only if every batch that could hold it was read.
  */
 final class HistorySearch {
+  private enum Scope {
+    /** The session's commits, because none from this sequence on succeeded without a revision. */
+    COMMITS_OF_SESSION,
+    /** The log from the session's opening to the acknowledgement of the sequence. */
+    LOG_OF_SESSION,
+    /**
+     * All commits. Without its session, an absent id may have been a success without a revision.
+     */
+    ALL_COMMITS
+  }
+
   private final TransactionId id;
+  private final Scope scope;
   private final long endRevision;
-  private final boolean isAbsenceConclusive;
 
   /** Every candidate revision up to this one has been read. */
   private long searchedRevision;
 
   private long foundRevision;
+  private boolean hasSeenOpening;
+  private boolean hasSeenAcknowledgement;
 
-  private HistorySearch(
-      TransactionId id, long afterRevision, long endRevision, boolean isAbsenceConclusive) {
+  private HistorySearch(TransactionId id, Scope scope, long afterRevision, long endRevision) {
     this.id = id;
+    this.scope = scope;
     this.searchedRevision = afterRevision;
     this.endRevision = endRevision;
-    this.isAbsenceConclusive = isAbsenceConclusive;
   }
 
   static HistorySearch ofAcknowledged(TransactionId id, Session session) {
     return new HistorySearch(
         id,
+        id.sequence() > session.getLastNoOpSequence()
+            ? Scope.COMMITS_OF_SESSION
+            : Scope.LOG_OF_SESSION,
         session.getOpenRevision(),
-        session.getLastCommitRevision(),
-        id.sequence() > session.getLastNoOpSequence());
+        session.getLastCommitRevision());
   }
 
-  /** Without the session, an absent id may also have been a success that changed nothing. */
   static HistorySearch ofExpiredSession(TransactionId id, long currentRevision) {
-    return new HistorySearch(id, 1, currentRevision, false);
+    return new HistorySearch(id, Scope.ALL_COMMITS, 1, currentRevision);
   }
 
   /** Returns the reply, which completes on a worker thread and never exceptionally. */
   CompletableFuture<Message> start(History history) {
-    return history
-        .scan(searchedRevision, endRevision, this::searchBatch)
-        .handle((_, error) -> buildReply(error));
+    CompletableFuture<Void> scan =
+        scope == Scope.LOG_OF_SESSION
+            ? history.scanLog(
+                searchedRevision, batch -> searchBatch(batch) && searchMetadata(batch))
+            : history.scan(searchedRevision, endRevision, this::searchBatch);
+    return scan.handle((_, error) -> buildReply(error));
+  }
+
+  /** The acknowledgement is committed, so the scan ends before any entry that is not. */
+  private boolean searchMetadata(ChangeBatch batch) {
+    for (SessionChange change : BatchMetadata.decode(batch).sessionChanges()) {
+      if (change.id().sessionId() != id.sessionId()) {
+        continue;
+      }
+      hasSeenOpening |= change.type() == SessionChange.Type.OPEN;
+      hasSeenAcknowledgement |=
+          change.type() == SessionChange.Type.ACKNOWLEDGE
+              && change.id().sequence() >= id.sequence();
+      if (change.type() == SessionChange.Type.COMMIT_NO_OP && change.id().equals(id)) {
+        foundRevision = change.revision();
+      }
+    }
+    return foundRevision == 0 && !hasSeenAcknowledgement;
   }
 
   private boolean searchBatch(ChangeBatch batch) {
@@ -76,7 +111,13 @@ final class HistorySearch {
     if (foundRevision != 0) {
       return new Resolved(true, foundRevision);
     }
-    return isAbsenceConclusive && searchedRevision >= endRevision
+    boolean isAbsenceConclusive =
+        switch (scope) {
+          case COMMITS_OF_SESSION -> searchedRevision >= endRevision;
+          case LOG_OF_SESSION -> hasSeenOpening && hasSeenAcknowledgement;
+          case ALL_COMMITS -> false;
+        };
+    return isAbsenceConclusive
         ? new Resolved(false, 0)
         : new Failure(ErrorCode.OUTCOME_EXPIRED, "the outcome of " + id + " is no longer retained");
   }

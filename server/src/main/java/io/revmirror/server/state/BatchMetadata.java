@@ -17,7 +17,7 @@ public record BatchMetadata(
     long clockMillis, BatchMark mark, long compactRevision, List<SessionChange> sessionChanges) {
   private static final BatchMark[] MARKS = BatchMark.values();
 
-  static BatchMetadata decode(ChangeBatch batch) {
+  public static BatchMetadata decode(ChangeBatch batch) {
     ByteReader reader = OriginSection.skipSection(batch);
     BatchMetadata metadata =
         new BatchMetadata(

@@ -159,6 +159,11 @@ public final class ChangeFeed implements History {
     return new HistoryScan(this, readers, timerLoop, throughRevision, visitor).start(afterRevision);
   }
 
+  @Override
+  public CompletableFuture<Void> scanLog(long revision, Predicate<ChangeBatch> visitor) {
+    return new LogScan(log, readers, timerLoop, visitor).start(revision);
+  }
+
   /** Returns the lowest revision after which the log still holds the history. */
   public long getStoredRevision() {
     return storedRevision;

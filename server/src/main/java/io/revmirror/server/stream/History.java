@@ -13,4 +13,14 @@ public interface History {
    */
   CompletableFuture<Void> scan(
       long afterRevision, long throughRevision, Predicate<ChangeBatch> visitor);
+
+  /**
+   * Like {@link #scan}, but for consecutive log entries, so it includes the batches without
+   * commits. It starts at or before the batch that produced {@code revision}, or else at the
+   * oldest, and stops if a compaction overtakes it. Batches that are not committed may follow the
+   * applied ones.
+   */
+  default CompletableFuture<Void> scanLog(long revision, Predicate<ChangeBatch> visitor) {
+    return CompletableFuture.completedFuture(null); // A history without a log has no entries.
+  }
 }

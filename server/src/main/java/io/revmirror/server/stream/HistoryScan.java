@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 
 /** One {@link History#scan}, as a chain of short worker tasks. */
 final class HistoryScan {
-  private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
+  static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
 
   private final ChangeFeed feed;
   private final Executor workers;

@@ -106,9 +106,10 @@ class CommitOutcomeTest {
 
     assertThat(leader.resolveOutcome(known.getId())).isEqualTo(new Resolved(true, knownRevision));
     assertThat(leader.resolveOutcome(unsentId)).isEqualTo(NOT_COMMITTED);
-    assertFailure(leader.resolveOutcome(noOp.getId()), ErrorCode.OUTCOME_EXPIRED);
+    assertThat(leader.resolveOutcome(noOp.getId())).isEqualTo(new Resolved(true, noOpRevision));
 
     leader.compactHistory();
+    assertFailure(leader.resolveOutcome(noOp.getId()), ErrorCode.OUTCOME_EXPIRED);
     raiseWatermark(known.getId());
     leader.restartFromCheckpoint();
     assertFailure(leader.resolveOutcome(known.getId()), ErrorCode.OUTCOME_EXPIRED);
@@ -116,6 +117,19 @@ class CommitOutcomeTest {
     assertThat(leader.resolveOutcome(unknown.getId()))
         .isEqualTo(new Resolved(true, unknownRevision));
     assertThat(leader.resolveOutcome(lostId)).isEqualTo(NOT_COMMITTED);
+  }
+
+  @Test
+  void idBeforeACommitWithoutChangesIsNotCommittedOnlyIfTheWholeSessionIsInTheLog() {
+    TransactionId unsentId = session.beginTransaction().getId();
+    session.beginTransaction().addGuard(new Guard.KeyAbsent(Keys.fromString("a"))).expectCommit();
+    raiseWatermark();
+    assertThat(leader.resolveOutcome(unsentId)).isEqualTo(NOT_COMMITTED);
+
+    leader.compactHistory();
+    raiseWatermark();
+
+    assertFailure(leader.resolveOutcome(unsentId), ErrorCode.OUTCOME_EXPIRED);
   }
 
   @Test

@@ -208,6 +208,12 @@ final class TestLeader implements History, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Void> scanLog(long revision, Predicate<ChangeBatch> visitor) {
+    var _ = history.stream().filter(batch -> batch.getRevision() >= revision).allMatch(visitor);
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
   public void close() {
     engine.close();
   }

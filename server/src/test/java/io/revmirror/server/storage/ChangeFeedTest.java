@@ -6,8 +6,11 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.server.stream.Subscription;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,6 +22,26 @@ class ChangeFeedTest extends StorageTestBase {
 
   ChangeFeedTest() {
     super(600);
+  }
+
+  @Test
+  void scanOfTheLogWaitsForSubmittedEntriesAndStartsAtTheOldestAfterACompaction()
+      throws IOException {
+    TestNode scanned = startNode(40);
+    scanned.writeCheckpoint(true);
+    scanned.environment.setPoolPaused("log-writer", true);
+    scanned.commitThrough(42);
+    List<Long> revisions = new ArrayList<>();
+
+    var scan = scanned.storage.getFeed().scanLog(2, batch -> revisions.add(batch.getRevision()));
+    scheduler.runForMillis(100);
+    assertThat(scan).isNotDone();
+    scanned.environment.setPoolPaused("log-writer", false);
+    scheduler.runUntilDone(scan);
+
+    assertThat(revisions.getFirst()).isGreaterThan(2);
+    assertThat(revisions)
+        .isEqualTo(LongStream.rangeClosed(revisions.getFirst(), 42).boxed().toList());
   }
 
   @Test

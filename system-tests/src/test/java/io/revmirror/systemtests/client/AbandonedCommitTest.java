@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.revmirror.client.BulkWriter;
+import io.revmirror.client.CommitOutcome;
+import io.revmirror.client.CommitResult;
 import io.revmirror.client.OutcomeUnknownException;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.internal.api.DefaultClientProvider;
@@ -18,6 +20,7 @@ import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.rpc.RpcConnectionCache;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.SystemEnvironment;
+import io.revmirror.server.session.PendingSessions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Queue;
@@ -133,6 +136,19 @@ class AbandonedCommitTest {
     assertThat(failure).isInstanceOf(TimeoutException.class);
     assertThat(((OutcomeUnknownException) failure.getSuppressed()[0]).getTransactionId())
         .isEqualTo(request.transactionId());
+  }
+
+  @Test
+  void acknowledgedCommitWithoutChangesResolvesFromTheLog() {
+    client.put(TEXT, KEY, "first");
+    CommitResult<?> guarded =
+        client.write(transaction -> transaction.requireAbsent(TEXT, "absent"));
+    for (int count = 0; count < 2 * PendingSessions.WATERMARK_STEP; count++) {
+      client.put(TEXT, KEY, "later");
+    }
+
+    assertThat(delayedClient.resolveCommit(guarded.transactionId()))
+        .isEqualTo(new CommitOutcome(true, guarded.revision()));
   }
 
   private CommitRequest abandonBulkPut(boolean isFirstCommit) {
