@@ -31,13 +31,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -185,18 +188,7 @@ class ApplicationHostTest {
   void readerYieldsToAStarvedLoopInsteadOfFailing() {
     AtomicLong offsetNanos = new AtomicLong();
     CompletableFuture<Mirror> connected = new CompletableFuture<>();
-    try (Environment environment =
-            new ForwardingEnvironment(SystemEnvironment.create(null)) {
-              @Override
-              public long nanoTime() {
-                return super.nanoTime() + offsetNanos.get();
-              }
-
-              @Override
-              public void yieldProcessor(long nanos) {
-                connected.join().waitUntilReady(Duration.ofMinutes(1));
-              }
-            };
+    try (Environment environment = createSteppedEnvironment(offsetNanos, connected, _ -> {});
         Mirror mirror =
             Mirror.builder()
                 .endpoints(cluster.getEndpoints())
@@ -207,6 +199,45 @@ class ApplicationHostTest {
       offsetNanos.set(SECONDS.toNanos(3));
       assertThat(mirror.read(view -> view.get(TABLE, "starved")).value()).contains("value");
     }
+  }
+
+  @Test
+  void asynchronousTransactionDoesNotYieldOnTheCallersThread() {
+    AtomicLong offsetNanos = new AtomicLong();
+    CompletableFuture<Mirror> connected = new CompletableFuture<>();
+    Set<Thread> yieldingThreads = ConcurrentHashMap.newKeySet();
+    try (Environment environment =
+            createSteppedEnvironment(offsetNanos, connected, yieldingThreads::add);
+        Mirror mirror =
+            Mirror.builder()
+                .endpoints(cluster.getEndpoints())
+                .provider(new DefaultClientProvider(environment))
+                .connect()) {
+      connected.complete(mirror);
+      offsetNanos.set(SECONDS.toNanos(3));
+
+      var result = mirror.transactAsync(transaction -> transaction.get(TABLE, "absent"));
+
+      assertThat(yieldingThreads).doesNotContain(Thread.currentThread());
+      assertThat(result.handle((_, _) -> true)).succeedsWithin(Duration.ofMinutes(1));
+    }
+  }
+
+  /** Returns an environment in which a yield lasts until the mirror serves again. */
+  private static Environment createSteppedEnvironment(
+      AtomicLong offsetNanos, CompletableFuture<Mirror> connected, Consumer<Thread> onYield) {
+    return new ForwardingEnvironment(SystemEnvironment.create(null)) {
+      @Override
+      public long nanoTime() {
+        return super.nanoTime() + offsetNanos.get();
+      }
+
+      @Override
+      public void yieldProcessor(long nanos) {
+        onYield.accept(Thread.currentThread());
+        connected.join().waitUntilReady(Duration.ofMinutes(1));
+      }
+    };
   }
 
   /** The host name has an address that refuses connections before the one that works. */

@@ -21,6 +21,7 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Resolved;
 import io.revmirror.protocol.read.ProbeReply;
+import io.revmirror.protocol.snapshot.ClientPing;
 import io.revmirror.protocol.stream.BatchFrame;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -134,6 +135,22 @@ class MirrorTest {
     environment.setInterceptor(message -> message instanceof BatchFrame ? null : message);
 
     client.delete(TEXT, "permission");
+    assertFailsWith(ErrorCode.STALE, () -> readText(mirror, "permission"));
+  }
+
+  @Test
+  void ownCommitThatTheStreamDoesNotDeliverStillRaisesTheFloor() {
+    Mirror mirror =
+        fixture.connectMirror(
+            builder ->
+                builder
+                    .provider(new DefaultClientProvider(environment))
+                    .readTimeout(Duration.ofMillis(100)));
+    environment.setInterceptor(
+        message -> message instanceof BatchFrame ? new ClientPing() : message);
+
+    mirror.delete(TEXT, "permission");
+
     assertFailsWith(ErrorCode.STALE, () -> readText(mirror, "permission"));
   }
 

@@ -36,8 +36,13 @@ public interface ReadBackend {
   /** Completes once new views include every commit saved before this call, or fails. */
   CompletableFuture<?> waitUntilFresh();
 
-  /** Opens a view at {@code minRevision} or later, or throws. It does not block. */
+  /** Opens a view at {@code minRevision} or later, or throws. It does not wait for the store. */
   SourceView openView(long minRevision);
+
+  /** Returns whether {@link #openView} would now make its thread yield to the event loop. */
+  default boolean isYieldNeeded() {
+    return false;
+  }
 
   /** Returns the recorder of a transaction that began at {@code startNanos}. */
   default TraceRecorder beginTrace(long startNanos) {

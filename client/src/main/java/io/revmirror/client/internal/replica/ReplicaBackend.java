@@ -124,6 +124,11 @@ public final class ReplicaBackend implements ReadBackend {
     return new ReplicaView(this, view, confirmation);
   }
 
+  @Override
+  public boolean isYieldNeeded() {
+    return shouldYield(replica.getConfirmation(), context.getNanoTime());
+  }
+
   UUID getClusterId() {
     return requireNonNull(cluster.getClusterId());
   }

@@ -56,7 +56,7 @@ public final class TransactionRunner {
   public <T extends @Nullable Object> CompletableFuture<CommitResult<T>> runAsync(
       TransactionOptions options, Function<TransactionBuffer, T> body) {
     return new TransactionRun<>(this, options, body, /* caller= */ null)
-        .start(!backend.hasBlockingViews());
+        .start(!backend.hasBlockingViews() && !backend.isYieldNeeded());
   }
 
   /** Resolves an attempt; if it committed, later reads in this process include it. */
