@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -38,11 +39,14 @@ public final class ClientContext {
   /** Dependent stages of the application run on these threads, and may block. */
   private static final int COMPLETION_THREAD_COUNT = 32;
 
+  private static final int JOB_THREAD_COUNT = 8;
+
   private final ClientConfig config;
   private final Environment environment;
   private final boolean ownsEnvironment;
   private final EventLoop loop;
   private final WorkerPool completionPool;
+  private final WorkerPool jobPool;
   private final LoopStarvation starvation;
   private final PendingCalls pendingCalls = new PendingCalls();
   private final List<Runnable> tickHandlers = new ArrayList<>();
@@ -61,6 +65,7 @@ public final class ClientContext {
     this.loop = environment.createEventLoop("revmirror-client");
     this.completionPool =
         environment.createWorkerPool("revmirror-completion", COMPLETION_THREAD_COUNT);
+    this.jobPool = environment.createWorkerPool("revmirror-job", JOB_THREAD_COUNT);
     // A class whose initializer runs out of memory stays unusable, so these are initialized now.
     var _ = Failures.createClosedFailure();
   }
@@ -145,17 +150,21 @@ public final class ClientContext {
 
   /** Runs application code on its executor, but never on the loop. */
   public void dispatchTask(Runnable task, Consumer<RevmirrorException> onRejected) {
+    dispatchTask(config.executor(), task, onRejected);
+  }
+
+  /** Runs {@code task} on {@code executor}, but never on the loop. */
+  public void dispatchTask(
+      Executor executor, Runnable task, Consumer<RevmirrorException> onRejected) {
     try {
-      config
-          .executor()
-          .execute(
-              () -> {
-                if (loop.isInEventLoop()) {
-                  completionPool.execute(task);
-                } else {
-                  task.run();
-                }
-              });
+      executor.execute(
+          () -> {
+            if (loop.isInEventLoop()) {
+              completionPool.execute(task);
+            } else {
+              task.run();
+            }
+          });
     } catch (RuntimeException e) {
       completionPool.execute(
           () ->
@@ -164,9 +173,18 @@ public final class ClientContext {
     }
   }
 
-  /** Returns a future that completes on the executor after {@code delayNanos}. */
+  /**
+   * Returns the executor for the steps of bulk jobs. Their callers wait for those steps, perhaps on
+   * every thread of the application's executor, unless it is the unbounded default.
+   */
+  public Executor getJobExecutor() {
+    return config.executor() instanceof BurstExecutor ? config.executor() : jobPool;
+  }
+
+  /** Returns a future that completes on {@link #getJobExecutor} after {@code delayNanos}. */
   public CompletableFuture<?> startDelay(long delayNanos) {
     return continueOnExecutor(
+        getJobExecutor(),
         this.<Boolean>callOnLoop(timer -> loop.schedule(delayNanos, () -> timer.complete(true))),
         delayNanos + config.commitTimeoutNanos(),
         Function.identity());
@@ -205,6 +223,15 @@ public final class ClientContext {
   public <T extends @Nullable Object, R extends @Nullable Object>
       CompletableFuture<R> continueOnExecutor(
           CompletableFuture<T> future, long timeoutNanos, Function<T, R> continuation) {
+    return continueOnExecutor(config.executor(), future, timeoutNanos, continuation);
+  }
+
+  private <T extends @Nullable Object, R extends @Nullable Object>
+      CompletableFuture<R> continueOnExecutor(
+          Executor executor,
+          CompletableFuture<T> future,
+          long timeoutNanos,
+          Function<T, R> continuation) {
     CompletableFuture<R> result = new CompletableFuture<>();
     CompletableFuture<Boolean> claim = new CompletableFuture<>();
     Consumer<RevmirrorException> abort =
@@ -226,7 +253,7 @@ public final class ClientContext {
           }
         };
     enforceDeadline(claim, getNanoTime() + timeoutNanos, abort);
-    Futures.addCallback(future, (_, _) -> dispatchTask(step, abort));
+    Futures.addCallback(future, (_, _) -> dispatchTask(executor, step, abort));
     return result;
   }
 
@@ -274,6 +301,7 @@ public final class ClientContext {
           (_, _) -> {
             loop.close();
             completionPool.close();
+            jobPool.close();
             closeFuture.complete(null);
           });
     }

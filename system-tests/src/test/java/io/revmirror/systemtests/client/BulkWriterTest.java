@@ -21,6 +21,9 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -48,6 +51,25 @@ class BulkWriterTest {
   void flushWithoutWritesReturnsARevisionThatCanPropagate() {
     try (BulkWriter writer = client.openBulkWriter()) {
       assertThatCode(() -> client.waitForPropagation(writer.flush())).doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  void jobsCompleteOnTheOnlyThreadOfTheClientsExecutor() {
+    Table<String> table = Table.ofStrings("executor/");
+    try (ExecutorService executor = Executors.newSingleThreadExecutor();
+        StoreClient ownClient =
+            fixture.configureBuilder(StoreClient.builder()).executor(executor).connect()) {
+      Future<Long> deletedCount =
+          executor.submit(
+              () -> {
+                try (BulkWriter writer = ownClient.openBulkWriter()) {
+                  writer.put(table, "key", "value");
+                }
+                return ownClient.deletePrefix(table.toRawKey(""), _ -> {}).deletedCount();
+              });
+
+      assertThat(deletedCount).succeedsWithin(ClientFixture.TIMEOUT).isEqualTo(1L);
     }
   }
 

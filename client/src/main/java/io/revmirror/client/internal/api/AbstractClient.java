@@ -24,6 +24,7 @@ import io.revmirror.protocol.security.CertificateStatus;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -124,10 +125,7 @@ abstract class AbstractClient implements Client {
   @Override
   public final <T extends @Nullable Object> CompletableFuture<CommitResult<T>> transactAsync(
       TransactionOptions options, Function<Transaction, T> body) {
-    TransactionScope.requireOutsideBody();
-    return getComponents()
-        .transactions()
-        .runAsync(options, buffer -> TransactionScope.runBody(body, buffer));
+    return startTransaction(options, body, getContext().getConfig().executor());
   }
 
   @Override
@@ -160,12 +158,13 @@ abstract class AbstractClient implements Client {
   @Override
   public final DeletionResult deletePrefix(
       TransactionOptions options, byte[] prefix, Consumer<DeletionResult> progressListener) {
-    return new PrefixDeletion(this, createBackoff(), options, prefix).deleteRows(progressListener);
+    return new PrefixDeletion(this::startJobTransaction, createBackoff(), options, prefix)
+        .deleteRows(progressListener);
   }
 
   @Override
   public final BulkWriter openBulkWriter(TransactionOptions options) {
-    return new DefaultBulkWriter(this, createBackoff(), options);
+    return new DefaultBulkWriter(this, this::startJobTransaction, createBackoff(), options);
   }
 
   @Override
@@ -190,6 +189,19 @@ abstract class AbstractClient implements Client {
 
   private ReadBackend getBackend() {
     return getComponents().backend();
+  }
+
+  private <T extends @Nullable Object> CompletableFuture<CommitResult<T>> startTransaction(
+      TransactionOptions options, Function<Transaction, T> body, Executor executor) {
+    TransactionScope.requireOutsideBody();
+    return getComponents()
+        .transactions()
+        .runAsync(options, buffer -> TransactionScope.runBody(body, buffer), executor);
+  }
+
+  private <T> CompletableFuture<CommitResult<T>> startJobTransaction(
+      TransactionOptions options, Function<Transaction, T> body) {
+    return startTransaction(options, body, getContext().getJobExecutor());
   }
 
   private OverloadBackoff createBackoff() {

@@ -1,6 +1,5 @@
 package io.revmirror.client.internal.api;
 
-import io.revmirror.client.Client;
 import io.revmirror.client.CommitResult;
 import io.revmirror.client.ConflictException;
 import io.revmirror.client.RejectedException;
@@ -33,7 +32,7 @@ final class BulkCommit {
   /** A put or, without a value, a delete. */
   private record RowWrite(byte[] key, byte @Nullable [] value) {}
 
-  private final Client client;
+  private final JobTransactions transactions;
   private final OverloadBackoff backoff;
   private final TransactionOptions options;
   private final AtomicLong jobRevision;
@@ -46,8 +45,11 @@ final class BulkCommit {
 
   /** {@code jobRevision} is the highest revision at which a commit of the job was saved, or 0. */
   BulkCommit(
-      Client client, OverloadBackoff backoff, TransactionOptions options, AtomicLong jobRevision) {
-    this.client = client;
+      JobTransactions transactions,
+      OverloadBackoff backoff,
+      TransactionOptions options,
+      AtomicLong jobRevision) {
+    this.transactions = transactions;
     this.backoff = backoff;
     this.options = options;
     this.jobRevision = jobRevision;
@@ -112,7 +114,7 @@ final class BulkCommit {
 
   private CompletableFuture<CommitResult<Integer>> startTransaction(List<RowWrite> part) {
     AtomicInteger attemptCount = new AtomicInteger();
-    return client.transactAsync(
+    return transactions.startTransaction(
         options,
         transaction ->
             applyWrites(part, (DefaultTransaction) transaction, attemptCount.incrementAndGet()));

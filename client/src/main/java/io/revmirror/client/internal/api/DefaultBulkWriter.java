@@ -32,6 +32,7 @@ final class DefaultBulkWriter extends BulkWriter {
   private static final int MAX_BYTES_IN_FLIGHT = 6 << 20;
 
   private final Client client;
+  private final JobTransactions transactions;
   private final OverloadBackoff backoff;
   private final TransactionOptions options;
   private final Deque<BulkCommit> commitsInFlight = new ArrayDeque<>();
@@ -44,11 +45,16 @@ final class DefaultBulkWriter extends BulkWriter {
   private @Nullable IndexCatalog catalog;
   private boolean isClosed;
 
-  DefaultBulkWriter(Client client, OverloadBackoff backoff, TransactionOptions options) {
+  DefaultBulkWriter(
+      Client client,
+      JobTransactions transactions,
+      OverloadBackoff backoff,
+      TransactionOptions options) {
     this.client = client;
+    this.transactions = transactions;
     this.backoff = backoff;
     this.options = options;
-    this.openCommit = new BulkCommit(client, backoff, options, revision);
+    this.openCommit = new BulkCommit(transactions, backoff, options, revision);
   }
 
   @Override
@@ -132,7 +138,7 @@ final class DefaultBulkWriter extends BulkWriter {
     openCommit.start();
     openCommit.forEachKey(keysInFlight::add);
     commitsInFlight.add(openCommit);
-    openCommit = new BulkCommit(client, backoff, options, revision);
+    openCommit = new BulkCommit(transactions, backoff, options, revision);
   }
 
   private void waitForOldestCommit() {

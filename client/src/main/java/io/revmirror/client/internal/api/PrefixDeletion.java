@@ -1,6 +1,5 @@
 package io.revmirror.client.internal.api;
 
-import io.revmirror.client.Client;
 import io.revmirror.client.CommitResult;
 import io.revmirror.client.DeletionResult;
 import io.revmirror.client.Query;
@@ -32,7 +31,7 @@ final class PrefixDeletion {
   /** Bounds the memory that an unexpected run of large rows takes. */
   private static final int MAX_PAGE_ROWS = 64;
 
-  private final Client client;
+  private final JobTransactions transactions;
   private final OverloadBackoff backoff;
   private final TransactionOptions options;
   private Query<byte[]> remainingRows;
@@ -44,11 +43,14 @@ final class PrefixDeletion {
   private boolean isComplete;
 
   PrefixDeletion(
-      Client client, OverloadBackoff backoff, TransactionOptions options, byte[] prefix) {
+      JobTransactions transactions,
+      OverloadBackoff backoff,
+      TransactionOptions options,
+      byte[] prefix) {
     if (prefix.length == 0) {
       throw new IllegalArgumentException("prefix must not be empty");
     }
-    this.client = client;
+    this.transactions = transactions;
     this.backoff = backoff;
     this.options = options;
     remainingRows = Table.RAW.selectPrefix(prefix);
@@ -79,7 +81,8 @@ final class PrefixDeletion {
     while (true) {
       try {
         return Futures.joinFuture(
-            backoff.runOperation(() -> client.transactAsync(options, this::deleteNextRows)));
+            backoff.runOperation(
+                () -> transactions.startTransaction(options, this::deleteNextRows)));
       } catch (RejectedException e) {
         if (e.getCode() != ErrorCode.COMMIT_TOO_LARGE || rowLimit == 1) {
           throw e;

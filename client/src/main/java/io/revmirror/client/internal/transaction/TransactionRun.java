@@ -79,17 +79,20 @@ final class TransactionRun<T extends @Nullable Object> {
   private long submissionNanos;
   private long grantToken = Conflict.NO_GRANT;
 
-  /** {@code caller} is null for an asynchronous call. */
+  /** {@code stepExecutor} is a {@link CallerExecutor} for a blocking call. */
   TransactionRun(
       TransactionRunner runner,
       TransactionOptions options,
       Function<TransactionBuffer, T> body,
-      @Nullable CallerExecutor caller) {
+      Executor stepExecutor) {
     this.runner = runner;
     this.body = body;
-    isBlocking = caller != null;
+    isBlocking = stepExecutor instanceof CallerExecutor;
     isFresh = runner.backend.hasBlockingViews();
-    executor = caller != null ? caller : step -> runner.context.dispatchTask(step, this::abortRun);
+    executor =
+        isBlocking
+            ? stepExecutor
+            : step -> runner.context.dispatchTask(stepExecutor, step, this::abortRun);
     startNanos = runner.context.getNanoTime();
     trace = runner.backend.beginTrace(startNanos);
     deadlineNanos =

@@ -14,6 +14,7 @@ import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.delay.RecentLatencies;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -54,8 +55,8 @@ public final class TransactionRunner {
   }
 
   public <T extends @Nullable Object> CompletableFuture<CommitResult<T>> runAsync(
-      TransactionOptions options, Function<TransactionBuffer, T> body) {
-    return new TransactionRun<>(this, options, body, /* caller= */ null)
+      TransactionOptions options, Function<TransactionBuffer, T> body, Executor executor) {
+    return new TransactionRun<>(this, options, body, executor)
         .start(!backend.hasBlockingViews() && !backend.isYieldNeeded());
   }
 

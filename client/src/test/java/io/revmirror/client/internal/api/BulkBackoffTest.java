@@ -31,7 +31,8 @@ class BulkBackoffTest {
     List<Long> delaysNanos = new ArrayList<>();
     OverloadBackoff backoff =
         new OverloadBackoff(nanos -> CompletableFuture.completedFuture(delaysNanos.add(nanos)));
-    try (BulkWriter writer = new DefaultBulkWriter(client, backoff, TransactionOptions.DEFAULT)) {
+    try (BulkWriter writer =
+        new DefaultBulkWriter(client, client::transactAsync, backoff, TransactionOptions.DEFAULT)) {
       writer.put(new byte[] {1}, new byte[] {2});
       assertThatThrownBy(writer::flush)
           .isInstanceOfSatisfying(
