@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A vouch has lost a saved job, and a revocation has reused its revisions. */
+/** A saved job is lost, and a revocation has reused its revisions, as after a vouch of 0.4.0. */
 class LostHistoryTest extends BackupFixture {
   private static final String REVERT =
       "revert --yes --with-reason=job --from-revision=3 --to-revision=4";
@@ -22,26 +22,15 @@ class LostHistoryTest extends BackupFixture {
   @BeforeEach
   void replaceHistory() throws IOException {
     commitWrites("", "grant=door");
-    Path dataDirectory = cluster.getDataDirectory(1);
-    Path oldDisk = directory.resolve("old-disk");
-    cluster.stopNode(1);
-    try (Stream<Path> paths = Files.walk(dataDirectory)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, oldDisk.resolve(dataDirectory.relativize(path)));
-      }
-    }
-    cluster.startNode(1);
-    reconnectClient();
-    commitWrites("job", "revoked=yes");
-    commitWrites("job", "grant");
-    assertThat(waitUntilSaved()).isEqualTo(4);
-    backup.close();
-
-    cluster.stopNode(1);
-    Files.move(dataDirectory, directory.resolve("lost-disk"));
-    Files.move(oldDisk, dataDirectory);
-    cluster.startNode(1).getService().join();
-    runCommand("vouch").waitForJson(0);
+    // With the marker, the node cannot notice the rollback, and skips no revisions.
+    loseCommits(
+        directory.resolve("cluster"),
+        () -> {
+          commitWrites("job", "revoked=yes");
+          commitWrites("job", "grant");
+          assertThat(waitUntilSaved()).isEqualTo(4);
+          backup.close();
+        });
     reconnectClient();
     commitWrites("revocation", "revoked=yes");
     assertThat(commitWrites("revocation", "grant")).isEqualTo(4);
@@ -54,9 +43,8 @@ class LostHistoryTest extends BackupFixture {
   }
 
   @Test
-  void revertAfterACompactionSkipsEveryRow() {
-    commitWrites("", "other=1");
-    runCommand("compact").waitForJson(0);
+  void revertAfterACompactionSkipsEveryRow() throws IOException {
+    vouchAndCompact();
 
     assertThat(runOnBackup(REVERT).waitForJson(0).get("skipped_causes"))
         .map(JsonNode::asText)
@@ -71,8 +59,7 @@ class LostHistoryTest extends BackupFixture {
 
   @Test
   void backupAfterACompactionStopsInsteadOfRecordingAGap() throws IOException {
-    commitWrites("", "other=1");
-    runCommand("compact").waitForJson(0);
+    vouchAndCompact();
     assertBackupStops();
   }
 
@@ -85,6 +72,34 @@ class LostHistoryTest extends BackupFixture {
           .withThrowableThat()
           .withMessageContaining("HISTORY_MISMATCH");
     }
+  }
+
+  private void vouchAndCompact() throws IOException {
+    loseCommits(cluster.getDataDirectory(1), () -> commitWrites("", "lost=1"));
+    runCommand("vouch").waitForJson(0);
+    reconnectClient();
+    commitWrites("", "other=1");
+    runCommand("compact").waitForJson(0);
+  }
+
+  /** Runs {@code commits}, then restarts the node with the earlier content of {@code source}. */
+  private void loseCommits(Path source, Runnable commits) throws IOException {
+    Path copies = Files.createTempDirectory(directory, "copies");
+    Path oldDisk = copies.resolve("old");
+    cluster.stopNode(1);
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, oldDisk.resolve(source.relativize(path)));
+      }
+    }
+    cluster.startNode(1);
+    reconnectClient();
+    commits.run();
+
+    cluster.stopNode(1);
+    Files.move(source, copies.resolve("lost"));
+    Files.move(oldDisk, source);
+    cluster.startNode(1).getService().join();
   }
 
   private void reconnectClient() {
