@@ -1,5 +1,7 @@
 package io.revmirror.client.internal.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.revmirror.client.OutcomeUnknownException;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
@@ -24,6 +26,9 @@ public final class TransactionFuture<T> extends CompletableFuture<T> {
 
   private boolean isAbandoned;
 
+  /** Whether the application has abandoned it, and so is about to complete it. */
+  private boolean isAbandonedByCaller;
+
   /** Succeeds only if the transaction has had no effect. */
   @Override
   public boolean cancel(boolean mayInterruptIfRunning) {
@@ -32,6 +37,7 @@ public final class TransactionFuture<T> extends CompletableFuture<T> {
         return false;
       }
       isAbandoned = true;
+      isAbandonedByCaller = true;
     }
     return super.cancel(mayInterruptIfRunning);
   }
@@ -39,6 +45,7 @@ public final class TransactionFuture<T> extends CompletableFuture<T> {
   /** Adds the id of a sent attempt to the exception of {@link #orTimeout}. */
   @Override
   public boolean completeExceptionally(Throwable failure) {
+    requireNonNull(failure, "failure");
     synchronized (lock) {
       isAbandoned = true;
       if (sentId != null && failure instanceof TimeoutException) {
@@ -46,6 +53,7 @@ public final class TransactionFuture<T> extends CompletableFuture<T> {
         failure.addSuppressed(
             new OutcomeUnknownException(ErrorCode.OUTCOME_UNKNOWN, sentId, "its future timed out"));
       }
+      isAbandonedByCaller = true;
     }
     return super.completeExceptionally(failure);
   }
@@ -54,6 +62,9 @@ public final class TransactionFuture<T> extends CompletableFuture<T> {
   public void abortWith(Throwable cause) {
     TransactionId pendingId;
     synchronized (lock) {
+      if (isAbandonedByCaller) {
+        return;
+      }
       isAbandoned = true;
       pendingId = sentId;
       unknownId = pendingId != null ? pendingId : unknownId;
