@@ -78,6 +78,14 @@ final class ReadRouter {
                             failure.getMessage()))));
   }
 
+  /**
+   * Closes a view after its requests that are still queued on the loop. One that arrived later
+   * would open the view again.
+   */
+  void closeView(RpcConnection connection, long viewId) {
+    context.getLoop().execute(() -> connection.push(new CloseView(viewId)));
+  }
+
   private <T> CompletableFuture<T> startOperation(Consumer<CompletableFuture<T>> operation) {
     return context.callOnLoop(
         future -> {

@@ -16,7 +16,6 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.read.CatalogReply;
 import io.revmirror.protocol.read.CatalogRequest;
-import io.revmirror.protocol.read.CloseView;
 import io.revmirror.protocol.read.CountReply;
 import io.revmirror.protocol.read.CountRequest;
 import io.revmirror.protocol.read.GetReply;
@@ -189,7 +188,7 @@ final class RemoteView implements SourceView {
   @Override
   public void close() {
     if (!isClosed && connection != null) {
-      connection.push(new CloseView(viewId));
+      router.closeView(connection, viewId);
     }
     isClosed = true;
   }
