@@ -47,15 +47,17 @@ final class CacheLog implements Closeable {
   }
 
   /**
-   * Applies the batches that continue the history of {@code engine}. Returns the size of the log.
+   * Applies the batches that continue the history of {@code engine}, and calls {@code onProgress}
+   * after each block. Returns the size of the log.
    */
-  long replayBatches(Engine engine) throws IOException {
+  long replayBatches(Engine engine, Runnable onProgress) throws IOException {
     long logBytes = 0;
     for (String name : listSegmentNames()) {
       try (DiskFile file = disk.openForReading(directory.resolve(name))) {
         logBytes += file.getSize();
         for (long position = 0; position >= 0; ) {
           position = replayBlock(file, position, engine);
+          onProgress.run();
         }
       }
     }

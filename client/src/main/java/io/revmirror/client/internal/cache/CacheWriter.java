@@ -133,6 +133,12 @@ public final class CacheWriter {
         .whenComplete((_, _) -> logWorker.close());
   }
 
+  /** Gives up a {@link #close} that the disk blocks. The lock is released if the disk recovers. */
+  public void abandonClose() {
+    var _ = submitLogTask(log::close);
+    logWorker.close();
+  }
+
   private CompletableFuture<Void> writeMissingSnapshot(
       @Nullable Engine engine, @Nullable UUID clusterId) {
     if (isLogging || engine == null || clusterId == null) {
@@ -195,7 +201,7 @@ public final class CacheWriter {
   /** The future completes on the loop, after a failure has been recorded. */
   private CompletableFuture<?> submitLogTask(LogTask task) {
     return DiskTasks.submitTask(
-            logWorker,
+            cache.trackProgress(logWorker),
             () -> {
               task.run();
               return task;

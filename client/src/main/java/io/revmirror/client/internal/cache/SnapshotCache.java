@@ -6,6 +6,7 @@ import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.engine.disk.SnapshotFile;
 import io.revmirror.engine.disk.SnapshotFileWriter;
+import io.revmirror.protocol.runtime.Environment;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -33,13 +34,22 @@ public final class SnapshotCache {
   private final Path path;
   private final Executor workers;
   private final int parallelism;
+  private final Environment environment;
+  private volatile long lastProgressNanos;
 
-  public SnapshotCache(Disk disk, Path directory, Executor workers, int parallelism) {
-    this.disk = disk;
+  public SnapshotCache(Environment environment, Path directory, Executor workers, int parallelism) {
+    this.environment = environment;
+    this.disk = environment.getDisk();
     this.directory = directory;
     this.path = directory.resolve("mirror.snapshot");
-    this.workers = workers;
+    this.workers = trackProgress(workers);
     this.parallelism = parallelism;
+    lastProgressNanos = environment.nanoTime();
+  }
+
+  /** Returns when the last step of a load or a write ended. Thread-safe. */
+  public long getLastProgressNanos() {
+    return lastProgressNanos;
   }
 
   /** Loads the cached copy of {@code clusterId}, if there is a usable one. Never fails. */
@@ -63,6 +73,16 @@ public final class SnapshotCache {
     return workers;
   }
 
+  /** Returns an executor that counts each task that ends on {@code executor} as progress. */
+  Executor trackProgress(Executor executor) {
+    return task ->
+        executor.execute(
+            () -> {
+              task.run();
+              recordProgress();
+            });
+  }
+
   /** Replaces the snapshot. The caller holds the lock on the directory. */
   CompletableFuture<Void> writeView(EngineView view, UUID clusterId, ThrottledExecutor executor) {
     return SnapshotFileWriter.writeView(
@@ -75,9 +95,14 @@ public final class SnapshotCache {
         executor::isLimited);
   }
 
+  private void recordProgress() {
+    lastProgressNanos = environment.nanoTime();
+  }
+
   private CachedCopy replayLog(Engine engine) {
     try {
-      return new CachedCopy(engine, new CacheLog(disk, directory).replayBatches(engine));
+      return new CachedCopy(
+          engine, new CacheLog(disk, directory).replayBatches(engine, this::recordProgress));
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
       engine.close();
       throw new CompletionException(e);

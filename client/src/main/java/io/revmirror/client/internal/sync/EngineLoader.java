@@ -1,5 +1,9 @@
 package io.revmirror.client.internal.sync;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.cache.CacheWriter;
 import io.revmirror.client.internal.cache.SnapshotCache;
@@ -24,6 +28,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Provides the engines from which a mirror follows the stream. The first one costs the store
@@ -32,6 +38,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class EngineLoader {
   private static final int MAX_WORKER_COUNT = 8;
+
+  /** Long enough for one sync of a snapshot on a slow disk. */
+  private static final long CACHE_STALL_TIMEOUT_NANOS = SECONDS.toNanos(30);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(EngineLoader.class);
 
   private final ClientContext context;
   private final ClusterConnections cluster;
@@ -62,7 +73,7 @@ final class EngineLoader {
     cache =
         cacheDirectory == null
             ? null
-            : new SnapshotCache(environment.getDisk(), cacheDirectory, workers, workerCount);
+            : new SnapshotCache(environment, cacheDirectory, workers, workerCount);
     cacheWriter =
         cacheDirectory == null || cache == null
             ? null
@@ -118,8 +129,14 @@ final class EngineLoader {
     return manifest == null ? 0 : manifest.getCompressedBytes();
   }
 
-  /** Returns whether a download has advanced, or kept its turn in a queue, since {@code nanos}. */
+  /**
+   * Returns whether the cache or a download has advanced, or a download has kept its turn in a
+   * queue, since {@code nanos}.
+   */
   boolean hasProgressSince(long nanos) {
+    if (cache != null && cache.getLastProgressNanos() - nanos > 0) {
+      return true;
+    }
     SnapshotDownload<Engine> current = download;
     return current != null
         && current.getManifest() != null
@@ -127,7 +144,8 @@ final class EngineLoader {
   }
 
   /**
-   * Stops loading, and caches {@code engine} if it is given. The engine must outlive the future.
+   * Stops loading, and caches {@code engine} if it is given. The engine must outlive the future,
+   * which does not wait for a stalled disk.
    */
   CompletableFuture<?> close(@Nullable Engine engine, @Nullable UUID clusterId) {
     SnapshotDownload<Engine> current = download;
@@ -141,8 +159,26 @@ final class EngineLoader {
         Objects.requireNonNullElseGet(initialLoad, CompletableFuture::allOf);
     if (cacheWriter != null) {
       pendingWork = CompletableFuture.allOf(pendingWork, cacheWriter.close(engine, clusterId));
+      abandonIfStalled(pendingWork, CACHE_STALL_TIMEOUT_NANOS);
     }
     return pendingWork.whenComplete((_, _) -> workers.close());
+  }
+
+  /** Completes {@code pendingWork} once the cache has made no progress for the stall timeout. */
+  private void abandonIfStalled(CompletableFuture<?> pendingWork, long delayNanos) {
+    Runnable check =
+        () -> {
+          long idleNanos = context.getNanoTime() - requireNonNull(cache).getLastProgressNanos();
+          if (idleNanos < CACHE_STALL_TIMEOUT_NANOS) {
+            abandonIfStalled(pendingWork, CACHE_STALL_TIMEOUT_NANOS - idleNanos);
+          } else if (pendingWork.complete(null)) {
+            LOGGER.warn(
+                "Closing without the cache, whose disk has been stalled for {} s",
+                NANOSECONDS.toSeconds(idleNanos));
+            requireNonNull(cacheWriter).abandonClose();
+          }
+        };
+    context.getLoop().schedule(delayNanos, check);
   }
 
   private Engine resumeFromCache(SnapshotCache.CachedCopy copy) {
