@@ -31,7 +31,7 @@ class BurstExecutorTest {
   }
 
   private static <T> void assertAllTasksReturn(T expected, Supplier<T> task) {
-    BurstExecutor executor = new BurstExecutor();
+    BurstExecutor executor = BurstExecutor.ofVirtualThreads();
     List<CompletableFuture<T>> results =
         Stream.generate(() -> CompletableFuture.supplyAsync(task, executor))
             .limit(TASK_COUNT)

@@ -39,6 +39,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -171,10 +172,54 @@ class ApplicationHostTest {
     }
   }
 
+  @Test
+  void computingListenersDelayNoOtherListenerOrAsynchronousCall() {
+    int listenerCount = Runtime.getRuntime().availableProcessors();
+    AtomicInteger startedCount = new AtomicInteger();
+    CompletableFuture<Boolean> allStarted = new CompletableFuture<>();
+    AtomicBoolean isReleased = new AtomicBoolean();
+    Runnable computation =
+        () -> {
+          if (startedCount.incrementAndGet() == listenerCount) {
+            allStarted.complete(true);
+          }
+          while (!isReleased.get()) {
+            Thread.onSpinWait();
+          }
+        };
+    Duration timeout = Duration.ofSeconds(30);
+    try (Mirror mirror =
+        Mirror.builder().endpoints(cluster.getEndpoints()).readTimeout(timeout).connect()) {
+      for (int count = 0; count < listenerCount; count++) {
+        mirror.addListener(createCommitListener(computation));
+      }
+      mirror.put(TABLE, "computing", "first");
+      assertThat(allStarted).succeedsWithin(timeout);
+      CompletableFuture<Boolean> notification = new CompletableFuture<>();
+      mirror.addListener(createCommitListener(() -> notification.complete(true)));
+      mirror.put(TABLE, "computing", "second");
+
+      assertThat(notification).succeedsWithin(timeout);
+      assertThat(mirror.readFreshAsync(View::getRevision)).succeedsWithin(timeout);
+    } finally {
+      isReleased.set(true);
+    }
+  }
+
+  private static ChangeListener createCommitListener(Runnable commitHandler) {
+    return createListener(commitHandler, _ -> {});
+  }
+
   private static ChangeListener createListener(LongConsumer reloadHandler) {
+    return createListener(() -> {}, reloadHandler);
+  }
+
+  private static ChangeListener createListener(Runnable commitHandler, LongConsumer reloadHandler) {
     return new ChangeListener() {
       @Override
-      public void onCommit(CommitEvent event) {}
+      public void onCommit(CommitEvent event) {
+        commitHandler.run();
+      }
 
       @Override
       public void onReload(long revision) {

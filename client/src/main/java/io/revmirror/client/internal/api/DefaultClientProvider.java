@@ -54,7 +54,8 @@ public final class DefaultClientProvider implements ClientProvider {
     ZstdLibrary.requireLoaded();
     return new DefaultMirror(
         createContextFactory(settings),
-        new RetainedState(new LoadOptions(cacheDirectory, peerEndpoint)));
+        new RetainedState(new LoadOptions(cacheDirectory, peerEndpoint)),
+        settings.executor() == null ? BurstExecutor.ofPlatformThreads("revmirror-listener") : null);
   }
 
   @Override
@@ -99,7 +100,7 @@ public final class DefaultClientProvider implements ClientProvider {
             settings.clientName(),
             settings.commitTimeoutNanos(),
             settings.readTimeoutNanos(),
-            settings.executor() == null ? new BurstExecutor() : settings.executor(),
+            settings.executor() == null ? BurstExecutor.ofVirtualThreads() : settings.executor(),
             settings.revisionFloors());
     return () ->
         environment == null

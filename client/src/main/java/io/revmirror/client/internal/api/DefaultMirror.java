@@ -15,17 +15,28 @@ import io.revmirror.client.internal.sync.MirrorSync;
 import io.revmirror.client.internal.sync.RetainedState;
 import io.revmirror.client.internal.trace.TraceListener;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A client whose views are on its own replica. */
 final class DefaultMirror extends AbstractClient implements Mirror {
   private final RetainedState state;
+  private final Executor listenerExecutor;
 
-  DefaultMirror(Supplier<ClientContext> contextFactory, RetainedState state) {
+  /** If {@code listenerExecutor} is null, change listeners run on the executor of the context. */
+  DefaultMirror(
+      Supplier<ClientContext> contextFactory,
+      RetainedState state,
+      @Nullable Executor listenerExecutor) {
     super(new ClientSupervisor(contextFactory, state));
     this.state = state;
+    this.listenerExecutor =
+        listenerExecutor != null
+            ? listenerExecutor
+            : task -> getContext().dispatchTask(task, _ -> {});
   }
 
   @Override
@@ -36,8 +47,7 @@ final class DefaultMirror extends AbstractClient implements Mirror {
   @Override
   public ListenerRegistration addListener(ChangeListener listener) {
     ListenerDispatcher dispatcher =
-        new ListenerDispatcher(
-            requireNonNull(listener, "listener"), task -> getContext().dispatchTask(task, _ -> {}));
+        new ListenerDispatcher(requireNonNull(listener, "listener"), listenerExecutor);
     state.getSubscribers().add(dispatcher);
     return () -> {
       dispatcher.close();
