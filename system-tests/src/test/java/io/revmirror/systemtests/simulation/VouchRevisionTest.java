@@ -14,6 +14,7 @@ import io.revmirror.testkit.ApplicationThread;
 import io.revmirror.testkit.Machine;
 import io.revmirror.testkit.SimulatedProcess;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -94,6 +95,28 @@ class VouchRevisionTest {
     assertThat(readFreshValue()).contains("saved");
     runTask(() -> mirror.put(ROWS, "key", "new"));
     assertThat(readFreshValue()).contains("new");
+  }
+
+  @Test
+  void mirrorWhoseCacheHasALostCommitLoadsTheKeptHistory() throws IOException {
+    Machine machine = new Machine("cached", fleet.scheduler, fleet.network);
+    Supplier<Mirror> starter =
+        () ->
+            fleet
+                .configureBuilder(Mirror.builder(), machine.startProcess())
+                .cacheDirectory(Path.of("/cache"))
+                .start();
+    Mirror _ = starter.get();
+    putThroughNewClient("lost");
+    fleet.runInterval(2);
+    machine.killProcess();
+    vouchForOldDisk();
+
+    Mirror restarted = starter.get();
+
+    assertThat(runTask(() -> restarted.readFresh(view -> view.get(ROWS, "key")).value()))
+        .contains("saved");
+    assertThat(restarted.getStatistics().snapshotBytes()).isPositive();
   }
 
   private void vouchForOldDisk() throws IOException {

@@ -162,6 +162,11 @@ public final class ClusterConnections {
     fence.recordProbe(revision);
   }
 
+  /** Returns a number that rises when this client accepts the first leader after a vouch. */
+  public long getVouchCount() {
+    return fence.getAcceptedTerm() / Topology.TERMS_PER_VOUCH;
+  }
+
   /** Returns whether the only reachable leader lacks commits that this process has seen. */
   public boolean hasLostCommits() {
     return isQuorumLost() && fence.findRegression() != null;

@@ -141,6 +141,12 @@ public final class Replica {
     }
   }
 
+  /** Forgets the probes whose revisions have not arrived, because the store may have lost those. */
+  public void discardPendingProbes() {
+    context.checkLoopThread();
+    pendingProbes.clear();
+  }
+
   /** Refuses new views at once, and completes when the open ones have ended or expired. */
   public CompletableFuture<?> retireEngine() {
     Engine retired = detachEngine();

@@ -64,6 +64,7 @@ public final class MirrorSync
 
   private CompletableFuture<?> previousStep = CompletableFuture.allOf();
   private long nextLoadNanos;
+  private long vouchCount;
 
   public MirrorSync(ClientContext context, ClusterConnections cluster, RetainedState state) {
     this.state = state;
@@ -302,6 +303,10 @@ public final class MirrorSync
     UUID clusterId = cluster.getClusterId();
     if (clusterId == null || context.isClosed() || context.hasFailed()) {
       return;
+    }
+    if (vouchCount != cluster.getVouchCount()) {
+      vouchCount = cluster.getVouchCount();
+      replica.discardPendingProbes();
     }
     if (replica.getEngine() == null && state.intactEngine != null) {
       replica.installEngine(state.intactEngine);

@@ -11,6 +11,7 @@ import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.read.ProbeReply;
 import io.revmirror.protocol.snapshot.ManifestRequest;
@@ -74,6 +75,38 @@ class MirrorSyncTest implements BatchSubscriber {
     cluster.scheduler.runForMillis(2000);
 
     assertState(MirrorState.STALE, 2);
+  }
+
+  @Test
+  void probeOfARevisionThatAVouchLostDoesNotBlockLaterProbes() {
+    cluster.startClient();
+    setProbeReply(new ProbeReply(3, 0, 0));
+    cluster.scheduler.runForMillis(300);
+
+    setProbeReply(null);
+    cluster.announceLeader(Topology.TERMS_PER_VOUCH, 1);
+    cluster.scheduler.runForMillis(3000);
+    assertState(MirrorState.READY, 2);
+
+    cluster.commitRow();
+    assertState(MirrorState.READY, 3);
+    assertThat(sync.getStatistics().reloadCount()).isZero();
+  }
+
+  @Test
+  void probeOfALostRevisionIsNotComparedWithTheHistoryAfterTheVouch() {
+    cluster.startClient();
+    setProbeReply(new ProbeReply(3, 0, 0));
+    cluster.scheduler.runForMillis(300);
+
+    setProbeReply(new Failure(ErrorCode.NO_QUORUM, ""));
+    cluster.announceLeader(Topology.TERMS_PER_VOUCH, 1);
+    cluster.commitRow();
+    setProbeReply(null);
+    cluster.scheduler.runForMillis(1000);
+
+    assertState(MirrorState.READY, 3);
+    assertThat(sync.getStatistics().digestMismatchCount()).isZero();
   }
 
   @Test
