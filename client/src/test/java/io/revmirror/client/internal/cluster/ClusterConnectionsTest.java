@@ -93,7 +93,7 @@ class ClusterConnectionsTest {
   }
 
   @Test
-  void followsAnotherClusterOnlyOnceNoNodeOfTheFirstAnswers() {
+  void followsAnotherClusterOnlyOnceTheLeaderOfTheFirstIsGone() {
     connections.raiseRevisionFloor(7);
     cluster.nodes.subList(1, 3).forEach(node -> node.restartInCluster(OTHER_CLUSTER_ID));
     cluster.scheduler.runForMillis(3000);
@@ -104,6 +104,34 @@ class ClusterConnectionsTest {
     cluster.runTwoTicks();
     assertThat(connections.getClusterId()).isEqualTo(OTHER_CLUSTER_ID);
     assertThat(connections.getRevisionFloor()).isEqualTo(7);
+  }
+
+  @Test
+  void followsAnotherClusterWhileAMinorityOfTheFirstAnswersWithoutALeader() {
+    connections.raiseRevisionFloor(7);
+    cluster.getNode(1).announceLeader(1, 0);
+    cluster.nodes.subList(1, 3).forEach(node -> node.restartInCluster(OTHER_CLUSTER_ID));
+    cluster.getNode(2).announceLeader(1, 2);
+    cluster.getNode(3).announceLeader(1, 2);
+    cluster.scheduler.runForMillis(1800);
+    assertThat(connections.getClusterId()).isEqualTo(CLUSTER_ID);
+
+    cluster.scheduler.runForMillis(1200);
+    assertThat(connections.getClusterId()).isEqualTo(OTHER_CLUSTER_ID);
+    assertThat(connections.getRevisionFloor()).isEqualTo(7);
+    assertThat(connections.getEndpoints()).doesNotContain(cluster.getNode(1).getEndpoint());
+  }
+
+  @Test
+  void staysWithALeaderlessMajorityWhoseFormerEndpointIsInAnotherCluster() {
+    try (ScriptedCluster partial = new ScriptedCluster(1)) {
+      partial.startClient();
+      partial.announceLeader(2, 0);
+      partial.getNode(1).restartInCluster(OTHER_CLUSTER_ID);
+      partial.scheduler.runForMillis(5000);
+
+      assertThat(partial.connections.getClusterId()).isEqualTo(CLUSTER_ID);
+    }
   }
 
   @Test
