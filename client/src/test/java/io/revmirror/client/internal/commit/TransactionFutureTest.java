@@ -26,7 +26,7 @@ class TransactionFutureTest {
                 started.complete(true);
                 while (future.tryMarkSent(ID)) {
                   future.markNotCommitted();
-                  Thread.yield();
+                  Thread.onSpinWait();
                 }
                 future.abortWith(closed);
               });
