@@ -17,7 +17,7 @@ read a lost commit would pass validation. It also compacts the etcd history, so 
 
 **Cost.** Version 2 of the change batch, and a field in version 5 of the membership. After any vouch, older clients load a snapshot and etcd watchers list again.
 
-**Limits.** A disk from before the upgrade cannot record the skip, because a member may still run 0.4.0. A clock that is behind only a restore or vouch which the
+**Limits.** Only an upgraded membership stores the minimum, so the vouch completes the upgrade without the absent members. It cannot while a remaining node runs 0.4.0. A clock that is behind only a restore or vouch which the
 disk or backup does not know gives a lower revision than that one; it is the same only if the clock is within as many microseconds as that history has commits.
 
-**Tests.** `VouchRevisionTest`, `RevisionSkipTest`, `RestoredClusterIdTest`, `DisasterRecoveryTest.onlyACurrentSubscriberOfTheKeptHistoryFollowsAVouch`.
+**Tests.** `VouchRevisionTest`, `RevisionSkipTest`, `UpgradeTest`, `RestoredClusterIdTest` (with the slow clock as an expected failure), `DisasterRecoveryTest.onlyACurrentSubscriberOfTheKeptHistoryFollowsAVouch`.

@@ -4,8 +4,10 @@ import io.revmirror.raft.message.VoteKind;
 import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -23,6 +25,7 @@ final class ColdStartRule {
   private boolean vouched;
   private long vouchTimeMillis;
   private long minRevision;
+  private IntPredicate runsCurrentVersion = _ -> false;
 
   ColdStartRule(int nodeId) {
     this.nodeId = nodeId;
@@ -73,9 +76,24 @@ final class ColdStartRule {
     minRevision = newMinRevision;
   }
 
-  /** Returns the {@link Membership#minRevision} of the current vouch, or 0. */
-  long getMinRevision() {
-    return vouched ? minRevision : 0;
+  void setVersionCheck(IntPredicate newRunsCurrentVersion) {
+    runsCurrentVersion = newRunsCurrentVersion;
+  }
+
+  /**
+   * Returns the first entry of the leader that {@code votes} elected. Only an upgraded membership
+   * stores the minimum revision of a vouch, so that upgrade does not wait for the absent members.
+   */
+  Membership createFirstMembership(Ballot votes, Membership membership) {
+    Map<Integer, Long> incarnationsById = votes.getIncarnationsById();
+    Membership admitting = membership.withIncarnations(incarnationsById);
+    if (!vouched) {
+      return admitting;
+    }
+    boolean canUpgrade =
+        incarnationsById.keySet().stream()
+            .allMatch(id -> id == nodeId || runsCurrentVersion.test(id));
+    return (canUpgrade ? admitting.withUpgraded(true) : admitting).withMinRevision(minRevision);
   }
 
   /**

@@ -39,9 +39,7 @@ final class Leader implements Role {
         context.state().isVerified()
             ? appendEntry(EntryType.NO_OP, new byte[0])
             : appendMembership(
-                log.getMembership()
-                    .withIncarnations(coldStartVotes.getIncarnationsById())
-                    .withMinRevision(context.coldStart().getMinRevision()));
+                context.coldStart().createFirstMembership(coldStartVotes, log.getMembership()));
     context.state().markVerified();
     context.onLeaderFound();
     followers.updateMembers();

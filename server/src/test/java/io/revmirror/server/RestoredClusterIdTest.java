@@ -3,6 +3,7 @@ package io.revmirror.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.snapshot.SnapshotManifest;
 import java.util.List;
@@ -53,6 +54,17 @@ class RestoredClusterIdTest {
     UUID id =
         RestoredClusterId.generateIdAbove(laterBackup, usedRevision, TIME_MILLIS, new Random(1));
     assertThat(RestoredClusterId.getFirstRevision(id, laterBackup)).isEqualTo(usedRevision + 1);
+  }
+
+  /** Nothing in the backup shows that it has been restored before. */
+  @Test
+  void secondRestoreWithASlowClockStartsAboveTheFirst() {
+    UUID laterId = RestoredClusterId.generateId(backup, TIME_MILLIS - 1000, new Random(1));
+    ExpectedFailure.assertFails(
+        "to be greater than",
+        () ->
+            assertThat(RestoredClusterId.getFirstRevision(laterId, backup))
+                .isGreaterThan(RestoredClusterId.getFirstRevision(clusterId, backup)));
   }
 
   private static SnapshotManifest createManifest(long revision) {
