@@ -13,6 +13,7 @@ read a lost commit would pass validation. It also compacts the etcd history, so 
 |---|---|
 | Reset the revision as a snapshot does | A vouch that lost nothing would end every continuous backup and reload every mirror. A batch keeps the hash chain, which tells the two cases apart. |
 | Derive the revision from the vouch's term | A cluster that was vouched for under 0.4.0 would skip during its upgrade, under old mirrors. |
+| Write a checkpoint after every skip | Tried. A node that missed a second vouch then always had lost commits in its checkpoint, and exited instead of rejoining. A node now writes it only when an older client needs it. |
 | Skip a fixed count | Two vouches for one disk would meet, and a large count would overtake the clock of a later restore. |
 
 **Cost.** Version 2 of the change batch, and a field in version 5 of the membership. After any vouch, older clients load a snapshot and etcd watchers list again.

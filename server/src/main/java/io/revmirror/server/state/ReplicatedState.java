@@ -80,14 +80,13 @@ public final class ReplicatedState {
 
   /**
    * Returns an empty commit that takes the published state to {@code revision}. It compacts the
-   * etcd history, because a watcher may have seen lost commits, and requests the snapshot that
-   * older clients load in its place.
+   * etcd history, because a watcher may have seen lost commits.
    */
   public ChangeBatch createSkippingBatch(long revision, long timeMillis) {
     OriginSection origins = new OriginSection();
     origins.addCommit(CommitAuthor.STORE);
     BatchMetadata metadata =
-        new BatchMetadata(sessions.getClockMillis(), BatchMark.CHECKPOINT, revision, List.of());
+        new BatchMetadata(sessions.getClockMillis(), BatchMark.NONE, revision, List.of());
     try (EngineView view = engine.openView()) {
       return new ChangeBatchBuilder(view.getRevision(), view.getHistoryHash())
           .skipToRevision(revision)

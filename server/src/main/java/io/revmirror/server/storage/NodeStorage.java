@@ -100,6 +100,7 @@ public final class NodeStorage {
             error -> runOnCoreLoop(() -> listener.onFailure(error)));
     RetentionHolds holds = new RetentionHolds(environment::nanoTime);
     BandwidthBudget budget = config.createSnapshotBudget(environment::nanoTime);
+    Runnable requestCheckpoint = () -> runOnCoreLoop(listener::onCheckpointNeeded);
     feed =
         new ChangeFeed(
             environment::nanoTime,
@@ -108,9 +109,9 @@ public final class NodeStorage {
             budget,
             threads.readers(),
             threads.loop(),
-            config.feedBufferBytes());
+            config.feedBufferBytes(),
+            requestCheckpoint);
     startFeed(feed, log.getIndex(), files.checkpoint());
-    Runnable requestCheckpoint = () -> runOnCoreLoop(listener::onCheckpointNeeded);
     checkpointWriter =
         new CheckpointWriter(
             environment::nanoTime,

@@ -10,6 +10,7 @@ import io.revmirror.protocol.stream.CompressedBatchFrame;
 import io.revmirror.protocol.stream.Subscribe;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Pushes batches to a mirror, after checking that each continues the mirror's history. */
@@ -18,6 +19,7 @@ final class ConnectionSubscriber implements BatchSubscriber {
   private final @Nullable FrameCompressor compressor;
   private final BooleanSupplier isAuthorized;
   private final boolean isReplica;
+  private final LongConsumer checkpointRequester;
   private long revision;
   private long historyHash;
   private boolean hasFailed;
@@ -29,7 +31,9 @@ final class ConnectionSubscriber implements BatchSubscriber {
       Connection connection,
       Subscribe request,
       FrameCompressor compressor,
-      BooleanSupplier isAuthorized) {
+      BooleanSupplier isAuthorized,
+      LongConsumer checkpointRequester) {
+    this.checkpointRequester = checkpointRequester;
     this.isAuthorized = isAuthorized;
     this.connection = connection;
     this.compressor = request.mode() == Subscribe.Mode.COMPRESSED_REPLICA ? compressor : null;
@@ -75,6 +79,7 @@ final class ConnectionSubscriber implements BatchSubscriber {
       return;
     }
     if (batch.skipsRevisions() && !connection.getWireVersion().isAtLeast(WireVersion.V0_5_0)) {
+      checkpointRequester.accept(batch.getRevision()); // The client loads it in place of the batch.
       onFailure(
           new Failure(
               ErrorCode.COMPACTED,

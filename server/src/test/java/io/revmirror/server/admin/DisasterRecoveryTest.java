@@ -22,6 +22,7 @@ import io.revmirror.protocol.admin.StatusRequest;
 import io.revmirror.protocol.admin.VouchRequest;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.Topology;
+import io.revmirror.protocol.snapshot.ManifestRequest;
 import io.revmirror.protocol.stream.BatchFrame;
 import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.server.NodeConfig;
@@ -212,6 +213,11 @@ class DisasterRecoveryTest {
             ((Failure) receiveFirstPush(hello.withWireVersion(WireVersion.V0_4_0), revision))
                 .code())
         .isEqualTo(ErrorCode.COMPACTED);
+    try (RawClient client = new RawClient(cluster.getEndpoints().getFirst())) {
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> client.getErrorCode(new ManifestRequest(revision + 1, 0)) == null);
+    }
   }
 
   private Message receiveFirstPush(Hello hello, long afterRevision) {
