@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,8 @@ public final class SimulatedDisk implements Disk {
   /** A copy of the files on the disk. */
   public record Image(NavigableMap<Path, byte[]> files) {}
 
+  private record BadSector(Path path, int position) {}
+
   private record DirectoryChange(Path directory, Runnable persistAction) {}
 
   private final RandomGenerator random;
@@ -37,10 +40,12 @@ public final class SimulatedDisk implements Disk {
   private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
   private final Set<Path> directories = new HashSet<>();
   private final Set<Path> locks = new HashSet<>();
+  private final Map<SimulatedInode, BadSector> badSectors = new HashMap<>();
   private int processNumber;
   private long capacityBytes = Long.MAX_VALUE;
   private long remainingOperationCount = Long.MAX_VALUE;
   private boolean failsNextSync;
+  private boolean failsNextDirectorySync;
 
   public SimulatedDisk(long seed) {
     random = new SplittableRandom(seed);
@@ -83,6 +88,11 @@ public final class SimulatedDisk implements Disk {
     failsNextSync = true;
   }
 
+  /** Fails the next directory sync. The changes stay visible. */
+  public synchronized void failNextDirectorySync() {
+    failsNextDirectorySync = true;
+  }
+
   /** Fails writes that would grow the files on the disk past {@code capacityBytes} in total. */
   public synchronized void setCapacityBytes(long capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -95,6 +105,11 @@ public final class SimulatedDisk implements Disk {
   /** Returns the files on the disk in ascending order. */
   public synchronized List<Path> listFiles() {
     return files.keySet().stream().filter(SimulatedDisk::isOnDisk).toList();
+  }
+
+  /** Fails every read that includes {@code position} of the file that is now at {@code path}. */
+  public synchronized void failReadsAt(Path path, int position) throws IOException {
+    badSectors.put(getInode(path), new BadSector(path, position));
   }
 
   /** Flips one bit of the byte at {@code position}. */
@@ -196,6 +211,10 @@ public final class SimulatedDisk implements Disk {
   @Override
   public synchronized void syncDirectory(Path directory) throws IOException {
     countOperation();
+    if (failsNextDirectorySync) {
+      failsNextDirectorySync = false;
+      throw new IOException("simulated directory sync failure");
+    }
     Predicate<DirectoryChange> isInDirectory = change -> change.directory().equals(directory);
     unsyncedChanges.stream().filter(isInDirectory).forEach(change -> change.persistAction().run());
     unsyncedChanges.removeIf(isInDirectory);
@@ -278,6 +297,13 @@ public final class SimulatedDisk implements Disk {
       synchronized (SimulatedDisk.this) {
         if (position + length > getSize()) {
           throw new EOFException("the file ends before offset " + (position + length));
+        }
+        BadSector sector = badSectors.get(inode);
+        if (sector != null
+            && sector.position() >= position
+            && sector.position() < position + length) {
+          throw new ReadFailedException(
+              sector.path(), position, new IOException("simulated I/O error"));
         }
         return inode.read((int) position, length);
       }

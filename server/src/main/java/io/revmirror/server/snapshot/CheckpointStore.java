@@ -3,6 +3,7 @@ package io.revmirror.server.snapshot;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.disk.DiskTasks;
+import io.revmirror.engine.disk.ReadFailedException;
 import io.revmirror.engine.disk.SnapshotFile;
 import io.revmirror.engine.disk.SnapshotFileWriter;
 import io.revmirror.engine.snapshot.SnapshotManifest;
@@ -69,6 +70,13 @@ public final class CheckpointStore implements Closeable {
 
   public synchronized long getNewestFileBytes() {
     return checkpoints.isEmpty() ? 0 : checkpoints.getLast().getManifest().getCompressedBytes();
+  }
+
+  public synchronized long getLargestFileBytes() {
+    return checkpoints.stream()
+        .mapToLong(checkpoint -> checkpoint.getManifest().getCompressedBytes())
+        .max()
+        .orElse(0);
   }
 
   public synchronized long getFileBytes() {
@@ -178,7 +186,7 @@ public final class CheckpointStore implements Closeable {
       Path path = directory.getFilePath(DataDirectory.CHECKPOINT_PREFIX, number);
       try {
         addCheckpoint(path);
-      } catch (MalformedDataException e) {
+      } catch (MalformedDataException | ReadFailedException e) {
         quarantineFile(path, e);
       }
     }
@@ -199,14 +207,16 @@ public final class CheckpointStore implements Closeable {
         .thenApply(CheckpointAttachment.decode(checkpoint.getManifest())::attachEngine)
         .exceptionallyCompose(
             error ->
-                error.getCause() instanceof MalformedDataException damage
-                    ? DiskTasks.submitTask(workers, () -> discardCheckpoint(checkpoint, damage))
+                error.getCause() instanceof Exception cause
+                        && (cause instanceof MalformedDataException
+                            || cause instanceof ReadFailedException)
+                    ? DiskTasks.submitTask(workers, () -> discardCheckpoint(checkpoint, cause))
                         .thenCompose(older -> loadOrFallBack(older, workers))
                     : CompletableFuture.failedFuture(error));
   }
 
-  private Optional<Checkpoint> discardCheckpoint(
-      Checkpoint checkpoint, MalformedDataException damage) throws IOException {
+  private Optional<Checkpoint> discardCheckpoint(Checkpoint checkpoint, Exception damage)
+      throws IOException {
     synchronized (this) {
       checkpoints.remove(checkpoint);
     }
@@ -215,7 +225,7 @@ public final class CheckpointStore implements Closeable {
     return Optional.ofNullable(findNewest());
   }
 
-  private void quarantineFile(Path path, MalformedDataException damage) throws IOException {
+  private void quarantineFile(Path path, Exception damage) throws IOException {
     LOGGER.warn("Checkpoint {} is damaged: {}", path, damage.getMessage());
     directory.quarantineFile(path);
   }

@@ -143,6 +143,40 @@ class DamageRecoveryTest extends StorageTestBase {
     assertThat(node.computeDigest()).isEqualTo(history.computeDigest(45));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"checkpoint-", "log-", "hard-state"})
+  void unreadableFileIsRepairedFromAnotherNode(String prefix) throws IOException {
+    TestNode node = startNode(30);
+    node.writeCheckpoint(true);
+    node.commitThrough(33);
+    TestNode source = startNode(45);
+    source.writeCheckpoint(true);
+    for (Path path : node.listFiles(prefix)) {
+      node.disk.failReadsAt(path, 0);
+    }
+
+    node.restart();
+    assertThat(node.recovered.hardState().damaged()).isTrue();
+
+    node.installCheckpointOf(source);
+    node.commitThrough(47);
+    node.restart();
+    assertThat(isVerified(node)).isTrue();
+    assertThat(node.computeDigest()).isEqualTo(history.computeDigest(45));
+  }
+
+  @Test
+  void checkpointWithAnUnreadableChunkIsRebuiltFromTheLog() throws IOException {
+    TestNode node = startNode(8);
+    node.writeCheckpoint(false);
+    node.disk.failReadsAt(node.listFiles("checkpoint-").getFirst(), 100);
+
+    node.restart();
+
+    assertThat(node.recovered.snapshot()).isEqualTo(SnapshotMetadata.EMPTY);
+    assertThat(isVerified(node)).isTrue();
+  }
+
   @Test
   void oldCopyOfADirectoryIsNotVerifiedAfterTheNodeRanFromAnotherPath() throws IOException {
     TestNode node = startNode(5);

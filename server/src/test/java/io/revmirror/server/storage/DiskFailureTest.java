@@ -76,6 +76,18 @@ class DiskFailureTest extends StorageTestBase {
   }
 
   @Test
+  void checkpointWhoseRenameCannotBeSyncedLeavesNoFile() throws IOException {
+    TestNode node = startNode(4);
+    scheduler.runForMillis(2000);
+    node.disk.failNextDirectorySync();
+
+    node.writeCheckpoint(false);
+
+    assertThat(node.storage.getCheckpointFailureCount()).isEqualTo(1);
+    assertThat(node.listFiles("checkpoint-")).isEmpty();
+  }
+
+  @Test
   void deletedMarkerIsRecreatedAndKeptCurrent() throws IOException {
     TestNode node = startNode(3);
     Path markerPath =
