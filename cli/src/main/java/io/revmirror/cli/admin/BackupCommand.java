@@ -44,7 +44,8 @@ final class BackupCommand extends AdminCommand {
   @Option(
       names = "--timeout",
       paramLabel = "SECONDS",
-      description = "For FILE. Default: ${DEFAULT-VALUE}.")
+      description =
+          "How long to retry for FILE. A running download is not interrupted. Default: ${DEFAULT-VALUE}.")
   int timeoutSeconds = 600;
 
   @Option(

@@ -24,6 +24,7 @@ import io.revmirror.server.StoreNode;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import io.revmirror.server.quota.Quotas;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.SplittableRandom;
@@ -83,6 +84,53 @@ class QuotaTest {
       runCommand(cluster, "delete", "--prefix", "rows/", "--yes");
       waitUntilInserted(client);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void memoryQuotaOfAStoppedVoterOutlivesRestartsOfTheOthers(boolean isRolling) throws IOException {
+    Quotas limitedQuotas = new Quotas(1, UNLIMITED_BYTES, UNLIMITED_BYTES);
+    try (EmbeddedCluster cluster =
+        EmbeddedCluster.start(
+            directory,
+            3,
+            null,
+            config -> config.nodeId() == 3 ? config.withQuotaSource(_ -> quotas) : config)) {
+      runCommand(cluster, "put", "first", "value");
+      quotas = limitedQuotas;
+      waitUntilQuotasSaved(cluster, 1);
+      waitUntilQuotasSaved(cluster, 2);
+      cluster.stopNode(3);
+
+      for (int nodeId = 1; nodeId <= 2; nodeId++) {
+        cluster.stopNode(nodeId);
+        if (isRolling) {
+          // As on a replaced node, only a peer can supply the quota.
+          Files.delete(getQuotaFile(cluster, nodeId));
+          cluster.startNode(nodeId);
+          waitUntilQuotasSaved(cluster, nodeId);
+        }
+      }
+      if (!isRolling) {
+        cluster.startNode(1);
+        cluster.startNode(2);
+      }
+      cluster.waitUntilReady();
+
+      try (StoreClient client = StoreClient.builder().endpoints(cluster.getEndpoints()).connect()) {
+        assertThatThrownBy(() -> client.put(Keys.fromString("new"), new byte[1]))
+            .isInstanceOf(RejectedException.class)
+            .hasMessageContaining("of memory, and the quota of node 3");
+      }
+    }
+  }
+
+  private static Path getQuotaFile(EmbeddedCluster cluster, int nodeId) {
+    return cluster.getDataDirectory(nodeId).resolve("memory-quotas");
+  }
+
+  private static void waitUntilQuotasSaved(EmbeddedCluster cluster, int nodeId) {
+    await().atMost(TIMEOUT).until(() -> Files.exists(getQuotaFile(cluster, nodeId)));
   }
 
   private void waitUntilInserted(StoreClient client) {

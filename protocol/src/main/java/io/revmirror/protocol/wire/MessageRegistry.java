@@ -22,6 +22,7 @@ import io.revmirror.protocol.cluster.PeerHeartbeat;
 import io.revmirror.protocol.cluster.PeerPing;
 import io.revmirror.protocol.cluster.PeerPong;
 import io.revmirror.protocol.cluster.PeerState;
+import io.revmirror.protocol.cluster.QuotaDetails;
 import io.revmirror.protocol.cluster.QuotaStatus;
 import io.revmirror.protocol.cluster.RaftPayload;
 import io.revmirror.protocol.cluster.RevokedIdentities;
@@ -99,6 +100,7 @@ final class MessageRegistry {
           new MessageType<>(18, PeerPing.class, PeerPing::readFrom),
           new MessageType<>(19, PeerPong.class, _ -> new PeerPong()),
           new MessageType<>(25, RevokedIdentities.class, RevokedIdentities::readFrom),
+          new MessageType<>(28, QuotaDetails.class, QuotaDetails::readFrom),
           // 30 to 49: commits.
           new MessageType<>(30, OpenSession.class, reader -> new OpenSession()),
           new MessageType<>(31, SessionOpened.class, SessionOpened::readFrom),

@@ -260,7 +260,7 @@ final class CommitHandler {
           return;
         }
         changes = evaluated.get();
-        pending.getWriteRestriction().checkCommit(changes);
+        pending.checkQuotas(changes);
       } catch (CommitException e) {
         sessions.fence(request.transactionId());
         replyAfterCommit(e.toFailure(), receiver);

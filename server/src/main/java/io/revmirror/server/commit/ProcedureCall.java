@@ -91,7 +91,7 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
     ChangeSet changes;
     try {
       changes = evaluated.get();
-      pending.getWriteRestriction().checkCommit(changes);
+      pending.checkQuotas(changes);
       procedure.checkAdmission();
     } catch (CostLimitException e) {
       throw e;

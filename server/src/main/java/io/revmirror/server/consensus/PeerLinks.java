@@ -10,6 +10,7 @@ import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.PeerHeartbeat;
 import io.revmirror.protocol.cluster.PeerPing;
 import io.revmirror.protocol.cluster.PeerState;
+import io.revmirror.protocol.cluster.QuotaDetails;
 import io.revmirror.protocol.cluster.QuotaStatus;
 import io.revmirror.protocol.cluster.RaftPayload;
 import io.revmirror.protocol.runtime.Connection;
@@ -205,6 +206,7 @@ final class PeerLinks implements PeerConnection.Listener {
       }
       case PeerPing ping -> placement.onPing(peerId, ping);
       case PeerHeartbeat heartbeat -> digestMonitor.onHeartbeat(peerId, heartbeat);
+      case QuotaDetails details -> quotaMonitor.onDetails(peerId, details);
       case QuotaStatus report -> quotaMonitor.onReport(peerId, report);
       default ->
           throw new MalformedDataException(
@@ -243,6 +245,9 @@ final class PeerLinks implements PeerConnection.Listener {
             lastPosition.index(),
             lastPosition.term()));
     connection.sendMessage(digestMonitor.createHeartbeat());
+    if (connection.getWireVersion().isAtLeast(WireVersion.V0_5_0)) {
+      quotaMonitor.createDetails().ifPresent(connection::sendMessage);
+    }
     connection.sendMessage(quotaMonitor.createStatus());
   }
 

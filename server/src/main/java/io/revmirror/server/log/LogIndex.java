@@ -61,6 +61,14 @@ public final class LogIndex {
     return segments.stream().mapToLong(segment -> segment.fileBytes).sum();
   }
 
+  /** Returns the size of the segments that a compaction through {@code throughIndex} keeps. */
+  public synchronized long getFileBytesAfter(long throughIndex) {
+    return segments.stream()
+        .dropWhile(segment -> segment.lastIndex <= throughIndex && segment != segments.getLast())
+        .mapToLong(segment -> segment.fileBytes)
+        .sum();
+  }
+
   /** Returns whether {@code position} is the base of the log or one of its entries. */
   public synchronized boolean containsPosition(LogPosition position) {
     return position.index() >= baseIndex

@@ -6,6 +6,8 @@ import io.revmirror.engine.Engine;
 import io.revmirror.engine.MemoryUsage;
 import io.revmirror.engine.disk.DiskTasks;
 import io.revmirror.engine.model.Limits;
+import io.revmirror.protocol.cluster.QuotaDetails;
+import io.revmirror.protocol.cluster.QuotaDetails.MemoryQuota;
 import io.revmirror.protocol.cluster.QuotaStatus;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.raft.model.Membership;
@@ -13,6 +15,10 @@ import io.revmirror.server.storage.NodeStorage;
 import io.revmirror.server.validation.WriteRestriction;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -37,11 +43,15 @@ public final class QuotaMonitor {
   private final Supplier<Engine> engineSupplier;
   private final EventLoop coreLoop;
   private final SortedMap<Integer, QuotaStatus> reports = new TreeMap<>();
+  private final Map<Integer, Long> availableDiskBytesByNode = new HashMap<>();
+  private final VoterMemoryQuotas memoryQuotas = new VoterMemoryQuotas();
+  private List<MemoryQuota> savedMemoryQuotas;
+  private boolean isSaving;
   private Quotas quotas;
   private WriteRestriction restriction = WriteRestriction.NONE;
   private boolean wasRestricted;
 
-  /** Blocks for the first measurement. */
+  /** Blocks for the first measurement, and to read the saved quotas. */
   public QuotaMonitor(
       int nodeId,
       QuotaSource source,
@@ -55,9 +65,11 @@ public final class QuotaMonitor {
     this.coreLoop = coreLoop;
     try {
       quotas = source.measureQuotas(engineSupplier.get().getMemoryUsage().reservedBytes());
+      savedMemoryQuotas = VoterMemoryQuotas.readFile(storage.getDirectory());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    memoryQuotas.addMissingQuotas(savedMemoryQuotas);
   }
 
   public void start() {
@@ -66,6 +78,20 @@ public final class QuotaMonitor {
 
   public void onReport(int peerId, QuotaStatus report) {
     reports.put(peerId, report);
+    memoryQuotas.setQuota(peerId, report.memoryQuotaBytes());
+  }
+
+  public void onDetails(int peerId, QuotaDetails details) {
+    availableDiskBytesByNode.put(peerId, details.availableDiskBytes());
+    memoryQuotas.addMissingQuotas(details.memoryQuotas());
+  }
+
+  /** Returns the details for peers, unless this node knows no limit. */
+  public Optional<QuotaDetails> createDetails() {
+    List<MemoryQuota> limitedQuotas = memoryQuotas.listLimitedQuotas();
+    return limitedQuotas.isEmpty() && quotas.equals(Quotas.UNLIMITED)
+        ? Optional.empty()
+        : Optional.of(new QuotaDetails(quotas.availableDiskBytes(), limitedQuotas));
   }
 
   /** Returns what this node refuses while it leads. */
@@ -76,12 +102,16 @@ public final class QuotaMonitor {
   public void updateRestriction(Membership membership, IntPredicate isPeerConnected) {
     engineSupplier.get().setMaxRetainedBytes(quotas.memoryBytes() / 4);
     QuotaStatus status = createStatus();
-    reports.put(nodeId, status);
+    onReport(nodeId, status);
+    availableDiskBytesByNode.put(nodeId, quotas.availableDiskBytes());
     reports.keySet().removeIf(id -> !membership.isVoter(id));
+    memoryQuotas.retainVoters(membership);
     restriction =
         QuotaRules.selectRestriction(
             status.memoryUsedBytes(),
             reports,
+            memoryQuotas.getQuotasByNode(),
+            availableDiskBytesByNode,
             membership,
             id -> id == nodeId || isPeerConnected.test(id));
   }
@@ -107,12 +137,14 @@ public final class QuotaMonitor {
 
   private void applyQuotas(Quotas measured) {
     quotas = measured;
-    storage.setDiskQuota(Math.min(measured.diskBytes(), measured.availableDiskBytes()));
+    long diskBytes = Math.min(measured.diskBytes(), measured.availableDiskBytes());
+    storage.setDiskQuota(diskBytes, QuotaRules.addHeadroom(diskBytes));
     coreLoop.schedule(MEASUREMENT_INTERVAL_NANOS, this::startMeasurement);
   }
 
   private void startMeasurement() {
     logChange();
+    saveMemoryQuotas();
     long reservedBytes = engineSupplier.get().getMemoryUsage().reservedBytes();
     DiskTasks.handleResult(
         storage.submitTask(() -> source.measureQuotas(reservedBytes)),
@@ -121,6 +153,29 @@ public final class QuotaMonitor {
         failure -> {
           LOGGER.warn("Node {} could not measure its quotas: {}", nodeId, failure.toString());
           applyQuotas(quotas);
+        });
+  }
+
+  private void saveMemoryQuotas() {
+    List<MemoryQuota> current = memoryQuotas.listLimitedQuotas();
+    if (isSaving || !VoterMemoryQuotas.hasChanged(savedMemoryQuotas, current)) {
+      return;
+    }
+    isSaving = true;
+    DiskTasks.handleResult(
+        storage.submitTask(
+            () -> {
+              VoterMemoryQuotas.writeFile(storage.getDirectory(), current);
+              return current;
+            }),
+        coreLoop,
+        saved -> {
+          isSaving = false;
+          savedMemoryQuotas = saved;
+        },
+        failure -> {
+          isSaving = false;
+          LOGGER.warn("Node {} could not save the memory quotas: {}", nodeId, failure.toString());
         });
   }
 

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
 
 /** Decides from the reports of the voters which writes the leader refuses. */
 final class QuotaRules {
@@ -22,24 +21,49 @@ final class QuotaRules {
    *
    * @param memoryUsedBytes the leader's use, which every voter reaches once it has caught up
    * @param reports the last report of each voter, also of one that is down
+   * @param memoryQuotas the last known quota of each voter, also of one without a report
+   * @param availableDiskBytes {@link Quotas#availableDiskBytes} of each voter that reports it
    */
   static WriteRestriction selectRestriction(
       long memoryUsedBytes,
       SortedMap<Integer, QuotaStatus> reports,
+      SortedMap<Integer, Long> memoryQuotas,
+      Map<Integer, Long> availableDiskBytes,
       Membership membership,
       IntPredicate isConnected) {
-    boolean hasHeadroom =
-        reports.entrySet().stream()
-            .allMatch(
-                report ->
-                    hasHeadroom(
-                        memoryUsedBytes, report.getValue(), isConnected.test(report.getKey())));
-    String diskCause = findDiskCause(reports, membership, isConnected);
+    long headroomBytes = Long.MAX_VALUE;
+    for (long quotaBytes : memoryQuotas.values()) {
+      headroomBytes = Math.min(headroomBytes, addHeadroom(quotaBytes) - memoryUsedBytes);
+    }
+    List<Integer> lowSpaceIds = new ArrayList<>();
+    for (Map.Entry<Integer, QuotaStatus> report : reports.entrySet()) {
+      if (report.getValue().diskSpaceLow()) {
+        lowSpaceIds.add(report.getKey());
+      }
+    }
+    boolean isSpaceLow = !isTolerable(lowSpaceIds, membership, isConnected);
+    String diskCause = null;
+    for (Map.Entry<Integer, QuotaStatus> report : reports.reversed().entrySet()) {
+      // A node that is down cannot report that deletes have made room.
+      if (isConnected.test(report.getKey())) {
+        QuotaStatus status = report.getValue();
+        long limitBytes = status.diskQuotaBytes();
+        if (status.diskUsedBytes() >= limitBytes) {
+          diskCause = describeQuota("disk", report.getKey(), status.diskUsedBytes(), limitBytes);
+        }
+        if (isSpaceLow && status.diskSpaceLow()) {
+          limitBytes = Math.min(limitBytes, availableDiskBytes.getOrDefault(report.getKey(), 0L));
+        }
+        headroomBytes = Math.min(headroomBytes, addHeadroom(limitBytes) - status.diskUsedBytes());
+      }
+    }
+    if (diskCause == null && isSpaceLow) {
+      diskCause =
+          "the file systems of nodes " + lowSpaceIds + " are almost full; free space on them";
+    }
     if (diskCause != null) {
-      boolean hasLowSpace = reports.values().stream().anyMatch(QuotaStatus::diskSpaceLow);
       // Every commit grows the log, so only those that shrink the next checkpoint are allowed.
-      return new WriteRestriction(
-          diskCause, -1, QuotaStatus.ANY_ROW_BYTES, hasHeadroom && !hasLowSpace);
+      return new WriteRestriction(diskCause, -1, QuotaStatus.ANY_ROW_BYTES, headroomBytes);
     }
     String cause = "";
     int maxRowBytes = QuotaStatus.ANY_ROW_BYTES;
@@ -51,54 +75,33 @@ final class QuotaRules {
                 .formatted(report.getKey(), maxRowBytes);
       }
     }
-    for (Map.Entry<Integer, QuotaStatus> report : reports.entrySet()) {
-      long quotaBytes = report.getValue().memoryQuotaBytes();
-      if (memoryUsedBytes >= quotaBytes) {
+    for (Map.Entry<Integer, Long> quota : memoryQuotas.entrySet()) {
+      if (memoryUsedBytes >= quota.getValue()) {
         return new WriteRestriction(
-            describeQuota("memory", report.getKey(), memoryUsedBytes, quotaBytes),
+            describeQuota("memory", quota.getKey(), memoryUsedBytes, quota.getValue()),
             0,
             maxRowBytes,
-            hasHeadroom);
+            headroomBytes);
       }
     }
-    return new WriteRestriction(cause, Long.MAX_VALUE, maxRowBytes, true);
+    return new WriteRestriction(cause, Long.MAX_VALUE, maxRowBytes, Long.MAX_VALUE);
   }
 
-  private static boolean hasHeadroom(
-      long memoryUsedBytes, QuotaStatus status, boolean isConnected) {
-    return memoryUsedBytes < addHeadroom(status.memoryQuotaBytes())
-        && (!isConnected || status.diskUsedBytes() < addHeadroom(status.diskQuotaBytes()));
-  }
-
-  private static long addHeadroom(long quotaBytes) {
+  /** Returns the use at which the headroom above {@code quotaBytes} ends. */
+  static long addHeadroom(long quotaBytes) {
     return quotaBytes + Math.clamp(MIN_HEADROOM_BYTES, quotaBytes / 32, quotaBytes / 2);
   }
 
   /**
    * One file system that other programs fill is the failure of one node, which must not stop the
-   * cluster. A second would leave no tolerance for a further failure.
+   * cluster. A second would leave no tolerance for a further failure. Nodes that are down write
+   * nothing, so a refusal would not protect them.
    */
-  private static @Nullable String findDiskCause(
-      SortedMap<Integer, QuotaStatus> reports, Membership membership, IntPredicate isConnected) {
-    List<Integer> lowSpaceIds = new ArrayList<>();
-    for (Map.Entry<Integer, QuotaStatus> report : reports.entrySet()) {
-      QuotaStatus status = report.getValue();
-      // A node that is down cannot report that deletes have made room.
-      if (status.diskUsedBytes() >= status.diskQuotaBytes() && isConnected.test(report.getKey())) {
-        return describeQuota(
-            "disk", report.getKey(), status.diskUsedBytes(), status.diskQuotaBytes());
-      }
-      if (status.diskSpaceLow()) {
-        lowSpaceIds.add(report.getKey());
-      }
-    }
-    boolean isTolerable =
-        lowSpaceIds.isEmpty()
-            || (lowSpaceIds.size() == 1
-                && membership.hasMajority(id -> isConnected.test(id) && !lowSpaceIds.contains(id)));
-    return isTolerable
-        ? null
-        : "the file systems of nodes " + lowSpaceIds + " are almost full; free space on them";
+  private static boolean isTolerable(
+      List<Integer> lowSpaceIds, Membership membership, IntPredicate isConnected) {
+    return lowSpaceIds.stream().noneMatch(isConnected::test)
+        || (lowSpaceIds.size() == 1
+            && membership.hasMajority(id -> isConnected.test(id) && !lowSpaceIds.contains(id)));
   }
 
   private static String describeQuota(

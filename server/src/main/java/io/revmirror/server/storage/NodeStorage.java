@@ -201,17 +201,19 @@ public final class NodeStorage {
     if (compactHistory) {
       retention.requestCompaction(point);
     }
-    return checkpointWriter
-        .writeCheckpoint(view, metadata, stateAttachment)
-        .thenRun(
-            () -> {
-              retention.onCheckpoint(point);
-              if (retention.isNearQuota()) {
-                // Until this, the checkpoint and the log that it replaces both count against the
-                // quota.
-                retention.deleteObsoleteFiles(listener::onCompactLog);
-              }
-            });
+    CompletableFuture<Void> result =
+        checkpointWriter.writeCheckpoint(view, metadata, stateAttachment);
+    if (retention.isCheckpointSpaceHeld()) {
+      deleteObsoleteFiles();
+    }
+    return result.thenRun(
+        () -> {
+          retention.onCheckpoint(point);
+          if (retention.isNearQuota()) {
+            // Until this, the log that the checkpoint replaces takes space that the next one needs.
+            deleteObsoleteFiles();
+          }
+        });
   }
 
   /** Downloads, saves and loads a checkpoint of at least {@code minLogIndex}, one at a time. */
@@ -234,6 +236,11 @@ public final class NodeStorage {
     return checkpointWriter.isWriting();
   }
 
+  /** Returns the directory, for state files. Thread-safe. */
+  public DataDirectory getDirectory() {
+    return directory;
+  }
+
   public ChangeFeed getFeed() {
     return feed;
   }
@@ -251,14 +258,17 @@ public final class NodeStorage {
     return log.getIndex().getFileBytes() + checkpoints.getFileBytes();
   }
 
-  /** Returns the size of the log and the newest checkpoint. */
+  /** Returns the size of the log and the newest checkpoint, without what only holds keep. */
   public long getRequiredDiskBytes() {
     return retention.getRequiredBytes();
   }
 
-  /** Keeps {@link #getRequiredDiskBytes} below {@code quotaBytes}, as far as the data allows. */
-  public void setDiskQuota(long quotaBytes) {
-    retention.setQuotaBytes(quotaBytes);
+  /**
+   * Keeps {@link #getRequiredDiskBytes} below {@code quotaBytes}, as far as the data allows, or
+   * below {@code headroomEndBytes} where that lets a download finish.
+   */
+  public void setDiskQuota(long quotaBytes, long headroomEndBytes) {
+    retention.setQuota(quotaBytes, headroomEndBytes);
   }
 
   /** Returns how many checkpoints have failed since the last one was written. */
@@ -301,13 +311,19 @@ public final class NodeStorage {
     }
   }
 
+  private void deleteObsoleteFiles() {
+    boolean isDownloading = download != null && !download.getResult().isDone();
+    retention.deleteObsoleteFiles(
+        checkpointWriter.isWriting() || isDownloading, listener::onCompactLog);
+  }
+
   private void scheduleRetention(long delayNanos) {
     coreLoop.schedule(
         delayNanos,
         () -> {
           if (closeResult == null) {
             scheduleRetention(RETENTION_INTERVAL_NANOS);
-            retention.deleteObsoleteFiles(listener::onCompactLog);
+            deleteObsoleteFiles();
             if (checkpointWriter.isIdleFor(MIN_CHECKPOINT_GAP_NANOS)) {
               retention.requestCheckpointIfDue(listener::onCheckpointNeeded);
             }

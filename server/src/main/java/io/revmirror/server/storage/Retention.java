@@ -20,7 +20,8 @@ import java.util.function.LongConsumer;
  *
  * <ol>
  *   <li>Entries after the newest intact checkpoint are never deleted.
- *   <li>The log and superseded checkpoints stay within {@link #getMaxHeldBytes}.
+ *   <li>The log and superseded checkpoints stay within {@link #getMaxHeldBytes}. While no
+ *       checkpoint is being written, they may also use the space for that.
  *   <li>Held checkpoints, and the history after a held revision, are kept.
  *   <li>History beyond {@link #getMaxHistoryBytes}, or before the compaction point, is deleted.
  * </ol>
@@ -38,6 +39,13 @@ final class Retention {
   private final NavigableMap<Long, CompactionPoint> requestedPoints = new TreeMap<>();
   private CompactionPoint compactionPoint;
   private long quotaBytes = Long.MAX_VALUE;
+  private long headroomEndBytes = Long.MAX_VALUE;
+
+  /**
+   * Whether held checkpoints occupy the space for the next one, which would end their downloads.
+   */
+  private boolean isCheckpointSpaceHeld;
+
   private long lastRequestIndex;
   private CompletableFuture<?> lastPointWrite = CompletableFuture.completedFuture(null);
 
@@ -91,22 +99,32 @@ final class Retention {
     }
   }
 
-  void setQuotaBytes(long value) {
-    quotaBytes = value;
+  void setQuota(long quotaBytes, long headroomEndBytes) {
+    this.quotaBytes = quotaBytes;
+    this.headroomEndBytes = headroomEndBytes;
+  }
+
+  boolean isCheckpointSpaceHeld() {
+    return isCheckpointSpaceHeld;
   }
 
   boolean isNearQuota() {
-    return getRequiredBytes() >= quotaBytes / 2;
+    return log.getIndex().getFileBytes() + checkpoints.getNewestFileBytes() >= quotaBytes / 2;
   }
 
-  /** Returns the size of the log and the newest checkpoint, which the quota limits. */
+  /**
+   * Returns the size of the log and the newest checkpoint, which the quota limits. Segments that
+   * only a hold keeps have their own bound, so that a slow reader cannot cause refusals.
+   */
   long getRequiredBytes() {
-    return log.getIndex().getFileBytes() + checkpoints.getNewestFileBytes();
+    return log.getIndex().getFileBytesAfter(Math.min(findObsoleteIndex(), getCoveredIndex()))
+        + checkpoints.getNewestFileBytes();
   }
 
   /**
    * Calls {@code requester} if the quota needs a checkpoint before the leader asks for one: it
    * would release much of the log, or the quota is reached and deletes may have made it smaller.
+   * The latter waits for downloads that it would end, as long as headroom remains.
    */
   void requestCheckpointIfDue(Runnable requester) {
     LogIndex index = log.getIndex();
@@ -115,7 +133,8 @@ final class Retention {
             && index.findIndexForSize(getMaxHistoryBytes() + quotaBytes / 8)
                 > checkpoints.getNewestLogIndex();
     boolean mayShrink =
-        getRequiredBytes() >= quotaBytes && feed.getRevision() != checkpoints.getNewestRevision();
+        getRequiredBytes() >= (isCheckpointSpaceHeld ? headroomEndBytes : quotaBytes)
+            && feed.getRevision() != checkpoints.getNewestRevision();
     if ((releasesLog || mayShrink) && feed.getRevision() > Engine.INITIAL_REVISION) {
       lastRequestIndex = index.getLastPosition().index();
       requester.run();
@@ -123,27 +142,42 @@ final class Retention {
   }
 
   /** Deletes what the rules allow. {@code onCompactLog} first receives the log's new base index. */
-  void deleteObsoleteFiles(LongConsumer onCompactLog) {
+  void deleteObsoleteFiles(boolean isWritingCheckpoint, LongConsumer onCompactLog) {
     holds.expireHolds();
     LogIndex index = log.getIndex();
     long maxHistoryBytes = getMaxHistoryBytes();
     long maxHeldBytes = getMaxHeldBytes(maxHistoryBytes);
+    long spareBytes = isWritingCheckpoint ? 0 : checkpoints.getLargestFileBytes();
     long heldBytes =
-        checkpoints.deleteSupersededCheckpoints(holds, maxHeldBytes - maxHistoryBytes, background);
-    long throughIndex =
-        Math.max(index.findIndexForSize(maxHistoryBytes), compactionPoint.logIndex());
+        checkpoints.deleteSupersededCheckpoints(
+            holds, maxHeldBytes - maxHistoryBytes + spareBytes, background);
+    isCheckpointSpaceHeld = heldBytes > maxHeldBytes - maxHistoryBytes;
+    if (isCheckpointSpaceHeld) {
+      heldBytes = Math.max(0, heldBytes - spareBytes);
+    }
+    long throughIndex = findObsoleteIndex();
     Long heldRevision = holds.findOldestHold(feed.getStoredRevision());
     if (heldRevision != null) {
       throughIndex = Math.min(throughIndex, index.findIndexBeforeRevision(heldRevision));
     }
     throughIndex = Math.max(throughIndex, index.findIndexForSize(maxHeldBytes - heldBytes));
-    throughIndex = Math.min(throughIndex, Math.min(appliedIndex, checkpoints.getNewestLogIndex()));
+    throughIndex = Math.min(throughIndex, getCoveredIndex());
     log.compactLog(
         throughIndex,
         baseIndex -> {
           feed.markDeleted(Math.min(index.getFirstRevision(), checkpoints.getNewestRevision()));
           onCompactLog.accept(baseIndex);
         });
+  }
+
+  /** Returns the index through which only holds and the newest checkpoint can need the log. */
+  private long findObsoleteIndex() {
+    return Math.max(
+        log.getIndex().findIndexForSize(getMaxHistoryBytes()), compactionPoint.logIndex());
+  }
+
+  private long getCoveredIndex() {
+    return Math.min(appliedIndex, checkpoints.getNewestLogIndex());
   }
 
   /** History yields to data: with the checkpoint it fills half of the quota, down to a minimum. */

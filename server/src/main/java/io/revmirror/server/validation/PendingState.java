@@ -57,6 +57,7 @@ public final class PendingState {
   private Consumer<ChangeSet> commitObserver = _ -> {};
   private WireVersion clusterVersion = WireVersion.CURRENT;
   private List<String> revokedNames = List.of();
+  private final HeadroomUsage headroomUsage = new HeadroomUsage();
   private WriteRestriction writeRestriction = WriteRestriction.NONE;
 
   /** Starts from {@code engine}, which must have published every committed batch. */
@@ -124,6 +125,14 @@ public final class PendingState {
 
   public void setWriteRestriction(WriteRestriction restriction) {
     writeRestriction = restriction;
+    if (restriction.allowsGrowth()) {
+      headroomUsage.clear();
+    }
+  }
+
+  /** Throws a {@link CommitException} if the quotas refuse {@code commit}. */
+  public void checkQuotas(ChangeSet commit) {
+    writeRestriction.checkCommit(commit, headroomUsage);
   }
 
   public IndexCatalog getCatalog() {

@@ -9,13 +9,13 @@ import io.revmirror.server.index.MemberChange;
  * @param cause the message of a refusal, or empty if nothing is refused
  * @param maxGrowthBytes the most that a commit may add to the rows and index entries
  * @param maxRowBytes the longest key and value that a row may grow to
- * @param hasHeadroom whether small updates may exceed {@code maxGrowthBytes}, so that a permission
- *     can still be revoked by changing or replacing its row
+ * @param headroomBytes what remains of the headroom. While it is positive, small updates may exceed
+ *     {@code maxGrowthBytes}, so that a permission can still be revoked.
  */
 public record WriteRestriction(
-    String cause, long maxGrowthBytes, int maxRowBytes, boolean hasHeadroom) {
+    String cause, long maxGrowthBytes, int maxRowBytes, long headroomBytes) {
   public static final WriteRestriction NONE =
-      new WriteRestriction("", Long.MAX_VALUE, Integer.MAX_VALUE, true);
+      new WriteRestriction("", Long.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE);
 
   /** About what a row occupies beyond its key and value. */
   private static final int ROW_OVERHEAD_BYTES = 48;
@@ -24,7 +24,7 @@ public record WriteRestriction(
 
   /**
    * A small update adds at most this for each key, with its index entries. It creates one row at
-   * most, and only if it also deletes a key, present or not. So inserts cannot use up the headroom.
+   * most, and only if it also deletes a key, present or not. {@link HeadroomUsage} limits those.
    */
   private static final int MAX_SMALL_UPDATE_BYTES = 256;
 
@@ -32,18 +32,26 @@ public record WriteRestriction(
     return maxGrowthBytes > 0;
   }
 
+  public boolean hasHeadroom() {
+    return headroomBytes > 0;
+  }
+
   /** Throws a {@link CommitException} if {@code commit} is refused. */
-  public void checkCommit(ChangeSet commit) {
-    if (!cause.isEmpty() && !isAllowed(commit)) {
+  void checkCommit(ChangeSet commit, HeadroomUsage usage) {
+    if (!cause.isEmpty() && !isAllowed(commit, usage)) {
       throw new CommitException(ErrorCode.QUOTA_EXCEEDED, cause);
     }
   }
 
-  private boolean isAllowed(ChangeSet commit) {
+  private boolean isAllowed(ChangeSet commit, HeadroomUsage usage) {
     if (commit.rowChanges().isEmpty()) {
       return allowsGrowth() || commit.catalogChange().stored() == null;
     }
+    if (commit.rowChanges().stream().allMatch(change -> change.row() == null)) {
+      return true;
+    }
     long growthBytes = 0;
+    byte[] createdKey = null;
     int createdRowCount = 0;
     boolean hasDelete = false;
     for (RowChange change : commit.rowChanges()) {
@@ -53,7 +61,10 @@ public record WriteRestriction(
       }
       int addedRowCount =
           Integer.signum(dataBytes) - Integer.signum(dataBytes - change.growthBytes());
-      createdRowCount += Math.max(0, addedRowCount);
+      if (addedRowCount > 0) {
+        createdRowCount++;
+        createdKey = change.key();
+      }
       hasDelete |= change.row() == null;
       growthBytes += change.growthBytes() + (long) addedRowCount * ROW_OVERHEAD_BYTES;
     }
@@ -61,8 +72,9 @@ public record WriteRestriction(
       growthBytes += (long) change.delta() * (change.indexKey().length + MEMBER_OVERHEAD_BYTES);
     }
     return growthBytes <= maxGrowthBytes
-        || (hasHeadroom
+        || (hasHeadroom()
             && createdRowCount <= (hasDelete ? 1 : 0)
-            && growthBytes <= (long) MAX_SMALL_UPDATE_BYTES * commit.rowChanges().size());
+            && growthBytes <= (long) MAX_SMALL_UPDATE_BYTES * commit.rowChanges().size()
+            && (createdKey == null || usage.tryAddRow(createdKey, growthBytes, headroomBytes)));
   }
 }

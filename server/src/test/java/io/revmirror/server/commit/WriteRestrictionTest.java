@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class WriteRestrictionTest {
   private static final IndexSpec BY_TAG = IndexSpec.of("by_tag", "d/", IndexField.ofJson("/tags"));
   private static final WriteRestriction NO_GROWTH =
-      new WriteRestriction("full", 0, Integer.MAX_VALUE, false);
+      new WriteRestriction("full", 0, Integer.MAX_VALUE, 0);
 
   @AutoClose private final TestLeader leader = new TestLeader(TestLeader.CONFIG);
   private final TestSession session = new TestSession(leader);
@@ -62,7 +62,7 @@ class WriteRestrictionTest {
     session.beginTransaction().putRow("a", "true").putRow("d/1", "{}").expectCommit();
     leader
         .getPipeline()
-        .setWriteRestriction(new WriteRestriction("full", 0, Integer.MAX_VALUE, true));
+        .setWriteRestriction(new WriteRestriction("full", 0, Integer.MAX_VALUE, 1 << 20));
     session
         .beginTransaction()
         .putRow("a", "false")
@@ -76,7 +76,7 @@ class WriteRestrictionTest {
   void headroomAdmitsOneSmallRowTogetherWithADelete() {
     leader
         .getPipeline()
-        .setWriteRestriction(new WriteRestriction("full", 0, Integer.MAX_VALUE, true));
+        .setWriteRestriction(new WriteRestriction("full", 0, Integer.MAX_VALUE, 1 << 20));
     session.beginTransaction().putRow("revoked/ann", "{}").expectFailure(QUOTA_EXCEEDED);
     session.beginTransaction().deleteRow("grants/ann/").putRow("revoked/ann", "{}").expectCommit();
 
@@ -96,6 +96,32 @@ class WriteRestrictionTest {
   }
 
   @Test
+  void deletesSucceedWithoutHeadroomEvenIfTheyFindNoRow() {
+    session.beginTransaction().putRow("a", "1").expectCommit();
+    leader
+        .getPipeline()
+        .setWriteRestriction(new WriteRestriction("full", -1, Integer.MAX_VALUE, 0));
+    session.beginTransaction().deleteRow("absent").expectCommit();
+    session.beginTransaction().deleteRow("absent").putRow("a", "2").expectFailure(QUOTA_EXCEEDED);
+  }
+
+  @Test
+  void newRowsOfOnePrefixLeaveHeadroomForOthers() {
+    setHeadroom(400);
+    beginInsert("device/1").expectCommit();
+    setHeadroom(250);
+    beginInsert("device/2").expectCommit();
+    setHeadroom(100);
+    beginInsert("device/3").expectFailure(QUOTA_EXCEEDED);
+    beginInsert("revoked/ann").expectCommit();
+    session.beginTransaction().putRow("device/1", "x".repeat(101)).expectCommit();
+
+    leader.getPipeline().setWriteRestriction(WriteRestriction.NONE);
+    setHeadroom(100);
+    beginInsert("device/3").expectCommit();
+  }
+
+  @Test
   void refusalIsFinalForItsTransactionId() {
     leader.getPipeline().setWriteRestriction(NO_GROWTH);
     TestTransaction refused = session.beginTransaction().putRow("a", "1");
@@ -110,7 +136,7 @@ class WriteRestrictionTest {
     session.beginTransaction().putRow("a", "123456").expectCommit();
     leader
         .getPipeline()
-        .setWriteRestriction(new WriteRestriction("fragmented", Long.MAX_VALUE, 4, true));
+        .setWriteRestriction(new WriteRestriction("fragmented", Long.MAX_VALUE, 4, Long.MAX_VALUE));
     session.beginTransaction().putRow("b", "123").putRow("a", "654321").expectCommit();
     session.beginTransaction().putRow("c", "1234").expectFailure(QUOTA_EXCEEDED);
   }
@@ -131,5 +157,15 @@ class WriteRestrictionTest {
     leader.getPipeline().setWriteRestriction(WriteRestriction.NONE);
     session.beginTransaction().deleteRow("absent").expectCommit();
     assertThat(leader.getView().getCatalog().findByName("by_tag").isReady()).isTrue();
+  }
+
+  private void setHeadroom(long headroomBytes) {
+    leader
+        .getPipeline()
+        .setWriteRestriction(new WriteRestriction("full", 0, Integer.MAX_VALUE, headroomBytes));
+  }
+
+  private TestTransaction beginInsert(String key) {
+    return session.beginTransaction().putRow(key, "x".repeat(100)).deleteRow("absent");
   }
 }

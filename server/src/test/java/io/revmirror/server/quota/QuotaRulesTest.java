@@ -6,6 +6,8 @@ import io.revmirror.protocol.cluster.QuotaStatus;
 import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
 import io.revmirror.server.validation.WriteRestriction;
+import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -62,14 +64,48 @@ class QuotaRulesTest {
         .contains("[4, 5]");
   }
 
+  @Test
+  void limitFromTheFreeSpaceHasHeadroomLikeAQuota() {
+    Map<Integer, Long> availableBytes = Map.of(1, 95L, 2, 95L, 3, 95L);
+    for (long usedBytes : new long[] {95, 100, 141, 142}) {
+      QuotaStatus status = new QuotaStatus(50, 100, ANY_ROW, usedBytes, 100, true);
+      WriteRestriction restriction =
+          selectRestriction(Set.of(), availableBytes, status, status, status);
+      assertThat(restriction.allowsGrowth()).isFalse();
+      assertThat(restriction.hasHeadroom()).as("at %d bytes", usedBytes).isEqualTo(usedBytes < 142);
+    }
+  }
+
+  @Test
+  void toleratedFileSystemDoesNotWithdrawTheHeadroom() {
+    QuotaStatus full = new QuotaStatus(50, 100, ANY_ROW, 100, 100, false);
+    assertThat(selectRestriction(0, full, full, LOW_SPACE).hasHeadroom()).isTrue();
+  }
+
+  @Test
+  void lowSpaceRefusesNothingWhileAllItsNodesAreDown() {
+    QuotaStatus[] statuses = {HEALTHY, HEALTHY, HEALTHY, LOW_SPACE, LOW_SPACE};
+    assertThat(selectRestriction(Set.of(4, 5), Map.of(), statuses))
+        .isEqualTo(WriteRestriction.NONE);
+    assertThat(selectRestriction(5, statuses).allowsGrowth()).isFalse();
+  }
+
   private static WriteRestriction selectRestriction(int disconnectedId, QuotaStatus... statuses) {
+    return selectRestriction(Set.of(disconnectedId), Map.of(), statuses);
+  }
+
+  private static WriteRestriction selectRestriction(
+      Set<Integer> disconnectedIds, Map<Integer, Long> availableBytes, QuotaStatus... statuses) {
     SortedMap<Integer, QuotaStatus> reports = new TreeMap<>();
+    SortedMap<Integer, Long> memoryQuotas = new TreeMap<>();
     for (QuotaStatus status : statuses) {
       reports.put(reports.size() + 1, status);
+      memoryQuotas.put(reports.size(), status.memoryQuotaBytes());
     }
     Membership membership =
         Membership.of(
             reports.keySet().stream().map(id -> new Member(id, "store:" + id, true)).toList());
-    return QuotaRules.selectRestriction(50, reports, membership, id -> id != disconnectedId);
+    return QuotaRules.selectRestriction(
+        50, reports, memoryQuotas, availableBytes, membership, id -> !disconnectedIds.contains(id));
   }
 }

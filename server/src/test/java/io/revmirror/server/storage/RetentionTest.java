@@ -3,6 +3,7 @@ package io.revmirror.server.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.snapshot.HoldReply;
 import io.revmirror.protocol.snapshot.HoldRequest;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -36,7 +37,7 @@ class RetentionTest extends StorageTestBase {
     scheduler.runForMillis(5000);
     assertThat(node.listFiles("checkpoint-")).isEmpty();
 
-    node.storage.setDiskQuota(16_384);
+    node.storage.setDiskQuota(16_384, 24_576);
     scheduler.runForMillis(5000);
     List<Path> checkpoints = node.listFiles("checkpoint-");
     assertThat(checkpoints).hasSize(1);
@@ -80,6 +81,58 @@ class RetentionTest extends StorageTestBase {
   }
 
   @Test
+  void downloadAtTheQuotaKeepsItsCheckpointWhileCommitsContinue() throws IOException {
+    TestNode node = startDownloadAtQuota();
+
+    assertThat(node.listFiles("checkpoint-")).hasSize(2);
+    assertThat(isServed(node, 300)).isTrue();
+    TestConnection connection = node.createConnection();
+    node.subscribe(connection, 300);
+    assertThat(connection.getSentBatches()).isEqualTo(history.getBatches(300, 306));
+
+    List<Path> checkpoints = node.listFiles("checkpoint-");
+    scheduler.runForMillis(15_000);
+    assertThat(node.listFiles("checkpoint-")).hasSize(1).doesNotContainAnyElementsOf(checkpoints);
+  }
+
+  @Test
+  void heldCheckpointYieldsItsSpaceToARequestedOne() throws IOException {
+    TestNode node = startDownloadAtQuota();
+    node.environment.setPoolPaused("storage-background", true);
+
+    var _ = node.startCheckpoint(false);
+
+    assertThat(isServed(node, 300)).isFalse();
+  }
+
+  @Test
+  void heldCheckpointYieldsItsSpaceOnceTheHeadroomIsUsedUp() throws IOException {
+    TestNode node = startDownloadAtQuota();
+    long usedBytes = node.storage.getRequiredDiskBytes();
+
+    node.storage.setDiskQuota(usedBytes - 1, usedBytes);
+    scheduler.runForMillis(3000);
+
+    assertThat(isServed(node, 300)).isFalse();
+    assertThat(isServed(node, 306)).isTrue();
+  }
+
+  @Test
+  void historyThatOnlyAHoldKeepsDoesNotCountAgainstTheQuota() throws IOException {
+    TestNode heldNode = startNode(10);
+    TestNode otherNode = startNode(10);
+    renewHold(heldNode, 10);
+    for (TestNode node : List.of(heldNode, otherNode)) {
+      node.commitThrough(60);
+      node.writeCheckpoint(false);
+    }
+
+    assertThat(heldNode.storage.getDiskBytes()).isGreaterThan(otherNode.storage.getDiskBytes());
+    assertThat(heldNode.storage.getRequiredDiskBytes())
+        .isEqualTo(otherNode.storage.getRequiredDiskBytes());
+  }
+
+  @Test
   void overlappingCheckpointRequestsEndWithTheLatest() throws IOException {
     TestNode node = startNode(5);
     node.environment.setPoolPaused("storage-background", true);
@@ -95,6 +148,28 @@ class RetentionTest extends StorageTestBase {
     results.forEach(result -> assertThat(result).isCompleted());
     node.restart();
     assertThat(node.getRevision()).isEqualTo(9);
+  }
+
+  /** Holds the checkpoint of revision 300, which fills the quota, during six more commits. */
+  private TestNode startDownloadAtQuota() throws IOException {
+    TestNode node = startNode(TestNode.SMALL_CONFIG.withMaxHistoryBytes(1 << 30), 300);
+    node.writeCheckpoint(true);
+    long quotaBytes = node.storage.getRequiredDiskBytes() - 4096;
+    node.storage.setDiskQuota(quotaBytes, 2 * quotaBytes);
+    for (int revision = 301; revision <= 306; revision++) {
+      renewHold(node, 300);
+      node.commitThrough(revision);
+      scheduler.runForMillis(3000);
+    }
+    return node;
+  }
+
+  private static boolean isServed(TestNode node, long revision) {
+    TestConnection connection = node.createConnection();
+    node.storage
+        .getSnapshotService()
+        .handleRequest(connection, 1, new HoldRequest(revision, List.of()));
+    return connection.getSentMessages().contains(new HoldReply(true, false));
   }
 
   private static void renewHold(TestNode node, long revision) {

@@ -1,0 +1,37 @@
+package io.revmirror.server.validation;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The headroom that new rows have taken under this leader, by key prefix up to the first slash.
+ *
+ * <p>An application's inserts can have the shape of a revocation. A prefix may take only as much as
+ * still remains, which is half at first, so that its inserts leave headroom for other prefixes.
+ */
+final class HeadroomUsage {
+  /** Further prefixes are not limited, which bounds the map. */
+  private static final int MAX_PREFIX_COUNT = 1024;
+
+  private final Map<String, Long> bytesByPrefix = new HashMap<>();
+
+  /** Counts a new row and returns true, unless the prefix of {@code key} has taken its share. */
+  boolean tryAddRow(byte[] key, long growthBytes, long headroomBytes) {
+    String text = new String(key, ISO_8859_1);
+    String prefix = text.substring(0, text.indexOf('/') + 1);
+    long usedBytes = bytesByPrefix.getOrDefault(prefix, 0L);
+    if (usedBytes >= headroomBytes) {
+      return false;
+    }
+    if (usedBytes > 0 || bytesByPrefix.size() < MAX_PREFIX_COUNT) {
+      bytesByPrefix.put(prefix, usedBytes + growthBytes);
+    }
+    return true;
+  }
+
+  void clear() {
+    bytesByPrefix.clear();
+  }
+}
