@@ -10,9 +10,10 @@ import java.util.Objects;
  * @param table the table through which the row was read
  * @param rawKey the whole key, with the prefix of {@code table}
  * @param value the decoded value
- * @param createRevision the revision at which the key last went from absent to present
+ * @param createRevision the revision of the first put since the key's last deletion. A commit that
+ *     deletes the key and then puts it creates a new row, with version 1.
  * @param modRevision the revision of the last write
- * @param version the number of writes since {@code createRevision}, starting at 1
+ * @param version the number of commits that have written the row, including the one that created it
  */
 public record Row<T>(
     Table<T> table, byte[] rawKey, T value, long createRevision, long modRevision, long version) {
