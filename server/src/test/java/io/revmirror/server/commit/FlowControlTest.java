@@ -7,6 +7,7 @@ import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Conflict;
@@ -14,6 +15,7 @@ import io.revmirror.protocol.commit.RetryTiming;
 import io.revmirror.protocol.commit.Write;
 import io.revmirror.server.validation.CommitException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -150,6 +152,34 @@ class FlowControlTest {
 
     // Each costs 1.2 ms, so the lowest rate admits 42 a second, and the initial one 167.
     assertThat(leader.getEvaluationCount()).isBetween(42, 110);
+  }
+
+  @Test
+  void longEvaluationsThatReplicateNothingPauseWhileOtherClientsCommit() {
+    try (TestLeader largeLeader = new TestLeader(TestLeader.CONFIG.withMaxCommitBytes(8 << 20))) {
+      TestSession rejected = new TestSession(largeLeader);
+      TestSession ordinary = new TestSession(largeLeader);
+      rejected.beginTransaction().putRow("wide", WIDE_VALUE).expectCommit();
+      largeLeader.advanceTime(Duration.ofSeconds(2));
+      largeLeader.setEvaluationTime(EVALUATION_TIME);
+      int initialCount = largeLeader.getEvaluationCount();
+      List<CompletableFuture<Message>> replies = new ArrayList<>();
+      for (int index = 0; index < 10; index++) {
+        TestTransaction transaction = rejected.beginTransaction();
+        // Together they cost about EVALUATION_TIME.
+        IntStream.range(0, 40).forEach(_ -> transaction.addWrite(createIncrement("wide")));
+        transaction.addWrite(new Write.Increment(Keys.fromString("wide"), "/padding", 1));
+        replies.add(transaction.submit());
+      }
+      RetryTiming timing = new RetryTiming(0, 5000, 9000, false);
+      for (int millis = 0; millis < 500; millis++) {
+        var _ = ordinary.beginTransaction().putRow("light", "").reportTiming(timing).submit();
+        largeLeader.commitAll();
+      }
+
+      assertThat(replies.getFirst().resultNow()).isInstanceOf(Failure.class);
+      assertThat(largeLeader.getEvaluationCount() - initialCount).isBetween(1, 2);
+    }
   }
 
   @Test

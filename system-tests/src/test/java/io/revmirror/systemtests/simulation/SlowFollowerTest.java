@@ -64,6 +64,21 @@ class SlowFollowerTest {
     mirrorsLeaveDegradedFollowerWithinTwoSeconds(Degradation.OUTPUT_DELAY);
   }
 
+  /** Each fetch takes longer than the median commit, which must not delay the next fetch. */
+  @Test
+  void hedgingCoversOutputDelayWhileFetchesAreSlow() {
+    int sourceId = fleet.findBusiestFollower();
+    fleet.network.addFixedDelay(
+        fleet.members.stream()
+            .filter(member -> member.mirror().getStatistics().sourceNodeId() == sourceId)
+            .map(SimulatedFleet.Member::machine)
+            .toList(),
+        fleet.getFollowerIds().stream().map(fleet::getNodeMachine).toList(),
+        2 * ROUND_TRIP_NANOS,
+        MILLISECONDS.toNanos(500));
+    mirrorsLeaveDegradedFollowerWithinTwoSeconds(Degradation.OUTPUT_DELAY);
+  }
+
   @Test
   void mirrorsLeaveFollowerWithOverTwiceTheRoundTrip() {
     int nodeId = fleet.findBusiestFollower();

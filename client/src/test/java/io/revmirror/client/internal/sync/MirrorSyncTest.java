@@ -1,11 +1,13 @@
 package io.revmirror.client.internal.sync;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.client.MirrorState;
 import io.revmirror.client.internal.ScriptedCluster;
 import io.revmirror.client.internal.ScriptedNode;
+import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.protocol.ErrorCode;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MirrorSyncTest implements BatchSubscriber {
   @AutoClose private final ScriptedCluster cluster = new ScriptedCluster(3);
@@ -140,6 +144,27 @@ class MirrorSyncTest implements BatchSubscriber {
     cluster.nodes.forEach(node -> node.restartInCluster(ScriptedCluster.OTHER_CLUSTER_ID));
 
     assertReloadStarts();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reloadFreesTheOldCopyBeforeItLoadsTheNext(boolean hasOpenView) {
+    cluster.startClient();
+    Engine oldEngine = requireNonNull(state.intactEngine);
+    assertThat(oldEngine.getMemoryUsage().reservedBytes()).isPositive();
+    int requestCount = cluster.getMessages(ManifestRequest.class).size();
+    if (hasOpenView) {
+      var _ = oldEngine.openView();
+    }
+
+    cluster.nodes.forEach(node -> node.restartInCluster(ScriptedCluster.OTHER_CLUSTER_ID));
+
+    assertThat(
+            cluster.scheduler.runUntil(
+                () -> cluster.getMessages(ManifestRequest.class).size() > requestCount,
+                SECONDS.toNanos(3)))
+        .isTrue();
+    assertThat(oldEngine.getMemoryUsage().reservedBytes()).isZero();
   }
 
   @Test
