@@ -10,6 +10,10 @@ import java.util.concurrent.CompletableFuture;
 /** A request that was sent and has neither been answered nor timed out. */
 record PendingCall<T extends Message>(
     Class<T> replyType, CompletableFuture<T> future, Cancellable timer) {
+  PendingCall<T> withTimer(Cancellable newTimer) {
+    return new PendingCall<>(replyType, future, newTimer);
+  }
+
   void completeWith(Message reply) {
     if (replyType.isInstance(reply)) {
       timer.cancel();

@@ -113,13 +113,27 @@ public final class RpcConnection {
   /** Sends a request. Any outcome but a {@code replyType} reply is an {@link RpcException}. */
   public <T extends Message> CompletableFuture<T> call(
       Message request, Class<T> replyType, long timeoutNanos) {
+    return submitCall(request, replyType, timeoutNanos, /* isIdleTimeout= */ false);
+  }
+
+  /**
+   * Like {@link #call(Message, Class, long)}, but the timeout restarts if earlier requests were
+   * answered during it and no later one was. The request is then still queued, and not lost.
+   */
+  public <T extends Message> CompletableFuture<T> callWithIdleTimeout(
+      Message request, Class<T> replyType, long timeoutNanos) {
+    return submitCall(request, replyType, timeoutNanos, /* isIdleTimeout= */ true);
+  }
+
+  private <T extends Message> CompletableFuture<T> submitCall(
+      Message request, Class<T> replyType, long timeoutNanos, boolean isIdleTimeout) {
     CompletableFuture<T> future = new CompletableFuture<>();
     if (loop.isInEventLoop()) {
-      startCall(request, replyType, timeoutNanos, future);
+      startCall(request, replyType, timeoutNanos, isIdleTimeout, future);
     } else if (closed) {
       future.completeExceptionally(createClosedError(Delivery.NOT_SENT, null));
     } else {
-      loop.execute(() -> startCall(request, replyType, timeoutNanos, future));
+      loop.execute(() -> startCall(request, replyType, timeoutNanos, isIdleTimeout, future));
     }
     return future;
   }
@@ -202,7 +216,11 @@ public final class RpcConnection {
   }
 
   private <T extends Message> void startCall(
-      Message request, Class<T> replyType, long timeoutNanos, CompletableFuture<T> future) {
+      Message request,
+      Class<T> replyType,
+      long timeoutNanos,
+      boolean isIdleTimeout,
+      CompletableFuture<T> future) {
     if (closed) {
       future.completeExceptionally(createClosedError(Delivery.NOT_SENT, null));
       return;
@@ -219,8 +237,22 @@ public final class RpcConnection {
           new RpcException(code, Delivery.NOT_SENT, String.valueOf(e.getMessage())));
       return;
     }
-    Cancellable timer = loop.schedule(timeoutNanos, () -> expireCall(requestId, timeoutNanos));
+    Cancellable timer = startTimer(requestId, timeoutNanos, isIdleTimeout);
     pendingCalls.put(requestId, new PendingCall<>(replyType, future, timer));
+  }
+
+  private Cancellable startTimer(long requestId, long timeoutNanos, boolean isIdleTimeout) {
+    long initialAnsweredId = maxAnsweredRequestId;
+    return loop.schedule(
+        timeoutNanos,
+        () -> {
+          if (isIdleTimeout && hasReplyAfter(initialAnsweredId) && !hasReplyAfter(requestId)) {
+            pendingCalls.computeIfPresent(
+                requestId, (_, call) -> call.withTimer(startTimer(requestId, timeoutNanos, true)));
+          } else {
+            expireCall(requestId, timeoutNanos);
+          }
+        });
   }
 
   private void expireCall(long requestId, long timeoutNanos) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * abandons when the leader changes. Loop-confined.
  */
 abstract class LeaderCall<T> {
-  private static final long REPLY_TIMEOUT_NANOS = SECONDS.toNanos(4);
+  static final long REPLY_TIMEOUT_NANOS = SECONDS.toNanos(4);
 
   final CompletableFuture<T> future;
   final long deadlineNanos;
@@ -51,7 +51,7 @@ abstract class LeaderCall<T> {
       RpcConnection leader, Message request, Class<R> replyType) {
     long requestId = leader.getNextRequestId();
     return leader
-        .call(request, replyType, REPLY_TIMEOUT_NANOS)
+        .callWithIdleTimeout(request, replyType, REPLY_TIMEOUT_NANOS)
         .whenComplete(
             (_, error) -> {
               if (error != null

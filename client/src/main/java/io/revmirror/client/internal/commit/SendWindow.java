@@ -6,6 +6,7 @@ import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.commit.CommitWindow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,9 +22,16 @@ import org.jspecify.annotations.Nullable;
  * anything. A call is refused on arrival if its expected wait exceeds a quarter of its timeout, and
  * otherwise once it has waited for half of it.
  *
+ * <p>Liveness: a slow system may not complete a full window within the timeout, so that it would
+ * work only on calls that expire. Therefore the window is minimal while the call that ended last
+ * was late.
+ *
  * <p>Thread-safe. Waiting calls are admitted and refused on the loop, outside the lock.
  */
 final class SendWindow {
+  /** A sent call is late after this time, or after half of its timeout. */
+  private static final long MAX_TIMELY_NANOS = LeaderCall.REPLY_TIMEOUT_NANOS / 4;
+
   /** A call's part of the window. */
   final class Slot {
     /** Completes when the call may proceed, or fails with the refusal. */
@@ -34,6 +42,7 @@ final class SendWindow {
     private long arrivalNanos;
     private long admittedSizeAtArrival;
     private long admissionTick;
+    private long sentNanos;
     private boolean isCounted;
     private boolean isSent;
     private boolean isSuspended;
@@ -51,6 +60,7 @@ final class SendWindow {
     void markSent() {
       synchronized (SendWindow.this) {
         isSent = true;
+        sentNanos = context.getNanoTime();
         setCounted(true);
       }
     }
@@ -78,6 +88,10 @@ final class SendWindow {
 
     void release() {
       synchronized (SendWindow.this) {
+        if (isSent && isCounted) {
+          wasLastCallLate =
+              context.getNanoTime() - sentNanos > Math.min(MAX_TIMELY_NANOS, timeoutNanos / 2);
+        }
         isSuspended = false;
         setCounted(false);
         if (waitingSlots.isEmpty()) {
@@ -110,6 +124,7 @@ final class SendWindow {
   private long waitingSize;
   private long admittedSize;
   private long tickCount;
+  private boolean wasLastCallLate;
 
   SendWindow(ClientContext context, long capacity) {
     this.context = context;
@@ -121,7 +136,7 @@ final class SendWindow {
     Slot slot = new Slot(size, timeoutNanos);
     if (context.isClosed()) {
       slot.admission.completeExceptionally(context.createClosedFailure());
-    } else if (waitingSlots.isEmpty() && usedSize < capacity) {
+    } else if (waitingSlots.isEmpty() && hasCapacity()) {
       admitSlot(slot);
       slot.admission.complete(null);
     } else {
@@ -144,6 +159,10 @@ final class SendWindow {
   void refuseWaitingSlots(Supplier<RevmirrorException> cause) {
     removeWaitingSlots(_ -> true)
         .forEach(slot -> slot.admission.completeExceptionally(cause.get()));
+  }
+
+  private boolean hasCapacity() {
+    return usedSize < (wasLastCallLate ? Math.min(capacity, CommitWindow.MIN_SIZE) : capacity);
   }
 
   private void enqueueSlot(Slot slot, long nowNanos) {
@@ -185,7 +204,7 @@ final class SendWindow {
   }
 
   private synchronized @Nullable Slot pollAdmittedSlot() {
-    Slot slot = usedSize < capacity ? waitingSlots.poll() : null;
+    Slot slot = hasCapacity() ? waitingSlots.poll() : null;
     if (slot != null) {
       waitingSize -= slot.size;
       admitSlot(slot);
