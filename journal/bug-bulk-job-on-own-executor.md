@@ -6,4 +6,6 @@ A model reading the client suspected it, and a test with a single-thread executo
 
 **Fix.** With an executor of the application, their steps run on up to eight threads of the client, which start on demand. No application code runs in those steps.
 
+The first version hung the simulation, whose worker pools cannot block on a view. Its executor now declares itself an `UnboundedExecutor`, like the default.
+
 **Test.** `BulkWriterTest.jobsCompleteOnTheOnlyThreadOfTheClientsExecutor`.

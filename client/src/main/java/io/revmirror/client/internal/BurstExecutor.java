@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * <p>Invariant: while a task is queued, a thread has been started that has yet to take one. A task
  * that blocks or throws therefore delays no other.
  */
-public final class BurstExecutor implements Executor {
+public final class BurstExecutor implements UnboundedExecutor {
   /** An idle thread retains the class loader of a closed client. */
   private static final long IDLE_TIMEOUT_MILLIS = 500;
 

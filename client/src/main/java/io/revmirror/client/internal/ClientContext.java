@@ -175,10 +175,10 @@ public final class ClientContext {
 
   /**
    * Returns the executor for the steps of bulk jobs. Their callers wait for those steps, perhaps on
-   * every thread of the application's executor, unless it is the unbounded default.
+   * every thread of the application's executor, unless it is unbounded like the default.
    */
   public Executor getJobExecutor() {
-    return config.executor() instanceof BurstExecutor ? config.executor() : jobPool;
+    return config.executor() instanceof UnboundedExecutor ? config.executor() : jobPool;
   }
 
   /** Returns a future that completes on {@link #getJobExecutor} after {@code delayNanos}. */

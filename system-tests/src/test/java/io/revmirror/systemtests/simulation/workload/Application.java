@@ -7,6 +7,7 @@ import io.revmirror.client.RevisionFloor;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.UnavailableException;
+import io.revmirror.client.internal.UnboundedExecutor;
 import io.revmirror.client.internal.api.DefaultClientProvider;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.runtime.EventLoop;
@@ -37,7 +38,8 @@ final class Application {
     RevisionFloor floor = new RevisionFloor();
     Executor callbacks = process.createWorkerPool("callbacks", Integer.MAX_VALUE);
     // Like the default executor, it lets a task block on a store client's view.
-    Executor executor = task -> callbacks.execute(() -> ApplicationThread.start(process, task));
+    UnboundedExecutor executor =
+        task -> callbacks.execute(() -> ApplicationThread.start(process, task));
     MirrorBuilder builder = Mirror.builder();
     if (process.getRandom().nextInt(4) > 0) {
       builder.cacheDirectory(CACHE_DIRECTORY);
