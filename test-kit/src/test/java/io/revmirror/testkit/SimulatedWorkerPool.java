@@ -12,11 +12,14 @@ final class SimulatedWorkerPool implements WorkerPool {
   private final SimulatedProcess process;
   private final Scheduler scheduler;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final boolean hasBlockingTasks;
   private int idleThreadCount;
   private boolean isPaused;
   private boolean closed;
 
-  SimulatedWorkerPool(SimulatedProcess process, int threadCount) {
+  /** With {@code hasBlockingTasks}, each task runs on an {@link ApplicationThread}. */
+  SimulatedWorkerPool(SimulatedProcess process, int threadCount, boolean hasBlockingTasks) {
+    this.hasBlockingTasks = hasBlockingTasks;
     this.process = process;
     this.scheduler = process.scheduler;
     // Some pools are sized by the core count, on which a run must not depend.
@@ -26,7 +29,7 @@ final class SimulatedWorkerPool implements WorkerPool {
   @Override
   public void execute(Runnable task) {
     if (!closed) {
-      tasks.add(task);
+      tasks.add(hasBlockingTasks ? () -> ApplicationThread.start(process, task) : task);
       startQueuedTasks();
     }
   }
