@@ -132,6 +132,8 @@ the performance targets, which are [under Measurements](#measurements).
 
 ## Bugs
 
+- [bug-aborted-scan-leaks-view](bug-aborted-scan-leaks-view.md): A `StoreClient` scan that ended with an exception leaked its view, until the node refused every read of that client.
+- [bug-absent-delete-refused-at-disk-quota](bug-absent-delete-refused-at-disk-quota.md): At the disk quota without headroom, a delete that found no row was refused
 - [bug-absent-node-serves-abandoned-history](bug-absent-node-serves-abandoned-history.md): A node that returned after `vouch --absent` served commits that the vouch had lost, also to fresh reads.
 - [bug-admin-calls-sent-once](bug-admin-calls-sent-once.md): `vouch` and `verify` failed when a connection closed, and a repeated `member replace` failed after it had taken effect.
 - [bug-async-transaction-yields](bug-async-transaction-yields.md): `transactAsync` on a mirror blocked its caller for up to a second while the event loop was starved.
@@ -141,11 +143,19 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-before-commit-holds-window](bug-before-commit-holds-window.md): `beforeCommit` actions that wrote through the same client stalled it.
 - [bug-budget-cancels-healthy-calls](bug-budget-cancels-healthy-calls.md): A client that needed memory canceled other clients' responses that were still being read, and evicted healthy watches.
 - [bug-bulk-job-on-own-executor](bug-bulk-job-on-own-executor.md): `deletePrefix` and `BulkWriter` timed out when they were called on the last free thread of the client's executor.
+- [bug-busy-threads-starve-mirror](bug-busy-threads-starve-mirror.md): Open: application threads that never read can leave a mirror too little processor time, and it then refuses every read.
+- [bug-cache-load-counted-as-no-progress](bug-cache-load-counted-as-no-progress.md): `connect()` failed on every start if loading the cache directory took longer than `connectTimeout`.
+- [bug-cache-of-lost-history](bug-cache-of-lost-history.md): Not reproduced: a mirror might serve or keep a cache whose commits a vouch has lost.
+- [bug-checkpoint-directory-sync-leak](bug-checkpoint-directory-sync-leak.md): A failed directory sync after a checkpoint's rename left a file that no retention deleted
+- [bug-close-waits-for-stalled-cache-disk](bug-close-waits-for-stalled-cache-disk.md): `Mirror.close()`, and a failing `connect()`, never returned while the disk of the cache directory was stalled.
+- [bug-closed-instead-of-timeout](bug-closed-instead-of-timeout.md): A transaction's future could fail with `CLOSED` on an open client when it was cancelled or timed out.
 - [bug-compaction-confirmed-before-applied](bug-compaction-confirmed-before-applied.md): A follower could confirm an etcd `Compact` and then still start a watcher below it, which fits the one failure of `EtcdDifferentialTest`.
 - [bug-compressed-etcd-requests](bug-compressed-etcd-requests.md): Compressed etcd requests were charged at their size on the wire, so one connection could exhaust a node's heap.
+- [bug-computing-listeners-delay-others](bug-computing-listeners-delay-others.md): Change listeners that computed on every processor delayed the other listeners and made asynchronous calls time out.
 - [bug-count-guard-on-recreated-index](bug-count-guard-on-recreated-index.md): A count guard from a lagging mirror failed with `INDEX_NOT_FOUND` for an index that had been dropped and created again.
 - [bug-distant-etcd-client](bug-distant-etcd-client.md): An etcd client could not write if its round trip exceeded 1 s or half its timeout, and hung if it had no deadline.
 - [bug-distant-mirror-starves](bug-distant-mirror-starves.md): Open: a mirror 100 to 200 ms away fails many of its transactions on hot keys.
+- [bug-download-starves-at-disk-quota](bug-download-starves-at-disk-quota.md): At the disk quota, a download that was slower than one checkpoint never finished
 - [bug-empty-array-hides-row](bug-empty-array-hides-row.md): An index that starts with a key segment omitted rows whose shared array is empty.
 - [bug-empty-flush-revision](bug-empty-flush-revision.md): `BulkWriter.flush()` without writes returned 0, which `waitForPropagation` rejects.
 - [bug-ended-view-answers](bug-ended-view-answers.md): An ended view answered `listIndexes()` and `getRevision()`.
@@ -156,8 +166,11 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-format-with-restored-id](bug-format-with-restored-id.md): `format` accepted the id of a restored cluster, which could then start empty.
 - [bug-former-hosts-form-a-cluster](bug-former-hosts-form-a-cluster.md): Open: former hosts can form a second cluster after half of the voters moved at once, as can rolled-back disks with an old `members`.
 - [bug-health-checks-ignore-stalled-disk](bug-health-checks-ignore-stalled-disk.md): `safe-to-stop` and `ready` counted a follower whose disk synced nothing, and the approved stop ended all commits.
+- [bug-held-history-counts-against-quota](bug-held-history-counts-against-quota.md): History that a slow reader held counted against the disk quota, so writes were refused early
 - [bug-id-before-empty-commit-expires](bug-id-before-empty-commit-expires.md): An acknowledged id resolved to `OUTCOME_EXPIRED` although the history was whole, if it or a later commit of its session had changed nothing.
 - [bug-import-saves-malformed-csv-rows](bug-import-saves-malformed-csv-rows.md): An import saved a ragged first CSV row with shifted cells, and a repeated header with a byte order mark as a row.
+- [bug-index-build-starves](bug-index-build-starves.md): Not reproduced: an index build takes over 90 s on saturated CPUs.
+- [bug-inserts-use-quota-headroom](bug-inserts-use-quota-headroom.md): Inserts that also deleted an absent key used up the headroom, and a revocation was then refused
 - [bug-instant-under-old-leader](bug-instant-under-old-leader.md): During an upgrade from 0.3.0, a row with a `+0200` instant could be neither changed nor deleted.
 - [bug-intermediate-expiry](bug-intermediate-expiry.md): Connections and resumed TLS sessions outlived an expired intermediate certificate.
 - [bug-interrupted-piped-import](bug-interrupted-piped-import.md): An interrupted piped import reported success and saved its truncated last cell.
@@ -166,11 +179,16 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-late-admin-requests](bug-late-admin-requests.md): A delayed `identity reinstate` undid a later revocation, and a vouch outlasted the command that sent it.
 - [bug-late-etcd-write](bug-late-etcd-write.md): An etcd write could commit after its timeout, and undo a delete that followed that timeout.
 - [bug-list-indexes-not-validated](bug-list-indexes-not-validated.md): A transaction that listed the indexes, or caught a query's failure, committed although the indexes had changed.
+- [bug-lost-probe-keeps-mirror-stale](bug-lost-probe-keeps-mirror-stale.md): After a vouch, a probe of a lost revision kept a mirror `STALE`, or made it report a digest mismatch and reload.
 - [bug-merge-alters-ignored-data](bug-merge-alters-ignored-data.md): A merge moved skipped array elements to the end, and gave a replacement object the read-only member of its predecessor.
+- [bug-no-headroom-at-default-disk-quota](bug-no-headroom-at-default-disk-quota.md): At the default disk quota there was no headroom, so the documented revocation was refused
+- [bug-old-node-blocks-following-a-restore](bug-old-node-blocks-following-a-restore.md): A running client did not follow a restore while one node of the old cluster answered.
 - [bug-overlapping-backups](bug-overlapping-backups.md): `backup FILE` reported success for a file that could not be restored, if a second backup to FILE overlapped.
 - [bug-pinned-snapshot-stale](bug-pinned-snapshot-stale.md): A `StoreClient` pinned a snapshot that could be more than 2 s stale if the node's reply was delayed.
+- [bug-quota-of-stopped-voter-forgotten](bug-quota-of-stopped-voter-forgotten.md): The memory quota of a voter that was down was forgotten once the others had restarted
 - [bug-range-read-starves](bug-range-read-starves.md): A transaction that read a range or an index entry never committed while one row in it was hot.
 - [bug-read-burst-not-retryable](bug-read-burst-not-retryable.md): A burst of reads on a `StoreClient` failed with the non-retryable `LIMIT_EXCEEDED`.
+- [bug-read-error-stops-start](bug-read-error-stops-start.md): A read error in a checkpoint, log segment or state file stopped every start of the node
 - [bug-reinstate-with-silent-node](bug-reinstate-with-silent-node.md): Not reproduced: `identity reinstate` was suspected to fail on every attempt while one node is silent.
 - [bug-resumed-watches-exhaust-heap](bug-resumed-watches-exhaust-heap.md): Watches and subscribers that resumed from the log each held their own copy of it, and exhausted the heap of one node after another.
 - [bug-reverse-scan-retry-storm](bug-reverse-scan-retry-storm.md): Transactions that read with `reverse().limit(1)` and appended caused a retry storm.
@@ -184,13 +202,17 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-scan-conflicts-with-prefix-deletion](bug-scan-conflicts-with-prefix-deletion.md): A transaction that scanned from the first key conflicted with every prefix deletion.
 - [bug-session-outcomes-unbounded](bug-session-outcomes-unbounded.md): The outcomes of closed clients grew until no node could download a checkpoint, and then until every checkpoint failed and filled the disk.
 - [bug-simulation-depends-on-cores](bug-simulation-depends-on-cores.md): A simulation seed's events depended on the number of cores, and seed 4301448 failed on six.
+- [bug-simulation-hangs-in-bulk-job](bug-simulation-hangs-in-bulk-job.md): The simulation hung once the steps of bulk jobs ran on a worker pool of the client.
 - [bug-slow-clock-during-backup-outage](bug-slow-clock-during-backup-outage.md): `--time` selected a later state if the leader's clock was slow while the backup was stopped.
 - [bug-stale-transaction-results](bug-stale-transaction-results.md): On a lagging mirror, `getRevision()` in a writing body, an exception of `beforeCommit` and an `UnavailableException` of the body were stale.
 - [bug-status-page-on-starting-node](bug-status-page-on-starting-node.md): A node that had not joined yet showed the status of the whole cluster to a revoked identity.
 - [bug-stopped-learners-block-election](bug-stopped-learners-block-election.md): Two learners, left by `member add` commands that timed out, kept three of five voters from electing a leader, and `safe-to-stop` approved.
+- [bug-stopped-voters-keep-disk-quota](bug-stopped-voters-keep-disk-quota.md): Two voters that stopped at the disk quota blocked all inserts, even into an empty store
 - [bug-timed-out-id-expires](bug-timed-out-id-expires.md): An id that `orTimeout` reported as unknown resolved to `OUTCOME_EXPIRED` within minutes instead of 24 hours.
 - [bug-tutorial-revocation-at-quota](bug-tutorial-revocation-at-quota.md): The tutorial's `revokeUser` failed at a quota.
 - [bug-two-common-names](bug-two-common-names.md): A certificate with the subject `CN=alice,CN=Users,...` got the name `Users`, so revoking `alice` had no effect.
 - [bug-typed-put-reads-back-initial-value](bug-typed-put-reads-back-initial-value.md): A typed put of false, null or an empty list read back as the field's initial value, if the mapper omitted it.
 - [bug-typed-row-missed-by-query](bug-typed-row-missed-by-query.md): A typed row decoded to a value whose query missed it, so a revocation by index left the row.
 - [bug-untrue-command-results](bug-untrue-command-results.md): Some commands printed untrue messages or exit codes.
+- [bug-weakened-tests](bug-weakened-tests.md): Three tests had become weaker than the checks that they replaced.
+- [bug-window-exceeds-timeout](bug-window-exceeds-timeout.md): A client whose send window held more than the system completed in a few seconds committed almost nothing, and got `OUTCOME_UNKNOWN` and `NO_QUORUM`.
