@@ -15,9 +15,6 @@ import java.util.random.RandomGenerator;
 public final class SimulatedProcess implements Environment {
   private static final int PROCESSOR_COUNT = 8;
 
-  /** The pool of a client's bulk jobs, whose transaction bodies wait for replies. */
-  private static final String BLOCKING_POOL_NAME = "revmirror-job";
-
   final Machine machine;
   final Scheduler scheduler;
   final ProcessSockets sockets = new ProcessSockets(this);
@@ -104,8 +101,7 @@ public final class SimulatedProcess implements Environment {
 
   @Override
   public WorkerPool createWorkerPool(String name, int threadCount) {
-    SimulatedWorkerPool pool =
-        new SimulatedWorkerPool(this, threadCount, name.equals(BLOCKING_POOL_NAME));
+    SimulatedWorkerPool pool = new SimulatedWorkerPool(this, threadCount);
     poolsByName.put(name, pool);
     return pool;
   }

@@ -12,14 +12,11 @@ final class SimulatedWorkerPool implements WorkerPool {
   private final SimulatedProcess process;
   private final Scheduler scheduler;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
-  private final boolean hasBlockingTasks;
   private int idleThreadCount;
   private boolean isPaused;
   private boolean closed;
 
-  /** With {@code hasBlockingTasks}, each task runs on an {@link ApplicationThread}. */
-  SimulatedWorkerPool(SimulatedProcess process, int threadCount, boolean hasBlockingTasks) {
-    this.hasBlockingTasks = hasBlockingTasks;
+  SimulatedWorkerPool(SimulatedProcess process, int threadCount) {
     this.process = process;
     this.scheduler = process.scheduler;
     // Some pools are sized by the core count, on which a run must not depend.
@@ -29,7 +26,7 @@ final class SimulatedWorkerPool implements WorkerPool {
   @Override
   public void execute(Runnable task) {
     if (!closed) {
-      tasks.add(hasBlockingTasks ? () -> ApplicationThread.start(process, task) : task);
+      tasks.add(task);
       startQueuedTasks();
     }
   }
