@@ -9,7 +9,7 @@ import java.io.StringWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -30,21 +30,20 @@ final class CsvMapping {
   private final int valueEncodingColumn;
   private final ColumnType[] types;
 
-  private final IntPredicate isUniformWidth;
+  /** The cell count up to the last column that has a name. */
+  private final int namedWidth;
 
-  /** The cell count of the header, or the higher one that all rows are known to have. */
-  private int rowWidth;
+  /** The lowest cell count of the rows seen, from {@link #namedWidth} to that of the header. */
+  private int minRowWidth;
 
   private boolean isFirstRow = true;
 
-  /** {@code isUniformWidth} tells whether the file has several rows, all with that cell count. */
+  /** {@code findMinWidth} gives the lowest cell count in the file that is at least its argument. */
   CsvMapping(
       CsvHeader header,
       @Nullable String keyField,
       Map<String, ColumnType> typesByName,
-      IntPredicate isUniformWidth) {
-    this.isUniformWidth = isUniformWidth;
-    rowWidth = header.names().size();
+      IntUnaryOperator findMinWidth) {
     this.header = header;
     keyColumn = header.requireColumn(keyField == null ? "key" : keyField);
     keyEncodingColumn = keyField == null ? header.findColumn("key_encoding") : -1;
@@ -56,6 +55,11 @@ final class CsvMapping {
     if (keyField == null) {
       requireOnlyExportColumns();
     }
+    namedWidth = header.names().lastIndexOf(header.listNamedColumns().getLast()) + 1;
+    minRowWidth =
+        namedWidth < types.length
+            ? Math.min(types.length, findMinWidth.applyAsInt(namedWidth))
+            : namedWidth;
   }
 
   RowParser.ParsedRow convertRow(List<String> cells) throws IOException {
@@ -67,7 +71,7 @@ final class CsvMapping {
           "this row and the one above it both name the key column; remove the one that is not the header");
     }
     isFirstRow = false;
-    requireConstantWidth(cells.size());
+    requireUnshiftedCells(cells);
     CsvCell key = getCell(cells, keyColumn, keyEncodingColumn);
     if (key.encoding().isBlank()) {
       requireUnalteredKey(key.text());
@@ -118,13 +122,27 @@ final class CsvMapping {
   }
 
   /** An unquoted delimiter shifts the later cells, and the excess one may be empty. */
-  private void requireConstantWidth(int width) {
-    if (width > rowWidth && !isUniformWidth.test(width)) {
+  private void requireUnshiftedCells(List<String> cells) {
+    int width = cells.size();
+    if (width > minRowWidth) {
       throw new IllegalArgumentException(
-          "the row has %d cells and the header has %d; quote each cell that contains '%c', or end the header with one if every row does"
-              .formatted(width, types.length, header.delimiter()));
+          "the row has %d cells and %s has %d; quote each cell that contains '%c', and remove the delimiters after the last named column"
+              .formatted(
+                  width,
+                  minRowWidth == types.length ? "the header" : "another row",
+                  minRowWidth,
+                  header.delimiter()));
     }
-    rowWidth = Math.max(rowWidth, width);
+    minRowWidth = width;
+    if (width > namedWidth && header.delimiter() == ',' && !header.isPadded()) {
+      for (int column = 1; column < namedWidth; column++) {
+        if (cells.get(column).startsWith(" ") && !cells.get(column).isBlank()) {
+          throw new IllegalArgumentException(
+              "'%.80s,%.80s' could be one cell, because the row has more cells than named columns; quote each cell that contains ',', and remove the delimiters after the last named column"
+                  .formatted(cells.get(column - 1), cells.get(column)));
+        }
+      }
+    }
   }
 
   private static void requireUnalteredKey(String key) {

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +24,7 @@ final class CsvRowParser implements RowParser {
   private final Map<String, ColumnType> typesByName;
   private final QuoteMode quoteMode;
   private final Consumer<String> noteOutput;
-  private final IntPredicate isUniformWidth;
+  private final IntUnaryOperator findMinWidth;
   private @Nullable Body body;
   private List<String> cells = List.of();
   private long lineNumber;
@@ -35,13 +35,13 @@ final class CsvRowParser implements RowParser {
       Map<String, ColumnType> typesByName,
       QuoteMode quoteMode,
       Consumer<String> noteOutput,
-      IntPredicate isUniformWidth) {
+      IntUnaryOperator findMinWidth) {
     this.reader = reader;
     this.keyField = keyField;
     this.typesByName = typesByName;
     this.quoteMode = quoteMode;
     this.noteOutput = noteOutput;
-    this.isUniformWidth = isUniformWidth;
+    this.findMinWidth = findMinWidth;
   }
 
   @Override
@@ -52,7 +52,7 @@ final class CsvRowParser implements RowParser {
           new Body(
               header,
               header.createRowParser(reader),
-              new CsvMapping(header, keyField, typesByName, isUniformWidth),
+              new CsvMapping(header, keyField, typesByName, findMinWidth),
               lineNumber);
     }
     while (body.parser().nextToken() != null) {

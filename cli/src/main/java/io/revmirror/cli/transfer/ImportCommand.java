@@ -174,7 +174,7 @@ final class ImportCommand extends Subcommand {
                 typesByName,
                 quoteMode,
                 getErrorOutput()::println,
-                this::isUniformWidth)
+                this::findMinWidth)
             : new JsonLinesParser(reader, keyField);
     long rowCount = 0;
     try {
@@ -201,29 +201,30 @@ final class ImportCommand extends Subcommand {
   }
 
   /**
-   * Reads the CSV file again, and returns whether it has several rows, all with {@code width}
-   * cells. Standard input cannot be read again. The rows after a malformed one do not count.
+   * Reads the CSV file again, and returns the lowest cell count of a row that has at least {@code
+   * lowerBound} cells. Standard input cannot be read again. The rows after a malformed one do not
+   * count.
    */
-  private boolean isUniformWidth(int width) {
+  private int findMinWidth(int lowerBound) {
+    int minWidth = Integer.MAX_VALUE;
     if (file.equals(FileFormat.STANDARD_STREAM) || !Files.isRegularFile(file)) {
-      return false;
+      return minWidth;
     }
-    long rowCount = 0;
     try (RowLengthLimit limit = new RowLengthLimit(decodeText(Files.newInputStream(file)))) {
       BufferedReader reader = new BufferedReader(limit);
       skipByteOrderMark(reader);
       CsvRowParser parser =
-          new CsvRowParser(reader, keyField, typesByName, quoteMode, _ -> {}, _ -> false);
-      for (; parser.nextRow(); rowCount++) {
+          new CsvRowParser(reader, keyField, typesByName, quoteMode, _ -> {}, width -> width);
+      while (parser.nextRow()) {
         limit.startRow();
-        if (parser.getCellCount() != width) {
-          return false;
+        if (parser.getCellCount() >= lowerBound) {
+          minWidth = Math.min(minWidth, parser.getCellCount());
         }
       }
     } catch (IOException | IllegalArgumentException _) {
       // The import reports this error when it reaches that row.
     }
-    return rowCount > 1;
+    return minWidth;
   }
 
   private Reader decodeText(InputStream input) {

@@ -11,6 +11,7 @@ import io.revmirror.cli.command.Json;
 import io.revmirror.client.Row;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
+import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.Keys;
@@ -153,7 +154,7 @@ class ImportExportTest {
               Map.of(),
               QuoteMode.ENCLOSING,
               _ -> {},
-              _ -> false);
+              width -> width);
       assertThat(parser.nextRow()).as(content).isTrue();
       assertThat(Json.MAPPER.readValue(parser.parseRow().value(), Object.class))
           .as(content)
@@ -232,6 +233,11 @@ class ImportExportTest {
         arguments("csv", "key,value\na,1\nvalue,key\n", "line 3: the row repeats the header"),
         arguments("csv", "key,value\na,1,\nb,2,\nc,3\n", "line 2: the row has 3 cells"),
         arguments("csv", "key,value\na,1,\n", "line 2: the row has 3 cells"),
+        arguments(
+            "csv", "key,value\na,1,\nb,2,\n", "line 2: the row has 3 cells and the header has 2"),
+        arguments(
+            "csv", "key,value,\na,1,\nb,2\n", "line 2: the row has 3 cells and another row has 2"),
+        arguments("csv", "key,value,\nDoe, J,\nb,2,\n", "line 2: 'Doe, J' could be one cell"),
         arguments("csv", "key, value ,\na,1\nkey, value \n", "line 3: the row repeats the header"),
         arguments(
             "csv",
@@ -331,9 +337,18 @@ class ImportExportTest {
     assertThat(importText("rows.csv", content, options + 3).waitForError())
         .contains("line 3: the row has 4 cells");
     importText("rows.csv", content, options + 4).waitForOutput();
-    importText("rows.csv", "id,owner\n4,a,\n5,b,\n", options + 1).waitForOutput();
+    importText("rows.csv", "id,owner,\n4,a,\n5,b,\n", options + 1).waitForOutput();
 
     assertThat(readRows("ragged/")).containsOnlyKeys("3", "4", "5");
+  }
+
+  @Test
+  void shiftedRowWithTheWidthOfItsHeaderIsRefused() throws IOException {
+    importText("rows.csv", "id,price,note,\n1,1,000,\n", "--key-field=id --prefix=shifted/")
+        .waitForOutput();
+
+    Map<String, String> rows = readRows("shifted/");
+    ExpectedFailure.assertFails("000", () -> assertThat(rows).isEmpty());
   }
 
   @Test
