@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.revmirror.client.BulkWriter;
 import io.revmirror.client.ChangeListener;
 import io.revmirror.client.Client;
@@ -85,10 +87,10 @@ class TypedQueryTest {
 
   @Test
   void putRefusesARowThatWouldNotDecode(@TempDir Path directory) throws IOException {
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-    record Account(boolean locked, int level) {}
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Account(@JsonSetter(nulls = Nulls.AS_EMPTY) Boolean locked, int level) {}
     Table<Account> accounts = Table.ofJson("accounts/", Account.class);
-    Account unlocked = new Account(false, 1);
+    Account unlocked = new Account(null, 1);
     try (ClientFixture fixture = new ClientFixture(directory, 1)) {
       fixture.createIndex(
           IndexSpec.of("locked", "accounts/", IndexField.ofJson("/locked", FieldType.BOOLEAN)));

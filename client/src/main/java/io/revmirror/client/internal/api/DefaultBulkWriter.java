@@ -5,6 +5,7 @@ import io.revmirror.client.Client;
 import io.revmirror.client.OutcomeUnknownException;
 import io.revmirror.client.Table;
 import io.revmirror.client.TransactionOptions;
+import io.revmirror.client.UnavailableException;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.TransactionId;
@@ -43,6 +44,7 @@ final class DefaultBulkWriter extends BulkWriter {
   private long savedCount;
   private @Nullable RuntimeException failure;
   private @Nullable IndexCatalog catalog;
+  private @Nullable UnavailableException catalogFailure;
   private boolean isClosed;
 
   DefaultBulkWriter(
@@ -108,8 +110,17 @@ final class DefaultBulkWriter extends BulkWriter {
 
   /** Reads the indexes once, and only if the check of a typed value needs them. */
   private IndexCatalog getCatalog() {
+    // A read may wait for its timeout, so a failed one is not repeated for each row.
+    if (catalogFailure != null) {
+      throw catalogFailure;
+    }
     if (catalog == null) {
-      catalog = client.read(view -> ((DefaultView) view).getSource().getCatalog()).value();
+      try {
+        catalog = client.read(view -> ((DefaultView) view).getSource().getCatalog()).value();
+      } catch (UnavailableException e) {
+        catalogFailure = e;
+        throw e;
+      }
     }
     return catalog;
   }

@@ -122,12 +122,10 @@ final class DefaultTable<T> extends Table<T> {
       byte[] rawKey, byte @Nullable [] previousBytes, T value, CatalogSource indexes) {
     requireNonNull(value, "value");
     try {
-      byte[] bytes =
-          previousBytes == null ? codec.encode(value) : codec.encodeUpdate(previousBytes, value);
       if (codec instanceof JsonCodec<T> json) {
-        json.checkEncodedRow(rawKey, bytes, indexes);
+        return json.encodeRow(rawKey, previousBytes, value, indexes);
       }
-      return bytes;
+      return previousBytes == null ? codec.encode(value) : codec.encodeUpdate(previousBytes, value);
     } catch (IOException e) {
       throw createCodecException("encode", rawKey, e);
     }

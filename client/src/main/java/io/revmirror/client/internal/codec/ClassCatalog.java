@@ -1,8 +1,10 @@
 package io.revmirror.client.internal.codec;
 
+import io.revmirror.client.internal.codec.ClassDescription.Property;
 import java.lang.reflect.Type;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** A thread-safe cache of one mapper's class descriptions. */
 final class ClassCatalog {
@@ -24,6 +26,15 @@ final class ClassCatalog {
   /** Describes {@code rawClass} with the type arguments of {@code type}. */
   ClassDescription getDescription(Class<?> rawClass, Type type) {
     return descriptions.computeIfAbsent(type, _ -> describeClass(rawClass, type));
+  }
+
+  /**
+   * Returns the property that the class of {@code tree} reads from member {@code name}, or null.
+   */
+  @Nullable Property findProperty(JsonTree tree, String name) {
+    return tree instanceof JsonTree.ObjectTree object && !object.isMap()
+        ? getDescription(object.sourceClass()).findProperty(name)
+        : null;
   }
 
   private ClassDescription describeClass(Class<?> rawClass, Type type) {

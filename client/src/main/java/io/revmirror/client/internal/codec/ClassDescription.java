@@ -26,6 +26,7 @@ public record ClassDescription(
    * @param referencedClasses all classes in the declared type, and subtypes that the property lists
    * @param toUnwrappedName for {@code @JsonUnwrapped}, maps a stored name to that in {@code
    *     valueClass}, or to null
+   * @param isComputed whether it has only a getter: no field, setter or creator parameter
    */
   public record Property(
       String name,
@@ -33,7 +34,8 @@ public record ClassDescription(
       Class<?> valueClass,
       Type valueType,
       List<Class<?>> referencedClasses,
-      @Nullable Function<String, @Nullable String> toUnwrappedName) {}
+      @Nullable Function<String, @Nullable String> toUnwrappedName,
+      boolean isComputed) {}
 
   /** Returns the property that the mapper reads from member {@code memberName}, or null. */
   @Nullable Property findProperty(String memberName) {

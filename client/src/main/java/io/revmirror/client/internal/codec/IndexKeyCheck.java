@@ -31,6 +31,11 @@ import org.jspecify.annotations.Nullable;
  * journal/typed-spellings.md.
  */
 final class IndexKeyCheck {
+  /** Tells whether the row may differ from its decoded value at a JSON Pointer. */
+  interface Exemption {
+    boolean isExempt(String pointer) throws IOException;
+  }
+
   /** Bounds the quadratic cost of parsing a decimal. */
   private static final int MAX_NUMBER_LENGTH = 64;
 
@@ -53,7 +58,8 @@ final class IndexKeyCheck {
       byte[] key,
       byte[] storedValue,
       byte[] encodedValue,
-      CatalogSource indexes)
+      CatalogSource indexes,
+      Exemption exemption)
       throws IOException {
     if (Arrays.equals(storedValue, encodedValue)) {
       return;
@@ -65,7 +71,7 @@ final class IndexKeyCheck {
     IndexKeyCheck check = new IndexKeyCheck(queryValues, key, storedValue, encodedTree);
     for (IndexDefinition index : indexes.getCatalog().definitions()) {
       if (index.spec().coversKey(key)) {
-        check.checkIndex(index.spec());
+        check.checkIndex(index.spec(), exemption);
       }
     }
   }
@@ -98,7 +104,7 @@ final class IndexKeyCheck {
   }
 
   /** Adds one field at a time to the comparison, because fields in one array join by element. */
-  private void checkIndex(IndexSpec spec) throws IOException {
+  private void checkIndex(IndexSpec spec, Exemption exemption) throws IOException {
     List<IndexField> fields = new ArrayList<>();
     JsonTree converted = encodedTree;
     for (IndexField field : spec.fields()) {
@@ -121,6 +127,10 @@ final class IndexKeyCheck {
           fields.size() == 1 ? fieldKeys : extractKeys(spec, fields, encodedValue);
       Set<ByteBuffer> storedKeys = extractKeys(spec, fields, storedValue);
       if (expectedKeys != null && storedKeys != null && !storedKeys.containsAll(expectedKeys)) {
+        if (exemption.isExempt(json.pointer())) {
+          fields.removeLast();
+          continue;
+        }
         throw new IOException(
             ("member %s is absent, null or spelled differently, so a query of index %s for its"
                     + " decoded value misses the row; correct the row, or declare an optional"

@@ -5,7 +5,8 @@ import io.revmirror.client.internal.codec.decoder.RecordDecoder;
 import io.revmirror.client.internal.codec.decoder.SpellingVerifier;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** JSON values bound to a class. An update stores only what the application changed. */
@@ -23,6 +24,9 @@ public final class JsonCodec<T> implements ValueCodec<T> {
   /** A table of {@code JsonNode} reads any row, so that it can correct one. */
   private final boolean isTreeTable;
 
+  /** The record decoder compares only components with the row, and not a getter's result. */
+  private final boolean hasComputedMember;
+
   /**
    * Creates the codec of {@code type}.
    *
@@ -36,6 +40,8 @@ public final class JsonCodec<T> implements ValueCodec<T> {
     this.queryValues = new QueryValues(type, binding, catalog);
     new AnnotationCheck(binding.getVersion(), catalog).checkClass(type);
     this.recordDecoder = RecordDecoder.tryCreate(type, binding.createInspector());
+    this.hasComputedMember =
+        recordDecoder != null && ComputedMembers.hasComputedMember(catalog, type);
     this.verifier = new SpellingVerifier(type, binding.createInspector(), binding::writeProperty);
   }
 
@@ -56,13 +62,36 @@ public final class JsonCodec<T> implements ValueCodec<T> {
     if (decoded == null) {
       decoded = readValue(bytes);
       verifyRow(key, bytes, decoded, indexes);
+    } else if (hasComputedMember) {
+      checkIndexKeys(key, bytes, decoded, indexes);
     }
     return decoded;
   }
 
+  /**
+   * Encodes the row at {@code key} with each member that an index needs, and fails if a read would
+   * refuse it.
+   *
+   * @param previousBytes the row to merge into, or null to replace it
+   */
+  public byte[] encodeRow(
+      byte[] key, byte @Nullable [] previousBytes, T value, CatalogSource source)
+      throws IOException {
+    WriteIndexes indexes = new WriteIndexes(key, source);
+    byte[] bytes =
+        previousBytes == null
+            ? encoder.encodeValue(value, indexes::mayBeIndexed)
+            : encodeUpdate(previousBytes, value, indexes::mayBeIndexed);
+    checkEncodedRow(key, bytes, indexes);
+    return bytes;
+  }
+
   /** Fails if {@link #decodeRow} would refuse {@code bytes} although the mapper reads them. */
-  public void checkEncodedRow(byte[] key, byte[] bytes, CatalogSource indexes) throws IOException {
-    if (isTreeTable || (recordDecoder != null && recordDecoder.tryDecode(bytes) != null)) {
+  private void checkEncodedRow(byte[] key, byte[] bytes, CatalogSource indexes) throws IOException {
+    if (isTreeTable
+        || (recordDecoder != null
+            && !hasComputedMember
+            && recordDecoder.tryDecode(bytes) != null)) {
       return;
     }
     T value;
@@ -77,9 +106,22 @@ public final class JsonCodec<T> implements ValueCodec<T> {
   private void verifyRow(byte[] key, byte[] bytes, T value, CatalogSource indexes)
       throws IOException {
     verifier.verifyDocument(bytes, path -> IndexedPaths.isIndexed(indexes.getCatalog(), key, path));
+    checkIndexKeys(key, bytes, value, indexes);
+  }
+
+  private void checkIndexKeys(byte[] key, byte[] bytes, T value, CatalogSource indexes)
+      throws IOException {
     byte[] encoded = isTreeTable ? null : encoder.encodeCompletely(value);
     if (encoded != null) {
-      IndexKeyCheck.checkRow(queryValues, key, bytes, encoded, indexes);
+      IndexKeyCheck.checkRow(
+          queryValues,
+          key,
+          bytes,
+          encoded,
+          indexes,
+          pointer ->
+              ComputedMembers.isStored(
+                  catalog, JsonText.parseTree(bytes), encoder.describeValue(value), pointer));
     }
   }
 
@@ -93,18 +135,23 @@ public final class JsonCodec<T> implements ValueCodec<T> {
 
   @Override
   public byte[] encode(T value) throws IOException {
-    return encoder.encodeValue(value);
+    return encoder.encodeValue(value, _ -> false);
   }
 
   @Override
   public byte[] encodeUpdate(byte[] previousBytes, T value) throws IOException {
-    byte[] updatedBytes = encode(value);
+    return encodeUpdate(previousBytes, value, _ -> false);
+  }
+
+  private byte[] encodeUpdate(byte[] previousBytes, T value, Predicate<String> isIndexed)
+      throws IOException {
+    byte[] updatedBytes = encoder.encodeValue(value, isIndexed);
     try {
       T previous = decode(previousBytes);
       byte[] mergedBytes =
-          Arrays.equals(encode(previous), previousBytes)
+          Arrays.equals(encoder.encodeValue(previous, isIndexed), previousBytes)
               ? updatedBytes
-              : mergeUpdate(previousBytes, encoder.encodeTree(previous), encoder.encodeTree(value));
+              : mergeUpdate(previousBytes, previous, value, isIndexed);
       checkUnwrittenMembers(value, updatedBytes, mergedBytes);
       return mergedBytes;
     } catch (IOException e) {
@@ -113,17 +160,22 @@ public final class JsonCodec<T> implements ValueCodec<T> {
     }
   }
 
-  private byte[] mergeUpdate(byte[] storedBytes, JsonTree known, JsonTree updated)
+  private byte[] mergeUpdate(byte[] storedBytes, T previous, T value, Predicate<String> isIndexed)
       throws IOException {
+    JsonTree known = encoder.encodeTree(previous, isIndexed);
+    JsonTree updated = encoder.encodeTree(value, isIndexed);
     if (known.equals(updated)) {
       return storedBytes.clone();
     }
     StoredPart root =
-        StoredPart.ofRoot(JsonText.parseTree(storedBytes), known, catalog, new LimitedRoundTrip());
+        StoredPart.ofRoot(
+            JsonText.parseTree(storedBytes), known, catalog, new LimitedRoundTrip(isIndexed));
     JsonTree merged = JsonMerge.mergeUpdate(root, updated);
     return JsonText.writeTree(
         MergeVerifier.verifyMerge(
-            merged, updated, tree -> encoder.encodeTree(decode(JsonText.writeTree(tree)))));
+            merged,
+            updated,
+            tree -> encoder.encodeTree(decode(JsonText.writeTree(tree)), isIndexed)));
   }
 
   /**
@@ -133,20 +185,34 @@ public final class JsonCodec<T> implements ValueCodec<T> {
   private void checkUnwrittenMembers(T value, byte[] updatedBytes, byte[] mergedBytes)
       throws IOException {
     T merged = decode(mergedBytes);
-    Optional<String> path = encoder.findUnwrittenChange(value, merged, MemberScope.DECLARED);
-    if (path.isEmpty()
-        && !Arrays.equals(updatedBytes, mergedBytes)
-        && encoder.findUnwrittenChange(value, merged, MemberScope.COMPLETE).isPresent()) {
-      path = encoder.findUnwrittenChange(decode(updatedBytes), merged, MemberScope.COMPLETE);
+    Set<String> paths = encoder.findUnwrittenChanges(value, merged, MemberScope.DECLARED);
+    if (!paths.isEmpty()) {
+      paths.removeAll(encoder.findVaryingMembers(mergedBytes));
     }
-    if (path.isPresent()) {
+    if (paths.isEmpty() && !Arrays.equals(updatedBytes, mergedBytes)) {
+      // Decoded values come first, because value may refer to any object of the application.
+      paths = encoder.findUnwrittenChanges(decode(updatedBytes), merged, MemberScope.COMPLETE);
+      if (!paths.isEmpty()) {
+        paths.removeAll(encoder.findVaryingMembers(mergedBytes));
+      }
+      if (!paths.isEmpty()) {
+        paths.retainAll(encoder.findUnwrittenChanges(value, merged, MemberScope.COMPLETE));
+      }
+    }
+    if (!paths.isEmpty()) {
       throw new IOException(
-          "the put changes member %s, which the mapper does not write".formatted(path.get()));
+          "the put changes member %s, which the mapper does not write"
+              .formatted(paths.iterator().next()));
     }
   }
 
   private final class LimitedRoundTrip implements RoundTrip {
+    private final Predicate<String> isIndexed;
     private long byteCount;
+
+    LimitedRoundTrip(Predicate<String> isIndexed) {
+      this.isIndexed = isIndexed;
+    }
 
     @Override
     public JsonTree reencodeTree(JsonTree stored) throws IOException {
@@ -157,7 +223,7 @@ public final class JsonCodec<T> implements ValueCodec<T> {
             "pairing array elements that have no unique member exceeds the limit of %d decoded bytes"
                 .formatted(MAX_PROBE_BYTES));
       }
-      return encoder.encodeTree(decode(json));
+      return encoder.encodeTree(decode(json), isIndexed);
     }
   }
 }

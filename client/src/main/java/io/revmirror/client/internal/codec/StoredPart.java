@@ -31,6 +31,10 @@ final class StoredPart {
   final JsonTree known;
 
   private final boolean isEnum;
+
+  /** Whether a getter computes this value or one that contains it, perhaps from the time. */
+  private final boolean isComputed;
+
   private final ClassCatalog catalog;
 
   /** Gives what {@link #known} would be for a different stored value at this location. */
@@ -45,6 +49,7 @@ final class StoredPart {
       Map<String, JsonTree> storedForm,
       JsonTree known,
       boolean isEnum,
+      boolean isComputed,
       ClassCatalog catalog,
       RoundTrip roundTrip) {
     this.path = path;
@@ -52,13 +57,14 @@ final class StoredPart {
     this.stored = storedForm.values().stream().reduce(Scalar.ABSENT, (_, last) -> last);
     this.known = known;
     this.isEnum = isEnum;
+    this.isComputed = isComputed;
     this.catalog = catalog;
     this.roundTrip = roundTrip;
   }
 
   static StoredPart ofRoot(
       JsonTree stored, JsonTree known, ClassCatalog catalog, RoundTrip roundTrip) {
-    return new StoredPart("", Map.of(NO_NAME, stored), known, false, catalog, roundTrip);
+    return new StoredPart("", Map.of(NO_NAME, stored), known, false, false, catalog, roundTrip);
   }
 
   /** Returns the members that the class knows, by the names under which it writes them. */
@@ -110,6 +116,7 @@ final class StoredPart {
                 form,
                 knownElements.get(index),
                 isEnum,
+                isComputed,
                 catalog,
                 this::reencodeElement));
       }
@@ -161,7 +168,8 @@ final class StoredPart {
 
   /** Returns whether the class writes this member but does not read it, as under READ_ONLY. */
   private boolean isIgnored() throws IOException {
-    if (storedForm.containsKey(NO_NAME)
+    if (isComputed
+        || storedForm.containsKey(NO_NAME)
         || stored.isNullOrAbsent()
         || stored.containsObject()
         || known.isNullOrAbsent()
@@ -194,18 +202,12 @@ final class StoredPart {
     if (known.members().containsKey(storedName)) {
       return storedName;
     }
-    Property property = findProperty(storedName);
+    Property property = catalog.findProperty(known, storedName);
     return property == null ? null : property.name();
   }
 
-  private @Nullable Property findProperty(String name) {
-    return known instanceof ObjectTree object && !object.isMap()
-        ? catalog.getDescription(object.sourceClass()).findProperty(name)
-        : null;
-  }
-
   private StoredPart createMember(String name, Map<String, JsonTree> form) {
-    Property property = findProperty(name);
+    Property property = catalog.findProperty(known, name);
     boolean isEnumMember = property == null ? isEnum : property.valueClass().isEnum();
     RoundTrip memberRoundTrip =
         value -> {
@@ -219,7 +221,13 @@ final class StoredPart {
           return roundTrip.reencodeTree(new ObjectTree(probe)).getMember(name);
         };
     return new StoredPart(
-        path + "/" + name, form, known.getMember(name), isEnumMember, catalog, memberRoundTrip);
+        path + "/" + name,
+        form,
+        known.getMember(name),
+        isEnumMember,
+        isComputed || (property != null && property.isComputed()),
+        catalog,
+        memberRoundTrip);
   }
 
   private JsonTree reencodeElement(JsonTree element) throws IOException {

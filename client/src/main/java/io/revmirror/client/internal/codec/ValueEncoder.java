@@ -1,5 +1,7 @@
 package io.revmirror.client.internal.codec;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.revmirror.client.internal.codec.JsonTree.ArrayTree;
 import io.revmirror.client.internal.codec.JsonTree.ObjectTree;
 import io.revmirror.client.internal.codec.JsonTree.Scalar;
@@ -7,23 +9,29 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a value as its mapper does, but also writes each omitted member that would decode to
- * another value than null, such as the initial value of its field.
+ * another value than null, such as the initial value of its field, or that an index needs.
  */
 final class ValueEncoder {
   /** A member that an encoding lacks. {@code path} has no array indexes, so sets compare too. */
   private record OmittedMember(String path, JsonTree value) {}
+
+  /** Epoch seconds or a finer unit, or a date as text or as an array. */
+  private static final Pattern TIMESTAMP = Pattern.compile("\\d{10}|\\d{4}[-,]\\d");
 
   private final JsonBinding<?> binding;
 
@@ -31,18 +39,33 @@ final class ValueEncoder {
     this.binding = binding;
   }
 
-  byte[] encodeValue(Object value) throws IOException {
-    return restoreOmittedMembers(value, binding.writeValue(value, MemberScope.CONFIGURED));
+  /** {@code isIndexed} takes the JSON Pointer of a member, without array indexes. */
+  byte[] encodeValue(Object value, Predicate<String> isIndexed) throws IOException {
+    return restoreOmittedMembers(
+        value, binding.writeValue(value, MemberScope.CONFIGURED), isIndexed);
   }
 
-  JsonTree encodeTree(Object value) throws IOException {
+  JsonTree encodeTree(Object value, Predicate<String> isIndexed) throws IOException {
     Map<String, Object> sources = new HashMap<>();
     byte[] configured = binding.writeValue(value, MemberScope.CONFIGURED, sources::put);
-    byte[] restored = restoreOmittedMembers(value, configured);
+    byte[] restored = restoreOmittedMembers(value, configured, isIndexed);
     if (!Arrays.equals(restored, configured)) {
       binding.writeValue(value, MemberScope.UNFILTERED, sources::put);
     }
     return JsonText.parseTree(restored, sources);
+  }
+
+  /**
+   * Returns the unfiltered encoding with its source classes, or an absent value if there is none.
+   */
+  JsonTree describeValue(Object value) {
+    Map<String, Object> sources = new HashMap<>();
+    try {
+      return JsonText.parseTree(
+          binding.writeValue(value, MemberScope.UNFILTERED, sources::put), sources);
+    } catch (IOException | RuntimeException _) {
+      return Scalar.ABSENT;
+    }
   }
 
   /** Returns the encoding in the widest scope in which the mapper can write {@code value}. */
@@ -57,10 +80,10 @@ final class ValueEncoder {
   }
 
   /**
-   * Returns the path of a member in {@code scope} that the mapper only reads, and that differs
+   * Returns the paths of the members in {@code scope} that the mapper only reads, and that differ
    * between the two values.
    */
-  Optional<String> findUnwrittenChange(Object expected, Object actual, MemberScope scope)
+  Set<String> findUnwrittenChanges(Object expected, Object actual, MemberScope scope)
       throws IOException {
     Map<OmittedMember, Integer> expectedCounts = countUnwrittenMembers(expected, scope);
     Map<OmittedMember, Integer> actualCounts =
@@ -68,7 +91,30 @@ final class ValueEncoder {
     return expectedCounts.entrySet().stream()
         .filter(entry -> !entry.getValue().equals(actualCounts.get(entry.getKey())))
         .map(entry -> entry.getKey().path())
-        .findFirst();
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  /**
+   * Returns the paths of the unwritten members that {@code json} lacks, and whose initial value
+   * varies between decodings. Two decodings can read the same time, so a timestamp always counts.
+   */
+  Set<String> findVaryingMembers(byte[] json) throws IOException {
+    Object first = binding.readValue(json);
+    Object second = binding.readValue(json);
+    Set<String> paths = new HashSet<>();
+    if (first == null || second == null) {
+      return paths;
+    }
+    for (MemberScope scope : List.of(MemberScope.DECLARED, MemberScope.COMPLETE)) {
+      paths.addAll(findUnwrittenChanges(first, second, scope));
+      for (OmittedMember member : countUnwrittenMembers(first, scope).keySet()) {
+        if (TIMESTAMP.matcher(new String(JsonText.writeTree(member.value()), UTF_8)).find()) {
+          paths.add(member.path());
+        }
+      }
+    }
+    paths.removeAll(collectValues(JsonText.parseTree(json), "", new HashMap<>()).keySet());
+    return paths;
   }
 
   private Map<OmittedMember, Integer> countUnwrittenMembers(Object value, MemberScope scope)
@@ -80,34 +126,85 @@ final class ValueEncoder {
         : countOmittedMembers(JsonText.parseTree(written), JsonText.parseTree(wide));
   }
 
-  private byte[] restoreOmittedMembers(Object value, byte[] configured) throws IOException {
+  private byte[] restoreOmittedMembers(Object value, byte[] configured, Predicate<String> isIndexed)
+      throws IOException {
     byte[] expected = tryWrite(value, MemberScope.UNFILTERED);
     if (expected == null || Arrays.equals(expected, configured)) {
       return configured;
     }
     byte[] actual = tryReencode(configured);
-    if (actual == null || Arrays.equals(actual, expected)) {
+    if (actual == null) {
       return configured;
     }
     JsonTree configuredTree = JsonText.parseTree(configured);
     JsonTree expectedTree = JsonText.parseTree(expected);
-    Set<OmittedMember> altered = countOmittedMembers(configuredTree, expectedTree).keySet();
-    retainAlteredMembers(altered, expectedTree, actual, JsonTree::isNullOrAbsent);
-    if (altered.isEmpty()) {
-      return configured;
+    Set<OmittedMember> omitted = countOmittedMembers(configuredTree, expectedTree).keySet();
+    Set<OmittedMember> added = new LinkedHashSet<>();
+    if (!Arrays.equals(actual, expected)) {
+      added.addAll(omitted);
+      retainAlteredMembers(added, expectedTree, actual, JsonTree::isNullOrAbsent);
+      removeUnreadableNulls(added, configuredTree, expectedTree);
     }
-    byte[] restored = JsonText.writeTree(addMembers(configuredTree, expectedTree, "", altered));
-    byte[] restoredActual = tryReencode(restored);
-    if (restoredActual != null) {
+    // An omitted member that decodes to its value has an index key only if it is stored.
+    omitted.removeIf(member -> member.value().isNullOrAbsent() || isEmptyContainer(member.value()));
+    if (!omitted.isEmpty()) {
+      Map<String, List<JsonTree>> actualValues =
+          collectValues(JsonText.parseTree(actual), "", new HashMap<>());
+      for (OmittedMember member : omitted) {
+        if (actualValues.getOrDefault(member.path(), List.of()).contains(member.value())
+            && isIndexed.test(member.path())) {
+          added.add(member);
+        }
+      }
+    }
+    return added.isEmpty()
+        ? configured
+        : JsonText.writeTree(addMembers(configuredTree, expectedTree, "", added));
+  }
+
+  /**
+   * Removes the nulls that the class rejects or replaces with its default even if they are written.
+   *
+   * @throws IOException if the class rejects another value, or adds elements to a collection
+   */
+  private void removeUnreadableNulls(
+      Set<OmittedMember> members, JsonTree configured, JsonTree expected) throws IOException {
+    if (members.isEmpty()) {
+      return;
+    }
+    byte[] actual = tryReencode(JsonText.writeTree(addMembers(configured, expected, "", members)));
+    if (actual == null) {
+      for (OmittedMember member : List.copyOf(members)) {
+        if (member.value().isNullOrAbsent()
+            && tryReencode(JsonText.writeTree(addMembers(configured, expected, "", Set.of(member))))
+                == null) {
+          members.remove(member);
+        }
+      }
+      actual = tryReencode(JsonText.writeTree(addMembers(configured, expected, "", members)));
+    }
+    Set<OmittedMember> altered = new LinkedHashSet<>(members);
+    if (actual != null) {
       // A class may read a stored null as an empty value.
-      retainAlteredMembers(altered, expectedTree, restoredActual, JsonTree::isDefaultValue);
+      retainAlteredMembers(altered, expected, actual, JsonTree::isDefaultValue);
     }
-    if (!altered.isEmpty()) {
-      throw new IOException(
-          "member %s would not decode to the new value, whether it is omitted or written"
-              .formatted(altered.iterator().next().path()));
+    for (OmittedMember member : altered) {
+      if (member.value().isNullOrAbsent()) {
+        members.remove(member);
+      } else if (actual == null || !(member.value() instanceof Scalar)) {
+        throw new IOException(
+            "member %s would not decode to the new value, whether it is omitted or written"
+                .formatted(member.path()));
+      }
     }
-    return restored;
+  }
+
+  private static boolean isEmptyContainer(JsonTree tree) {
+    return !(tree instanceof Scalar) && tree.isDefaultValue();
+  }
+
+  private static String appendName(String pointer, String name) {
+    return pointer + "/" + name.replace("~", "~0").replace("/", "~1");
   }
 
   /**
@@ -137,7 +234,7 @@ final class ValueEncoder {
     tree.members()
         .forEach(
             (name, member) -> {
-              String memberPath = path + "/" + name;
+              String memberPath = appendName(path, name);
               valuesByPath.computeIfAbsent(memberPath, _ -> new ArrayList<>()).add(member);
               collectValues(member, memberPath, valuesByPath);
             });
@@ -154,7 +251,8 @@ final class ValueEncoder {
           .forEach(
               (name, member) ->
                   members.put(
-                      name, addMembers(narrow.getMember(name), member, path + "/" + name, added)));
+                      name,
+                      addMembers(narrow.getMember(name), member, appendName(path, name), added)));
       members.values().removeIf(Scalar.ABSENT::equals);
       return new ObjectTree(members);
     }
@@ -187,7 +285,8 @@ final class ValueEncoder {
     wide.members()
         .forEach(
             (name, member) ->
-                visitOmittedMembers(narrow.getMember(name), member, path + "/" + name, visitor));
+                visitOmittedMembers(
+                    narrow.getMember(name), member, appendName(path, name), visitor));
     for (int index = 0; index < wide.elements().size(); index++) {
       visitOmittedMembers(narrow.getElement(index), wide.getElement(index), path, visitor);
     }

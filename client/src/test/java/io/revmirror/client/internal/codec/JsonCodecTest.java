@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonMerge;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
@@ -15,6 +16,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.revmirror.client.internal.codec.jackson2.Jackson2Binding;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -377,17 +379,17 @@ class JsonCodecTest {
   }
 
   static final class Subscription {
-    @JsonInclude(JsonInclude.Include.NON_NULL)
-    @JsonSetter(nulls = Nulls.SKIP)
-    public String plan = "free";
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    @JsonMerge
+    public List<String> plans = new ArrayList<>(List.of("free"));
   }
 
   @Test
   void refusesAnOmittedValueThatTheClassCannotDecode() {
     Subscription subscription = new Subscription();
-    subscription.plan = null;
-    assertThatThrownBy(() -> putValue("{'plan':'paid'}", subscription))
-        .hasMessageContaining("/plan");
+    subscription.plans.clear();
+    assertThatThrownBy(() -> putValue("{'plans':['paid']}", subscription))
+        .hasMessageContaining("/plans");
   }
 
   @Test

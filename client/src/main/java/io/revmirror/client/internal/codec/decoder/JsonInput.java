@@ -6,7 +6,9 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A position in a JSON document, with readers for a subset of RFC 8259.
@@ -56,6 +58,7 @@ final class JsonInput {
   private final boolean declinesUnusualText;
   private int position;
   private boolean isDeclined;
+  private @Nullable CollectionSnapshot lastSnapshot;
 
   /** With {@code declinesUnusualText}, it also declines JSON that Jackson may read differently. */
   JsonInput(byte[] json, boolean declinesUnusualText) {
@@ -85,7 +88,12 @@ final class JsonInput {
   /** Returns whether the whole document has been read and nothing was declined. */
   boolean finishDocument() {
     skipWhitespace();
-    return position == json.length && !isDeclined;
+    return position == json.length && !isDeclined && CollectionSnapshot.areUnchanged(lastSnapshot);
+  }
+
+  /** Makes {@link #finishDocument} decline if a constructor edits {@code collection} in place. */
+  void recordContents(Collection<? extends @Nullable Object> collection) {
+    lastSnapshot = new CollectionSnapshot(collection, lastSnapshot);
   }
 
   void skipWhitespace() {

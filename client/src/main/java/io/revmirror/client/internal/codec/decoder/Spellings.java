@@ -6,11 +6,11 @@ import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /** Texts <em>resemble</em> each other if their letters and digits are equal, ignoring case. */
-final class Spellings {
+public final class Spellings {
   private Spellings() {}
 
   /** Returns a candidate that resembles {@code text}. Text without a letter or digit has none. */
-  static @Nullable String findResembling(String text, Collection<String> candidates) {
+  public static @Nullable String findResembling(String text, Collection<String> candidates) {
     for (String candidate : candidates) {
       if (resembles(text, candidate)) {
         return candidate;

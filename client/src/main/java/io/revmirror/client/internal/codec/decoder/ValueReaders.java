@@ -30,6 +30,7 @@ final class ValueReaders {
         hasItem = input.seekNextItem(']')) {
       elements.add((Object) elementReader.invokeExact(input));
     }
+    input.recordContents(elements);
     return elements;
   }
 
@@ -43,6 +44,8 @@ final class ValueReaders {
       entries.put(input.readKey(), (Object) valueReader.invokeExact(input));
       input.declineUnless(entries.size() == ++memberCount);
     }
+    input.recordContents(entries.keySet());
+    input.recordContents(entries.values());
     return entries;
   }
 

@@ -1,13 +1,18 @@
 package io.revmirror.client.internal.codec.jackson2;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty.Access;
 import com.fasterxml.jackson.databind.AnnotationIntrospector;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.PropertyName;
 import com.fasterxml.jackson.databind.SerializationConfig;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.cfg.MapperConfig;
 import com.fasterxml.jackson.databind.introspect.Annotated;
+import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
+import com.fasterxml.jackson.databind.introspect.AnnotatedField;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
 import com.fasterxml.jackson.databind.introspect.AnnotationIntrospectorPair;
@@ -35,7 +40,12 @@ final class Jackson2ScopeIntrospector extends AnnotationIntrospectorPair {
             .setConfig(
                 config.with(
                     new Jackson2ScopeIntrospector(config.getAnnotationIntrospector(), scope)))
-            .setSerializerFactory(mapper.getSerializerFactory());
+            .setSerializerFactory(
+                scope.hasUnwrittenMembers()
+                    ? mapper
+                        .getSerializerFactory()
+                        .withSerializerModifier(new Jackson2BackReferenceFilter())
+                    : mapper.getSerializerFactory());
     if (mapper.getSerializerProvider().getClass() == DefaultSerializerProvider.Impl.class) {
       wider.setSerializerProvider(
           ((DefaultSerializerProvider) mapper.getSerializerProvider()).copy());
@@ -57,5 +67,22 @@ final class Jackson2ScopeIntrospector extends AnnotationIntrospectorPair {
         element instanceof AnnotatedParameter
             || (element instanceof AnnotatedMethod method && method.getParameterCount() == 1);
     return scope.widenAccess(super.findPropertyAccess(element), isMutator);
+  }
+
+  @Override
+  public JsonIgnoreProperties.@Nullable Value findPropertyIgnoralByName(
+      MapperConfig<?> config, Annotated element) {
+    return scope.widenIgnoral(
+        super.findPropertyIgnoralByName(config, element), element instanceof AnnotatedClass);
+  }
+
+  @Override
+  public @Nullable PropertyName findNameForSerialization(Annotated element) {
+    PropertyName configured = super.findNameForSerialization(element);
+    String name =
+        configured == null && element instanceof AnnotatedField field
+            ? scope.findParameterName(field.getAnnotated())
+            : null;
+    return name == null ? configured : PropertyName.construct(name);
   }
 }

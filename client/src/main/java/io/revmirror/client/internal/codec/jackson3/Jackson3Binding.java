@@ -206,7 +206,8 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
         valueType.getRawClass(),
         valueType,
         classes,
-        unwrapper == null ? null : unwrapper::reverse);
+        unwrapper == null ? null : unwrapper::reverse,
+        !property.hasField() && !property.hasSetter() && !property.hasConstructorParameter());
   }
 
   /** Adds the classes in {@code type} to {@code classes}, and returns its innermost value type. */

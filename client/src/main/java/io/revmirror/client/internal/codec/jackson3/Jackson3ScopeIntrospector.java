@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.codec.jackson3;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty.Access;
 import io.revmirror.client.internal.codec.MemberScope;
@@ -7,12 +8,16 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.AnnotationIntrospector;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.ObjectWriter;
+import tools.jackson.databind.PropertyName;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.introspect.Annotated;
+import tools.jackson.databind.introspect.AnnotatedClass;
+import tools.jackson.databind.introspect.AnnotatedField;
 import tools.jackson.databind.introspect.AnnotatedMethod;
 import tools.jackson.databind.introspect.AnnotatedParameter;
 import tools.jackson.databind.introspect.AnnotationIntrospectorPair;
+import tools.jackson.databind.module.SimpleModule;
 
 /** Makes a Jackson 3 mapper write every member of a {@link MemberScope}. */
 final class Jackson3ScopeIntrospector extends AnnotationIntrospectorPair {
@@ -28,8 +33,13 @@ final class Jackson3ScopeIntrospector extends AnnotationIntrospectorPair {
   /** Returns a writer with the other settings of {@code mapper}, which it leaves unchanged. */
   static ObjectWriter createWriter(ObjectMapper mapper, MemberScope scope) {
     AnnotationIntrospector introspector = mapper.serializationConfig().getAnnotationIntrospector();
+    SimpleModule module = new SimpleModule(Jackson3BackReferenceFilter.class.getName());
+    if (scope.hasUnwrittenMembers()) {
+      module.setSerializerModifier(new Jackson3BackReferenceFilter());
+    }
     return mapper
         .rebuild()
+        .addModule(module)
         .annotationIntrospector(new Jackson3ScopeIntrospector(introspector, scope))
         .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
         .build()
@@ -47,5 +57,23 @@ final class Jackson3ScopeIntrospector extends AnnotationIntrospectorPair {
         element instanceof AnnotatedParameter
             || (element instanceof AnnotatedMethod method && method.getParameterCount() == 1);
     return scope.widenAccess(super.findPropertyAccess(config, element), isMutator);
+  }
+
+  @Override
+  public JsonIgnoreProperties.@Nullable Value findPropertyIgnoralByName(
+      MapperConfig<?> config, Annotated element) {
+    return scope.widenIgnoral(
+        super.findPropertyIgnoralByName(config, element), element instanceof AnnotatedClass);
+  }
+
+  @Override
+  public @Nullable PropertyName findNameForSerialization(
+      MapperConfig<?> config, Annotated element) {
+    PropertyName configured = super.findNameForSerialization(config, element);
+    String name =
+        configured == null && element instanceof AnnotatedField field
+            ? scope.findParameterName(field.getAnnotated())
+            : null;
+    return name == null ? configured : PropertyName.construct(name);
   }
 }

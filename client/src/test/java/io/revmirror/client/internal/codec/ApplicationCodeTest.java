@@ -1,0 +1,359 @@
+package io.revmirror.client.internal.codec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import io.revmirror.client.internal.Failures;
+import io.revmirror.engine.ExpectedFailure;
+import io.revmirror.engine.model.FieldType;
+import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.protocol.ErrorCode;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Reads and writes of classes whose constructors, getters and setters contain logic. */
+@ParameterizedClass
+@EnumSource(JacksonVersion.class)
+@SuppressWarnings({"UnusedMethod", "UnusedVariable", "EffectivelyPrivate"}) // Jackson uses them.
+class ApplicationCodeTest {
+  private static final byte[] KEY = {'k'};
+
+  private final JacksonVersion version;
+
+  ApplicationCodeTest(JacksonVersion version) {
+    this.version = version;
+  }
+
+  @Test
+  void refusesACollectionThatAConstructorEditsInPlace() throws IOException {
+    record Emails(List<String> emails) {
+      Emails {
+        emails.replaceAll(email -> email.toLowerCase(Locale.ROOT));
+      }
+    }
+    record Roles(Set<String> roles) {}
+    record User(Roles inner) {
+      User {
+        inner.roles().add("viewer");
+      }
+    }
+    record Labels(Map<String, String> labels) {
+      Labels {
+        labels.put("tier", "free");
+      }
+    }
+    assertRefusedIfIndexed(Emails.class, "{'emails':['Ann']}", "{'emails':['ann']}", "/emails");
+    assertRefusedIfIndexed(
+        User.class, "{'inner':{'roles':[]}}", "{'inner':{'roles':['viewer']}}", "/inner/roles");
+    assertRefusedIfIndexed(
+        Labels.class, "{'labels':{'tier':'paid'}}", "{'labels':{'tier':'free'}}", "/labels/tier");
+  }
+
+  record Address(String email) {
+    public String getDomain() {
+      return email.substring(email.indexOf('@') + 1);
+    }
+  }
+
+  @Test
+  void refusesARowWithoutAComputedMember() throws IOException {
+    record Book(List<Address> items) {}
+    assertRefusedIfIndexed(
+        Address.class, "{'email':'a@x'}", "{'email':'a@x','domain':'x'}", "/domain");
+    assertRefusedIfIndexed(
+        Book.class,
+        "{'items':[{'email':'a@x'}]}",
+        "{'items':[{'email':'a@x','domain':'x'}]}",
+        "/items/domain");
+  }
+
+  @Test
+  void refusesAnOutdatedComputedMember() {
+    Throwable failure =
+        catchThrowable(() -> decodeRow(Address.class, "{'email':'a@x','domain':'y'}", "/domain"));
+    ExpectedFailure.assertFails("not to be null", () -> assertThat(failure).isNotNull());
+  }
+
+  static final class Owned {
+    private final String ownerEmail;
+
+    @JsonCreator
+    Owned(@JsonProperty("owner_email") String email) {
+      ownerEmail = email.toLowerCase(Locale.ROOT);
+    }
+  }
+
+  @Test
+  void refusesAChangedCreatorParameterWhoseFieldHasAResemblingName() throws IOException {
+    assertRefusedIfIndexed(
+        Owned.class, "{'owner_email':'Ann'}", "{'owner_email':'ann'}", "/owner_email");
+  }
+
+  static final class Unlinked {
+    private String address;
+
+    public void setEmail(String email) {
+      address = email.toLowerCase(Locale.ROOT);
+    }
+  }
+
+  @Test
+  void refusesAChangedMemberWhoseFieldHasAnUnrelatedName() {
+    Throwable failure =
+        catchThrowable(() -> decodeRow(Unlinked.class, "{'email':'Ann'}", "/email"));
+    ExpectedFailure.assertFails("not to be null", () -> assertThat(failure).isNotNull());
+  }
+
+  @JsonIgnoreProperties(value = "email", allowSetters = true)
+  static final class Hidden {
+    public String name;
+    private String email;
+
+    public String getEmail() {
+      return email;
+    }
+
+    public void setEmail(String value) {
+      email = value.toLowerCase(Locale.ROOT);
+    }
+  }
+
+  @Test
+  void allowSettersMemberIsCheckedByReadsAndMerges() throws IOException {
+    assertRefusedIfIndexed(Hidden.class, "{'email':'Ann'}", "{'email':'ann'}", "/email");
+    for (String stored : List.of("{'name':'a','email':'old'}", "{'name':'a'}")) {
+      assertThatThrownBy(() -> updateRow(Hidden.class, stored, value -> value.setEmail("new")))
+          .hasMessageContaining("changes member /email");
+      assertThat(updateRow(Hidden.class, stored, value -> value.name = "b"))
+          .isEqualTo(stored.replace("'a'", "'b'"));
+    }
+  }
+
+  @JsonPropertyOrder({"expiresAt", "expired"})
+  static final class Grant {
+    public long expiresAt;
+
+    public boolean isExpired() {
+      return expiresAt < 100;
+    }
+  }
+
+  record Account(List<Grant> grants) {}
+
+  @Test
+  void memberComputedAtAnEarlierTimeIsReadAndEdited() throws IOException {
+    String stored = "{'grants':[{'expiresAt':5,'expired':false}]}";
+    assertThat(decodeRow(Account.class, stored, "/grants/expired")).isNotNull();
+    assertThat(updateRow(Account.class, stored, value -> value.grants().getFirst().expiresAt = 500))
+        .isEqualTo(stored.replace("5", "500"));
+  }
+
+  static final class Traced {
+    public String name;
+
+    @JsonProperty(access = JsonProperty.Access.WRITE_ONLY)
+    public UUID requestId = UUID.randomUUID();
+
+    @JsonProperty(access = JsonProperty.Access.WRITE_ONLY)
+    public long startedAt = 1_800_000_000L;
+
+    @JsonProperty(access = JsonProperty.Access.WRITE_ONLY)
+    public String plan = "free";
+
+    private UUID cacheId = UUID.randomUUID();
+
+    public void setCacheId(UUID value) {
+      cacheId = value;
+    }
+  }
+
+  @Test
+  void varyingInitialValueIsNoChange() throws IOException {
+    for (String stored : List.of("{'name':'a'}", "{'name':'a','x':1}")) {
+      assertThat(updateRow(Traced.class, stored, value -> value.name = "b"))
+          .isEqualTo(stored.replace("'a'", "'b'"));
+      // The value was decoded one second before the put.
+      assertThat(updateRow(Traced.class, stored, value -> value.startedAt--)).isEqualTo(stored);
+      assertThatThrownBy(() -> updateRow(Traced.class, stored, value -> value.plan = "paid"))
+          .hasMessageContaining("/plan");
+    }
+    assertThatThrownBy(
+            () -> updateRow(Traced.class, "{'startedAt':1900000000}", value -> value.startedAt++))
+        .hasMessageContaining("/startedAt");
+  }
+
+  @Test
+  void refusesAChangeOfAnUnstoredMemberWithAVaryingInitialValue() {
+    Throwable failure =
+        catchThrowable(
+            () ->
+                updateRow(Traced.class, "{'name':'a'}", value -> value.requestId = new UUID(1, 2)));
+    ExpectedFailure.assertFails("not to be null", () -> assertThat(failure).isNotNull());
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  record Device(String owner, boolean active, int level) {}
+
+  @Test
+  void storesAnOmittedMemberThatAnIndexReads() throws IOException {
+    Device inactive = new Device("a", false, 0);
+    CatalogSource indexes = createIndex("/active");
+    assertThat(encodeRow(null, inactive, indexes)).isEqualTo("{'owner':'a','active':false}");
+    for (String stored :
+        List.of("{'owner':'a','active':true}", "{'owner':'a','active':true,'x':1}")) {
+      assertThat(encodeRow(stored, inactive, indexes)).isEqualTo(stored.replace("true", "false"));
+    }
+    assertThat(encodeRow(null, inactive, createIndex("/owner"))).isEqualTo("{'owner':'a'}");
+  }
+
+  @Test
+  void storesOmittedMembersWhileTheIndexesAreUnavailable() throws IOException {
+    CatalogSource unavailable =
+        () -> {
+          throw Failures.fromCode(ErrorCode.STALE, "the mirror is loading");
+        };
+    assertThat(encodeRow(null, new Device("a", false, 0), unavailable))
+        .isEqualTo("{'owner':'a','active':false,'level':0}");
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  static final class Plan {
+    public String name = "a";
+    private String tier = "free";
+    private List<String> tags = List.of("new");
+
+    public String getTier() {
+      return tier;
+    }
+
+    public void setTier(String value) {
+      tier = value == null ? "free" : value;
+    }
+
+    public List<String> getTags() {
+      return tags;
+    }
+
+    public void setTags(List<String> value) {
+      tags = List.copyOf(value);
+    }
+  }
+
+  @Test
+  void omitsANullThatTheClassReplacesOrRejects() throws IOException {
+    Plan plan = new Plan();
+    plan.name = null;
+    plan.tier = null;
+    plan.tags = null;
+    assertThat(encodeRow(null, plan, () -> IndexCatalog.EMPTY)).isEqualTo("{'name':null}");
+  }
+
+  static final class Team {
+    private List<Member> members;
+
+    public void setMembers(List<Member> value) {
+      members = value;
+      value.forEach(member -> member.setTeam(this));
+    }
+  }
+
+  static final class Member {
+    private String email;
+    private Team team;
+
+    public void setEmail(String value) {
+      email = value.toLowerCase(Locale.ROOT);
+    }
+
+    public void setTeam(Team value) {
+      team = value;
+    }
+  }
+
+  @Test
+  void checksAClassWithASetterOnlyBackReference() throws IOException {
+    assertRefusedIfIndexed(
+        Team.class,
+        "{'members':[{'email':'Ann'}]}",
+        "{'members':[{'email':'ann'}]}",
+        "/members/email");
+  }
+
+  static final class Pool {
+    int openCount;
+
+    public int getConnection() {
+      return ++openCount;
+    }
+  }
+
+  static final class Entity {
+    public String name;
+    private Pool pool;
+
+    public void setPool(Pool value) {
+      pool = value;
+    }
+  }
+
+  @Test
+  void mergeCallsNoGetterOfAnUnstoredCollaborator() throws IOException {
+    Pool pool = new Pool();
+    updateRow(Entity.class, "{'name':'a','x':1}", value -> value.setPool(pool));
+    assertThat(pool.openCount).isZero();
+  }
+
+  private void assertRefusedIfIndexed(Class<?> type, String json, String exactJson, String pointer)
+      throws IOException {
+    assertThat(decodeRow(type, json, "/other")).isNotNull();
+    assertThat(decodeRow(type, exactJson, pointer)).isNotNull();
+    assertThatThrownBy(() -> decodeRow(type, json, pointer))
+        .hasMessageStartingWith("member " + pointer + " ");
+  }
+
+  private <T> T decodeRow(Class<T> type, String json, String pointer) throws IOException {
+    return TestCodecs.createCodec(version, type)
+        .decodeRow(KEY, TestCodecs.toJson(json), createIndex(pointer));
+  }
+
+  private <T> String updateRow(Class<T> type, String stored, Consumer<T> edit) throws IOException {
+    T value = decodeRow(type, stored, "/other");
+    edit.accept(value);
+    return encodeRow(stored, value, () -> IndexCatalog.EMPTY);
+  }
+
+  @SuppressWarnings("unchecked") // The codec is used only for value.
+  private String encodeRow(String stored, Object value, CatalogSource indexes) throws IOException {
+    JsonCodec<Object> codec = TestCodecs.createCodec(version, (Class<Object>) value.getClass());
+    return TestCodecs.toSingleQuoted(
+        codec.encodeRow(KEY, stored == null ? null : TestCodecs.toJson(stored), value, indexes));
+  }
+
+  private static CatalogSource createIndex(String pointer) {
+    IndexSpec spec =
+        IndexSpec.of(
+            "index",
+            "k",
+            IndexField.ofJson(
+                pointer,
+                pointer.matches(".*/(active|expired)") ? FieldType.BOOLEAN : FieldType.STRING));
+    return () -> IndexCatalog.EMPTY.withIndex(IndexDefinition.ofReady(1, spec));
+  }
+}
