@@ -112,7 +112,7 @@ final class MonitoringRoutes {
 
   /** The document comes from all nodes, which may know of a revocation that this one lacks. */
   private static HttpReply createStatusReply(StatusDocument status, Identity identity) {
-    return status.revokedIdentities().contains(identity.name())
+    return identity.matchesAnyName(status.revokedIdentities()::contains)
         ? HttpReply.ofText(
             HttpResponseStatus.FORBIDDEN, RevokedIdentities.createRefusal(identity).message())
         : HttpReply.ofContent("application/json", Json.toLine(status));

@@ -24,6 +24,7 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads certificates that {@code revmirror certs} would not issue. */
@@ -40,6 +41,23 @@ class OwnAuthorityTest {
   void nameIsTheMostSpecificCommonName(String subject) throws Exception {
     assertThat(CertificateIdentity.fromCertificate(createCertificate(subject, "CN=root", 1)).name())
         .isEqualTo("alice");
+  }
+
+  /** Each second value is the name that 0.4.0 gives the subject. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "CN=alice,CN=Users,DC=example;Users",
+        "DC=example,CN=Users,CN=alice;alice",
+        "C=DE+CN=alice;C=DE+CN=alice",
+        "OU=staff;OU=staff"
+      })
+  void formerNameStillMatches(String subject, String formerName) throws Exception {
+    X509Certificate certificate = createCertificate(subject, "CN=root", 1);
+
+    assertThat(CertificateIdentity.fromCertificate(certificate).matchesAnyName(formerName::equals))
+        .isTrue();
   }
 
   @Test

@@ -66,9 +66,9 @@ class IdentityRevocationTest {
 
   @TempDir Path directory;
   private final CompletableFuture<Boolean> coreLoopRelease = new CompletableFuture<>();
-  private TlsConfig nodeTls;
+  TlsConfig nodeTls;
   private TlsConfig adminTls;
-  private TlsConfig writerTls;
+  TlsConfig writerTls;
   private EmbeddedCluster cluster;
   private Environment environment;
   private StoreService follower;
@@ -88,6 +88,7 @@ class IdentityRevocationTest {
     writerTls =
         authority.issueCertificate(
             new Identity("writer", Role.WRITER, List.of()), List.of(), validity);
+    modifyCertificates(TlsConfig.ofDirectory(directory.resolve("certs/authority")));
     cluster = EmbeddedCluster.start(directory, 3, nodeTls, UnaryOperator.identity());
     environment = SystemEnvironment.create(nodeTls);
     int followerId = cluster.waitUntilReady() % 3 + 1;
@@ -112,6 +113,9 @@ class IdentityRevocationTest {
             .build();
     waitForEarlierCalls();
   }
+
+  /** Runs before the cluster starts. */
+  void modifyCertificates(TlsConfig authorityTls) throws Exception {}
 
   @AfterEach
   void stopCluster() {
@@ -168,26 +172,7 @@ class IdentityRevocationTest {
 
   @Test
   void nodeThatIsBehindNeitherWritesNorReadsForTheIdentity() {
-    CompletableFuture<Boolean> blocked = new CompletableFuture<>();
-    Thread testThread = Thread.currentThread();
-    await()
-        .atMost(TIMEOUT)
-        .pollInSameThread()
-        .until(
-            () -> {
-              var _ =
-                  follower
-                      .openLinearizableView()
-                      .thenAccept(
-                          view -> {
-                            view.close();
-                            if (!Thread.currentThread().equals(testThread)
-                                && blocked.complete(true)) {
-                              coreLoopRelease.join();
-                            }
-                          });
-              return blocked.isDone();
-            });
+    blockFollowerCoreLoop();
     revokeWriter();
     await().atMost(TIMEOUT).until(follower::isLagging);
 
@@ -212,20 +197,22 @@ class IdentityRevocationTest {
     cluster.startNode(followerId).getService().join();
 
     try (Environment client = SystemEnvironment.create(writerTls)) {
-      RpcConnection connection =
-          RpcConnection.connect(
-                  client.getNetwork(),
-                  client.createEventLoop("raw-client"),
-                  cluster.getEndpoints().get(followerId - 1),
-                  Hello.forClient(null, ""),
-                  TIMEOUT.toNanos(),
-                  RpcListener.NONE)
-              .join();
+      RpcConnection connection = connectToFollower(client);
       for (Message request :
           List.of(new Subscribe(1, 0, Subscribe.Mode.REPLICA), new ManifestRequest(0, 0))) {
         assertThat(connection.call(request, TIMEOUT.toNanos()).join())
             .isEqualTo(new Failure(ErrorCode.NOT_READY, "node " + followerId + " is recovering"));
       }
+    }
+  }
+
+  @Test
+  void nativeConnectionIsRefused() {
+    revokeWriter();
+    follower.openLinearizableView().join().close();
+
+    try (Environment client = SystemEnvironment.create(writerTls)) {
+      assertThatThrownBy(() -> connectToFollower(client)).hasMessageContaining("is revoked");
     }
   }
 
@@ -242,6 +229,41 @@ class IdentityRevocationTest {
       assertThat(getStatusPageCode(server, adminTls)).isEqualTo(200);
       assertThat(getStatusPageCode(server, writerTls)).isEqualTo(403);
     }
+  }
+
+  /** The follower then handles no message of the other nodes. */
+  private void blockFollowerCoreLoop() {
+    CompletableFuture<Boolean> blocked = new CompletableFuture<>();
+    Thread testThread = Thread.currentThread();
+    await()
+        .atMost(TIMEOUT)
+        .pollInSameThread()
+        .until(
+            () -> {
+              var _ =
+                  follower
+                      .openLinearizableView()
+                      .thenAccept(
+                          view -> {
+                            view.close();
+                            if (!Thread.currentThread().equals(testThread)
+                                && blocked.complete(true)) {
+                              coreLoopRelease.join();
+                            }
+                          });
+              return blocked.isDone();
+            });
+  }
+
+  private RpcConnection connectToFollower(Environment client) {
+    return RpcConnection.connect(
+            client.getNetwork(),
+            client.createEventLoop("raw-client"),
+            cluster.getEndpoints().get(follower.getNodeId() - 1),
+            Hello.forClient(null, ""),
+            TIMEOUT.toNanos(),
+            RpcListener.NONE)
+        .join();
   }
 
   private static int getStatusPageCode(MonitoringServer server, TlsConfig tls) throws Exception {
@@ -269,8 +291,12 @@ class IdentityRevocationTest {
   }
 
   private void revokeWriter() {
+    revokeName("writer");
+  }
+
+  void revokeName(String name) {
     try (AdminClient admin = AdminClient.create(cluster.getEndpoints(), adminTls)) {
-      admin.revokeIdentity("writer", TIMEOUT).join();
+      admin.revokeIdentity(name, TIMEOUT).join();
     }
   }
 

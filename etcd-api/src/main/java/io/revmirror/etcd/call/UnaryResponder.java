@@ -57,7 +57,7 @@ public final class UnaryResponder {
     call.setOnCloseHandler(() -> callEnd.complete(null));
     call.setOnCancelHandler(() -> callEnd.complete(null));
     // The request may arrive long after its headers, and the result may follow a revocation.
-    Runnable revocationCheck = () -> store.requireNotRevoked(caller.identity().name());
+    Runnable revocationCheck = () -> store.requireNotRevoked(caller.identity());
     return CompletableFuture.runAsync(revocationCheck, Runnable::run)
         .thenCompose(_ -> operation.get())
         .whenComplete((_, _) -> revocationCheck.run())

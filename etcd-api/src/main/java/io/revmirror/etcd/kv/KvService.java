@@ -144,6 +144,7 @@ public final class KvService implements BindableService {
                   LeaderRequest.newBuilder()
                       .setCompaction(request)
                       .setIdentity(Caller.getCurrent().identity().name())
+                      .addAllAliases(Caller.getCurrent().identity().aliases())
                       .build())
               .thenApply(
                   reply -> {
@@ -181,6 +182,7 @@ public final class KvService implements BindableService {
                 .setClientId(caller.clientId())
                 .setTxn(request)
                 .setIdentity(caller.identity().name())
+                .addAllAliases(caller.identity().aliases())
                 .setReason(caller.reason())
                 .build());
       }

@@ -98,6 +98,7 @@ final class LeaderWrites {
     Runnable admissionCheck =
         () -> {
           store.requireNotRevoked(request.getIdentity());
+          request.getAliasesList().forEach(store::requireNotRevoked);
           deadlineCheck.run();
         };
     if (request.hasCompaction()) {

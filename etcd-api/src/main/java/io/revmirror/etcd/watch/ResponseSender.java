@@ -5,6 +5,7 @@ import io.netty.handler.codec.http2.Http2Error;
 import io.revmirror.etcd.api.WatchResponse;
 import io.revmirror.etcd.call.EtcdMessages;
 import io.revmirror.etcd.call.Http2Call;
+import io.revmirror.protocol.security.Identity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,14 +23,14 @@ final class ResponseSender {
 
   private final WatchContext context;
   private final Http2Call transport;
-  private final String identityName;
+  private final Identity identity;
   private final Runnable onReady;
   private final AtomicLong unsentBytes = new AtomicLong();
   private long maxHeaderRevision;
 
   /** {@code onReady} runs on any thread when {@link #isReady} becomes true. */
-  ResponseSender(WatchContext context, Http2Call transport, String identityName, Runnable onReady) {
-    this.identityName = identityName;
+  ResponseSender(WatchContext context, Http2Call transport, Identity identity, Runnable onReady) {
+    this.identity = identity;
     this.context = context;
     this.transport = transport;
     this.onReady = onReady;
@@ -46,7 +47,7 @@ final class ResponseSender {
 
   /** Sends a response without events. */
   void sendResponse(WatchResponse.Builder response, long revision) {
-    context.store().requireNotRevoked(identityName);
+    context.store().requireNotRevoked(identity);
     Runnable releaseCharge =
         context
             .memory()
@@ -58,7 +59,7 @@ final class ResponseSender {
 
   /** Each header names its last event's revision, because some clients resume from the header. */
   void sendEvents(long watchId, EncodedEvents events) {
-    context.store().requireNotRevoked(identityName);
+    context.store().requireNotRevoked(identity);
     long overheadBytes = RESPONSE_OVERHEAD_BYTES * events.fragments().size();
     EncodedEvents shared = context.memory().retainEvents(events);
     Runnable releaseCharge =

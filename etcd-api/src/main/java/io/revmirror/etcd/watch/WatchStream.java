@@ -75,7 +75,7 @@ final class WatchStream implements StreamObserver<WatchRequest> {
     store = context.store();
     sender =
         new ResponseSender(
-            context, transport, caller.identity().name(), () -> runOnLoop(this::resumeSending));
+            context, transport, caller.identity(), () -> runOnLoop(this::resumeSending));
     synced = new WatcherGroup(context, this, sender);
     unsynced = new WatcherGroup(context, this, sender);
     sendOrder = List.of(synced, unsynced);

@@ -81,7 +81,7 @@ public final class CertificateIdentity {
   public static Identity fromCertificate(X509Certificate certificate) throws CertificateException {
     String subject = certificate.getSubjectX500Principal().getName();
     try {
-      return parseIdentity(getName(certificate), getUriNames(certificate));
+      return parseIdentity(getNames(certificate), getUriNames(certificate));
     } catch (IllegalArgumentException e) {
       throw new CertificateException(
           "certificate '" + subject + "' has no valid identity: " + e.getMessage(), e);
@@ -97,7 +97,7 @@ public final class CertificateIdentity {
         .toList();
   }
 
-  private static Identity parseIdentity(String name, List<String> uris) {
+  private static Identity parseIdentity(List<String> names, List<String> uris) {
     List<Role> roles = new ArrayList<>();
     List<String> keyPrefixes = new ArrayList<>();
     for (String uri : uris) {
@@ -114,21 +114,30 @@ public final class CertificateIdentity {
       throw new IllegalArgumentException(
           "expected one " + ROLE_PREFIX + " URI, found " + roles.size());
     }
-    return new Identity(name, roles.getFirst(), keyPrefixes);
+    return new Identity(
+        names.getFirst(), roles.getFirst(), keyPrefixes, names.subList(1, names.size()));
   }
 
-  /** Returns the most specific common name of the subject, or else the whole subject. */
-  static String getName(X509Certificate certificate) {
+  /**
+   * Returns the name and then the aliases: the common names of the subject, most specific first.
+   * The whole subject follows if no part has the type CN, because 0.4.0 uses it as the name then.
+   */
+  static List<String> getNames(X509Certificate certificate) {
     String subject = certificate.getSubjectX500Principal().getName();
     try {
       // getRdns starts at the least specific part, and a part may have several attributes.
-      for (Rdn part : new LdapName(subject).getRdns().reversed()) {
-        Attribute commonName = part.toAttributes().get("CN");
-        if (commonName != null) {
-          return commonName.get().toString();
+      List<Rdn> parts = new LdapName(subject).getRdns().reversed();
+      List<String> names = new ArrayList<>();
+      for (Rdn part : parts) {
+        Attribute commonNames = part.toAttributes().get("CN");
+        for (int index = 0; commonNames != null && index < commonNames.size(); index++) {
+          names.add(commonNames.get(index).toString());
         }
       }
-      return subject;
+      if (parts.stream().noneMatch(part -> part.getType().equals("CN"))) {
+        names.add(subject);
+      }
+      return List.copyOf(names);
     } catch (NamingException e) {
       throw new IllegalArgumentException("invalid subject " + subject, e);
     }

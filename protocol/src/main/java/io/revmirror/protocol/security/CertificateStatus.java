@@ -1,15 +1,21 @@
 package io.revmirror.protocol.security;
 
 import java.time.Instant;
+import java.util.List;
 
 /**
  * The certificate that a process presents.
  *
+ * @param identityNames the name of its identity, and then the aliases
  * @param expiry the earliest expiry in its chain
  * @param warning what an operator has to correct; otherwise empty
  */
-public record CertificateStatus(String identityName, Instant expiry, String warning) {
+public record CertificateStatus(List<String> identityNames, Instant expiry, String warning) {
+  public String identityName() {
+    return identityNames.getFirst();
+  }
+
   public CertificateStatus withoutWarning() {
-    return new CertificateStatus(identityName, expiry, "");
+    return new CertificateStatus(identityNames, expiry, "");
   }
 }

@@ -3,17 +3,24 @@ package io.revmirror.protocol.security;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The authenticated other side of a connection.
  *
  * @param keyPrefixes the prefixes to which a reader or writer is limited; empty for all keys
+ * @param aliases the other names whose revocation applies to it
  */
-public record Identity(String name, Role role, List<String> keyPrefixes) {
+public record Identity(String name, Role role, List<String> keyPrefixes, List<String> aliases) {
   /** The identity of every connection without TLS, which is possible on loopback only. */
   public static final Identity LOOPBACK = new Identity("loopback", Role.NODE, List.of());
 
+  public Identity(String name, Role role, List<String> keyPrefixes) {
+    this(name, role, keyPrefixes, List.of());
+  }
+
   public Identity {
+    aliases = List.copyOf(aliases);
     keyPrefixes = List.copyOf(keyPrefixes);
     if (role.includes(Role.ADMIN) && !keyPrefixes.isEmpty()) {
       throw new IllegalArgumentException("role " + role + " cannot be limited to key prefixes");
@@ -21,6 +28,11 @@ public record Identity(String name, Role role, List<String> keyPrefixes) {
     if (keyPrefixes.contains("")) {
       throw new IllegalArgumentException("a key prefix must not be empty");
     }
+  }
+
+  /** Returns whether the name or an alias satisfies {@code predicate}. */
+  public boolean matchesAnyName(Predicate<String> predicate) {
+    return predicate.test(name) || (!aliases.isEmpty() && aliases.stream().anyMatch(predicate));
   }
 
   public boolean hasRole(Role requiredRole) {

@@ -224,7 +224,7 @@ public final class TlsReloader {
 
   private CertificateStatus createStatus(String warning) {
     return new CertificateStatus(
-        CertificateIdentity.getName(installed.chain().getFirst()), installed.getExpiry(), warning);
+        CertificateIdentity.getNames(installed.chain().getFirst()), installed.getExpiry(), warning);
   }
 
   private static void logWarning(String warning) {

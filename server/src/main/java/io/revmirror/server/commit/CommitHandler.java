@@ -291,8 +291,8 @@ final class CommitHandler {
         receiver.accept(EXPIRED);
         return;
       }
-      if (pending.isRevoked(requester.identityName())) {
-        receiver.accept(RevokedIdentities.createRefusal(requester.identityName()));
+      if (requester.identity().matchesAnyName(pending::isRevoked)) {
+        receiver.accept(RevokedIdentities.createRefusal(requester.identity()));
         return;
       }
       sessions.commit(

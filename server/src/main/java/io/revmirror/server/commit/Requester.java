@@ -23,13 +23,13 @@ import org.jspecify.annotations.Nullable;
  * @param author the name that its commits record
  */
 public record Requester(
-    long clientId, long scopeId, boolean hasKeyPrefixes, String identityName, CommitAuthor author) {
+    long clientId, long scopeId, boolean hasKeyPrefixes, Identity identity, CommitAuthor author) {
   public static Requester of(long clientId, Identity identity) {
     return new Requester(
         clientId,
         computeScopeId(identity),
         !identity.canReadAll(),
-        identity.name(),
+        identity,
         CommitAuthor.ofIdentity(identity.name()));
   }
 

@@ -17,6 +17,7 @@ import io.revmirror.protocol.cluster.Welcome;
 import io.revmirror.protocol.delay.PingTimer;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.runtime.ConnectionHandler;
+import io.revmirror.protocol.security.Identity;
 import java.net.ConnectException;
 import org.jspecify.annotations.Nullable;
 
@@ -125,8 +126,8 @@ final class PeerConnection implements ConnectionHandler {
     return requireNonNull(connection).getWireVersion();
   }
 
-  String getIdentityName() {
-    return requireNonNull(connection).getIdentity().name();
+  Identity getIdentity() {
+    return requireNonNull(connection).getIdentity();
   }
 
   boolean isVersionRefused() {

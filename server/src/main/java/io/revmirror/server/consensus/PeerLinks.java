@@ -146,7 +146,7 @@ final class PeerLinks implements PeerConnection.Listener {
   }
 
   private boolean isRevoked(PeerConnection connection) {
-    return raft.getMembership().revokedNames().contains(connection.getIdentityName());
+    return connection.getIdentity().matchesAnyName(raft.getMembership().revokedNames()::contains);
   }
 
   void close() {
@@ -178,7 +178,7 @@ final class PeerLinks implements PeerConnection.Listener {
           .ifPresent(
               own -> {
                 raft.setIdentityName(context.getNodeId(), own.identityName());
-                raft.setIdentityName(peerId, connection.getIdentityName());
+                raft.setIdentityName(peerId, connection.getIdentity().name());
               });
     }
     return isEstablished;

@@ -113,7 +113,7 @@ public final class RaftHandle {
   }
 
   public boolean isRevoked(Identity identity) {
-    return isRevoked(identity.name());
+    return identity.matchesAnyName(this::isRevoked);
   }
 
   public boolean isRevoked(String identityName) {

@@ -209,12 +209,12 @@ final class ClientConnection {
   }
 
   private boolean isRequiredIdentity(String name) {
-    return name.equals(connection.getIdentity().name())
+    return connection.getIdentity().matchesAnyName(name::equals)
         || store.getClients().isPeerName(name, raft.getTopology())
         || raft.getContext()
             .environment()
             .getCertificateStatus()
-            .filter(own -> own.identityName().equals(name))
+            .filter(own -> own.identityNames().contains(name))
             .isPresent();
   }
 

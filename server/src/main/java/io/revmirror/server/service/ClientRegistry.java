@@ -3,6 +3,7 @@ package io.revmirror.server.service;
 import io.revmirror.protocol.admin.MirrorStatus;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.runtime.Connection;
+import io.revmirror.protocol.security.Identity;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +15,7 @@ import java.util.stream.Stream;
 public final class ClientRegistry {
 
   private final Map<Long, ClientConnection> clientsById = new ConcurrentSkipListMap<>();
-  private final Map<Integer, String> peerNamesById = new ConcurrentSkipListMap<>();
+  private final Map<Integer, Identity> peerIdentitiesById = new ConcurrentSkipListMap<>();
   private final AtomicLong lastClientId = new AtomicLong();
   private final WindowAllocator windowAllocator = new WindowAllocator();
 
@@ -31,14 +32,15 @@ public final class ClientRegistry {
         .toList();
   }
 
-  void recordPeerName(int peerId, String identityName) {
-    peerNamesById.put(peerId, identityName);
+  void recordPeerIdentity(int peerId, Identity identity) {
+    peerIdentitiesById.put(peerId, identity);
   }
 
   /** Returns whether a member of {@code topology} last connected as {@code identityName}. */
   boolean isPeerName(String identityName, Topology topology) {
     return topology.members().stream()
-        .anyMatch(member -> identityName.equals(peerNamesById.get(member.id())));
+        .flatMap(member -> Stream.ofNullable(peerIdentitiesById.get(member.id())))
+        .anyMatch(identity -> identity.matchesAnyName(identityName::equals));
   }
 
   int getConnectionCount() {

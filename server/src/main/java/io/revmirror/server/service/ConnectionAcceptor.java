@@ -147,7 +147,7 @@ public final class ConnectionAcceptor {
         client.onAccepted();
       }
       if (hello.kind() == Hello.Kind.PEER) {
-        store.getClients().recordPeerName(hello.nodeId(), connection.getIdentity().name());
+        store.getClients().recordPeerIdentity(hello.nodeId(), connection.getIdentity());
         store.getRaft().acceptPeer(hello.nodeId(), connection);
       }
       return null;

@@ -103,6 +103,7 @@ public final class StoreService {
    */
   public @Nullable Failure checkRevocation(Identity identity) {
     admin.recordIdentity(identity.name());
+    identity.aliases().forEach(admin::recordIdentity);
     return raft.isRevoked(identity) ? RevokedIdentities.createRefusal(identity) : null;
   }
 
@@ -110,6 +111,12 @@ public final class StoreService {
    * Throws a {@link CommitException} if the identity is revoked. A node knows of a revocation
    * before its views or its feed have a later commit, so call this after reading them.
    */
+  public void requireNotRevoked(Identity identity) {
+    requireNotRevoked(identity.name());
+    identity.aliases().forEach(this::requireNotRevoked);
+  }
+
+  /** Checks one name or alias of an identity that another node has authenticated. */
   public void requireNotRevoked(String identityName) {
     if (raft.isRevoked(identityName)) {
       Failure refusal = RevokedIdentities.createRefusal(identityName);

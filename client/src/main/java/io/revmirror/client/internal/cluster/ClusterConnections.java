@@ -124,7 +124,7 @@ public final class ClusterConnections {
 
   /** Returns whether a node has reported {@code identity} as revoked. Thread-safe. */
   public boolean isRevoked(Identity identity) {
-    return revokedNames.contains(identity.name());
+    return identity.matchesAnyName(revokedNames::contains);
   }
 
   /** Returns the highest revision of the cluster that this process has seen. Thread-safe. */
