@@ -54,6 +54,13 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>io.revmirror</groupId>
+      <artifactId>revmirror-engine</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>io.etcd</groupId>
       <artifactId>jetcd-core</artifactId>
       <version>0.8.7</version>

@@ -2,7 +2,6 @@ package io.revmirror.etcd.call;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Context;
-import io.grpc.Deadline;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.netty.buffer.ByteBuf;
@@ -65,7 +64,7 @@ public final class Http2Call {
   }
 
   /** See {@link WriteGate#admitWrite}. Call it from the service method. */
-  public CompletableFuture<Deadline> admitWrite() {
+  public CompletableFuture<WriteAdmission> admitWrite() {
     return gate.admitWrite(arrival, Context.current());
   }
 

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Gives each write of one connection the deadline by which a leader must accept it. Confined to the
@@ -34,9 +35,11 @@ import java.util.concurrent.CompletableFuture;
  *       node sent that PING, the client was alive and had not given up the call.
  * </ul>
  *
- * <p>Every write needs a recent PING of the second kind. Without a recent one of the first kind,
- * its timeout counts from one round trip before its arrival. Accepting a connection proves nothing:
- * its first request may have waited in a proxy or in the listen backlog.
+ * <p>Every write needs a recent PING of the second kind. Its timeout counts from the last one of
+ * the first kind. If that leaves no time, it counts from one round trip before the arrival, which
+ * is late if the network delayed the request. The same holds after a first deadline that left less
+ * than about half of the timeout, once a later PING has been acknowledged. Accepting a connection
+ * proves nothing: its first request may have waited in a proxy or in the listen backlog.
  */
 final class WriteGate extends Http2FrameListenerDecorator {
   private static final AttributeKey<WriteGate> KEY = AttributeKey.valueOf("write-gate");
@@ -53,7 +56,7 @@ final class WriteGate extends Http2FrameListenerDecorator {
   private static final int MAX_PING_COUNT = 8;
 
   /** Differs from the payloads of gRPC's own pings. */
-  private static final long PING_PAYLOAD = 0x7265766d6972726fL;
+  static final long PING_PAYLOAD = 0x7265766d6972726fL;
 
   /**
    * The arrival of the headers of a call.
@@ -62,17 +65,21 @@ final class WriteGate extends Http2FrameListenerDecorator {
    */
   record Arrival(long arrivalNanos, long priorPingNanos) {}
 
+  /** {@code minPingNanos} is when the oldest PING that can show a waiting client was sent. */
   private record PendingWrite(
       Context callContext,
       Arrival arrival,
       long timeoutNanos,
-      CompletableFuture<Deadline> admission) {}
+      long minPingNanos,
+      boolean isRenewal,
+      CompletableFuture<WriteAdmission> admission) {}
 
   private final ChannelHandlerContext context;
   private final Http2ConnectionHandler handler;
+  private final Deadline.Ticker ticker;
   private final Set<PendingWrite> pendingWrites = new LinkedHashSet<>();
   private final Queue<Long> unacknowledgedPingNanos = new ArrayDeque<>();
-  private long acknowledgedPingNanos = System.nanoTime() - 2 * MAX_TIMEOUT_NANOS;
+  private long acknowledgedPingNanos;
   private long lastRoundTripNanos;
 
   /** The lower of the last two round trips, so that one late acknowledgment does not raise it. */
@@ -82,16 +89,18 @@ final class WriteGate extends Http2FrameListenerDecorator {
   private long lastTimeoutNanos;
   private boolean isRefreshScheduled;
 
-  private WriteGate(ChannelHandlerContext context, Http2ConnectionHandler handler) {
+  WriteGate(ChannelHandlerContext context, Http2ConnectionHandler handler, Deadline.Ticker ticker) {
     super(handler.decoder().frameListener());
     this.context = context;
     this.handler = handler;
+    this.ticker = ticker;
+    acknowledgedPingNanos = ticker.nanoTime() - 2 * MAX_TIMEOUT_NANOS;
   }
 
   static WriteGate getOrInstall(ChannelHandlerContext context, Http2ConnectionHandler handler) {
     WriteGate gate = context.channel().attr(KEY).get();
     if (gate == null) {
-      gate = new WriteGate(context, handler);
+      gate = new WriteGate(context, handler, Deadline.getSystemTicker());
       handler.decoder().frameListener(gate);
       context.channel().attr(KEY).set(gate);
     }
@@ -99,16 +108,16 @@ final class WriteGate extends Http2FrameListenerDecorator {
   }
 
   Arrival recordArrival() {
-    return new Arrival(System.nanoTime(), acknowledgedPingNanos);
+    return new Arrival(ticker.nanoTime(), acknowledgedPingNanos);
   }
 
   /**
    * The future yields the deadline once the write may execute, and fails if its call is canceled
    * before.
    */
-  CompletableFuture<Deadline> admitWrite(Arrival arrival, Context callContext) {
+  CompletableFuture<WriteAdmission> admitWrite(Arrival arrival, Context callContext) {
     Deadline deadline = callContext.getDeadline();
-    lastWriteNanos = System.nanoTime();
+    lastWriteNanos = ticker.nanoTime();
     lastTimeoutNanos =
         deadline == null
             ? MAX_TIMEOUT_NANOS
@@ -116,15 +125,19 @@ final class WriteGate extends Http2FrameListenerDecorator {
                 + lastWriteNanos
                 - arrival.arrivalNanos();
     PendingWrite write =
-        new PendingWrite(callContext, arrival, lastTimeoutNanos, new CompletableFuture<>());
+        new PendingWrite(
+            callContext,
+            arrival,
+            lastTimeoutNanos,
+            arrival.priorPingNanos() + 1,
+            false,
+            new CompletableFuture<>());
     if (lastWriteNanos - acknowledgedPingNanos
         >= Math.min(MAX_PING_AGE_NANOS / 2, lastTimeoutNanos / 4)) {
       sendPingUnlessInFlight(); // Early, so that a connection that keeps writing never waits.
     }
     if (!tryAdmitWrite(write)) {
-      pendingWrites.add(write);
-      callContext.addListener(_ -> discardWrite(write), context.executor());
-      sendPingUnlessInFlight();
+      waitForPing(write);
     }
     return write.admission();
   }
@@ -136,7 +149,7 @@ final class WriteGate extends Http2FrameListenerDecorator {
       return;
     }
     acknowledgedPingNanos = unacknowledgedPingNanos.remove();
-    long sampleNanos = System.nanoTime() - acknowledgedPingNanos;
+    long sampleNanos = ticker.nanoTime() - acknowledgedPingNanos;
     roundTripNanos = Math.min(sampleNanos, lastRoundTripNanos);
     lastRoundTripNanos = sampleNanos;
     for (PendingWrite write : List.copyOf(pendingWrites)) {
@@ -151,7 +164,7 @@ final class WriteGate extends Http2FrameListenerDecorator {
   }
 
   private boolean tryAdmitWrite(PendingWrite write) {
-    long nowNanos = System.nanoTime();
+    long nowNanos = ticker.nanoTime();
     long pingAgeNanos = nowNanos - acknowledgedPingNanos;
     if (pingAgeNanos >= Math.max(MAX_PING_AGE_NANOS, 2 * roundTripNanos)
         || write.callContext().isCancelled()) {
@@ -159,9 +172,9 @@ final class WriteGate extends Http2FrameListenerDecorator {
     }
     long timeoutNanos = write.timeoutNanos();
     long remainingNanos = write.arrival().priorPingNanos() - nowNanos + timeoutNanos;
-    if (remainingNanos <= Math.max(0, timeoutNanos - roundTripNanos) / 2) {
-      if (acknowledgedPingNanos == write.arrival().priorPingNanos()
-          || pingAgeNanos >= timeoutNanos / 2) {
+    Supplier<CompletableFuture<WriteAdmission>> renewal = null;
+    if (remainingNanos <= 0 || write.isRenewal()) {
+      if (acknowledgedPingNanos - write.minPingNanos() < 0 || pingAgeNanos >= timeoutNanos / 2) {
         return false;
       }
       remainingNanos =
@@ -169,11 +182,33 @@ final class WriteGate extends Http2FrameListenerDecorator {
               - nowNanos
               - Math.min(lastRoundTripNanos, timeoutNanos / 4)
               + timeoutNanos;
+    } else if (remainingNanos <= Math.max(0, timeoutNanos - roundTripNanos) / 2) {
+      renewal = () -> renewAdmission(write);
     }
+    long delayNanos = Math.min(remainingNanos, MAX_DELAY_NANOS - pingAgeNanos);
     return write
         .admission()
-        .complete(
-            Deadline.after(Math.min(remainingNanos, MAX_DELAY_NANOS - pingAgeNanos), NANOSECONDS));
+        .complete(new WriteAdmission(Deadline.after(delayNanos, NANOSECONDS, ticker), renewal));
+  }
+
+  /** Thread-safe. */
+  private CompletableFuture<WriteAdmission> renewAdmission(PendingWrite expired) {
+    PendingWrite write =
+        new PendingWrite(
+            expired.callContext(),
+            expired.arrival(),
+            expired.timeoutNanos(),
+            ticker.nanoTime(),
+            true,
+            new CompletableFuture<>());
+    context.executor().execute(() -> waitForPing(write));
+    return write.admission();
+  }
+
+  private void waitForPing(PendingWrite write) {
+    pendingWrites.add(write);
+    write.callContext().addListener(_ -> discardWrite(write), context.executor());
+    sendPingUnlessInFlight();
   }
 
   private void discardWrite(PendingWrite write) {
@@ -186,7 +221,7 @@ final class WriteGate extends Http2FrameListenerDecorator {
   private void scheduleRefresh() {
     if (!isRefreshScheduled
         && lastRoundTripNanos > lastTimeoutNanos / 3
-        && System.nanoTime() - lastWriteNanos < REFRESH_DURATION_NANOS
+        && ticker.nanoTime() - lastWriteNanos < REFRESH_DURATION_NANOS
         && unacknowledgedPingNanos.size() < MAX_PING_COUNT) {
       isRefreshScheduled = true;
       var _ =
@@ -214,7 +249,7 @@ final class WriteGate extends Http2FrameListenerDecorator {
   }
 
   private void sendPing() {
-    unacknowledgedPingNanos.add(System.nanoTime());
+    unacknowledgedPingNanos.add(ticker.nanoTime());
     var _ = handler.encoder().writePing(context, false, PING_PAYLOAD, context.newPromise());
     context.flush();
   }

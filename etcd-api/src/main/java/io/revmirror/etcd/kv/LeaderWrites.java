@@ -13,13 +13,17 @@ import io.revmirror.etcd.api.TxnRequest;
 import io.revmirror.etcd.call.EtcdMessages;
 import io.revmirror.etcd.call.Http2Call;
 import io.revmirror.etcd.call.UnaryResponder;
+import io.revmirror.etcd.call.WriteAdmission;
+import io.revmirror.protocol.ErrorCode;
 import io.revmirror.server.commit.Procedure;
 import io.revmirror.server.commit.ProcedureResult;
 import io.revmirror.server.service.StoreService;
 import io.revmirror.server.validation.CommitDraft;
+import io.revmirror.server.validation.CommitException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 
 /**
  * Both ends of a write: the node that received it, and the leader that executes it. As in etcd, the
@@ -57,8 +61,25 @@ final class LeaderWrites {
     Context context = Context.current();
     return Http2Call.getCurrent()
         .admitWrite()
-        .thenCompose(
-            deadline -> callLeader(request, KvService.SMALL_RESPONSE_BYTES, deadline, context));
+        .thenCompose(admission -> submitAdmitted(request, admission, context));
+  }
+
+  /** {@code TIMEOUT} means that no leader has accepted the request, so it may be sent again. */
+  private CompletableFuture<EncodedTxnResponse> submitAdmitted(
+      LeaderRequest request, WriteAdmission admission, Context context) {
+    CompletableFuture<EncodedTxnResponse> response =
+        callLeader(request, KvService.SMALL_RESPONSE_BYTES, admission.deadline(), context);
+    Supplier<CompletableFuture<WriteAdmission>> renewal = admission.renewal();
+    return renewal == null
+        ? response
+        : response.exceptionallyCompose(
+            error ->
+                error.getCause() instanceof CommitException refusal
+                        && refusal.getCode() == ErrorCode.TIMEOUT
+                    ? renewal
+                        .get()
+                        .thenCompose(renewed -> submitAdmitted(request, renewed, context))
+                    : CompletableFuture.failedFuture(error));
   }
 
   /**
