@@ -13,6 +13,7 @@ import io.revmirror.etcd.call.CallerInterceptor;
 import io.revmirror.etcd.call.CredentialMonitor;
 import io.revmirror.etcd.call.Http2Transport;
 import io.revmirror.etcd.call.MonotonicRevision;
+import io.revmirror.etcd.call.RequestMarshaller;
 import io.revmirror.etcd.call.RequestMeter;
 import io.revmirror.etcd.call.UnaryResponder;
 import io.revmirror.etcd.kv.KvService;
@@ -81,10 +82,15 @@ public final class EtcdServer implements AutoCloseable {
             .intercept(requestMeter)
             .intercept(new CallerInterceptor(store))
             .intercept(transport)
-            .addService(new KvService(store, revisions, responder, readers))
-            .addService(new WatchService(store, revisions, watchLoops))
-            .addService(new ClusterService(store, revisions, responder, urlScheme, this::getPort))
-            .addService(new MaintenanceService(store, revisions, responder))
+            .addService(
+                RequestMarshaller.wrapService(new KvService(store, revisions, responder, readers)))
+            .addService(
+                RequestMarshaller.wrapService(new WatchService(store, revisions, watchLoops)))
+            .addService(
+                RequestMarshaller.wrapService(
+                    new ClusterService(store, revisions, responder, urlScheme, this::getPort)))
+            .addService(
+                RequestMarshaller.wrapService(new MaintenanceService(store, revisions, responder)))
             .build();
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.UnknownFieldSet;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
@@ -70,6 +71,34 @@ class EtcdMemoryBudgetTest {
     budget.addBytes(OTHER_CLIENT_ID, -budget.getClientBytes(OTHER_CLIENT_ID));
     etcd.getKv().withCompression("gzip").put(put);
     assertThat(etcd.getKv().range(READ).getKvs(0).getValue()).isEqualTo(put.getValue());
+  }
+
+  @Test
+  void transactionIsChargedForItsOperations() {
+    TxnRequest.Builder nested = TxnRequest.newBuilder();
+    for (int count = 0; count < 2000; count++) {
+      nested.addFailureBuilder().setRequestRange(READ);
+    }
+    TxnRequest.Builder transaction = TxnRequest.newBuilder();
+    transaction.addSuccessBuilder().setRequestTxn(nested);
+    budget.addBytes(OTHER_CLIENT_ID, CAPACITY_BYTES - 500_000);
+
+    assertThatThrownBy(() -> etcd.getKv().txn(transaction.build()))
+        .hasMessageContaining("too many requests");
+
+    budget.addBytes(OTHER_CLIENT_ID, -budget.getClientBytes(OTHER_CLIENT_ID));
+    assertThat(etcd.getKv().txn(transaction.build()).getSucceeded()).isTrue();
+  }
+
+  /** A watcher would retain the field, and is refused if its request is that large. */
+  @Test
+  void unknownFieldsAreDiscarded() throws Exception {
+    UnknownFieldSet.Field field =
+        UnknownFieldSet.Field.newBuilder().addLengthDelimited(toBytes(LARGE_VALUE)).build();
+    UnknownFieldSet fields = UnknownFieldSet.newBuilder().addField(1000, field).build();
+
+    assertThat(new PolledWatch(channel).createWatcher(selectPrefix("key").setUnknownFields(fields)))
+        .isPositive();
   }
 
   @Test

@@ -9,7 +9,11 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
+import io.revmirror.etcd.api.RequestOp;
+import io.revmirror.etcd.api.TxnRequest;
+import io.revmirror.etcd.api.WatchRequest;
 import io.revmirror.server.scheduler.MemoryBudget;
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +29,10 @@ import org.jspecify.annotations.Nullable;
 public final class RequestMeter extends ServerStreamTracer.Factory implements ServerInterceptor {
   private static final long SMALL_REQUEST_BYTES = 16 << 10;
   private static final long SMALL_CONNECTION_BYTES = 32 << 10;
+
+  /** The objects of one operation or comparison, on the receiving node and again on the leader. */
+  private static final long OPERATION_BYTES = 512;
+
   private static final Context.Key<StreamUsage> USAGE_KEY = Context.key("stream-usage");
 
   private final MemoryBudget budget;
@@ -57,6 +65,10 @@ public final class RequestMeter extends ServerStreamTracer.Factory implements Se
     return new SimpleForwardingServerCallListener<>(handler.startCall(refusable, headers)) {
       @Override
       public void onMessage(Q message) {
+        long objectBytes = estimateObjectBytes(message);
+        if (objectBytes > 0) {
+          usage.addBytes(0, 0, objectBytes);
+        }
         if (refusable.acceptMessage()) {
           super.onMessage(message);
         }
@@ -64,11 +76,33 @@ public final class RequestMeter extends ServerStreamTracer.Factory implements Se
     };
   }
 
+  /** Returns what the repeated fields of a parsed request retain beyond their encoded size. */
+  private static long estimateObjectBytes(Object request) {
+    return switch (request) {
+      case TxnRequest transaction -> OPERATION_BYTES * countOperations(transaction);
+      case WatchRequest watch -> 2L * Integer.BYTES * watch.getCreateRequest().getFiltersCount();
+      default -> 0;
+    };
+  }
+
+  private static long countOperations(TxnRequest transaction) {
+    long operationCount = transaction.getCompareCount();
+    for (List<RequestOp> branch :
+        List.of(transaction.getSuccessList(), transaction.getFailureList())) {
+      for (RequestOp operation : branch) {
+        operationCount +=
+            1 + (operation.hasRequestTxn() ? countOperations(operation.getRequestTxn()) : 0);
+      }
+    }
+    return operationCount;
+  }
+
   private final class StreamUsage extends ServerStreamTracer {
     private @Nullable RefusableCall<?, ?> call;
     private long clientId;
     private long wireBytes;
     private long uncompressedBytes;
+    private long objectBytes;
     private long chargedBytes;
     private boolean isClosed;
 
@@ -83,6 +117,7 @@ public final class RequestMeter extends ServerStreamTracer.Factory implements Se
     synchronized void releaseMessage() {
       wireBytes = 0;
       uncompressedBytes = 0;
+      objectBytes = 0;
       updateCharge();
     }
 
@@ -93,13 +128,13 @@ public final class RequestMeter extends ServerStreamTracer.Factory implements Se
 
     @Override
     public void inboundWireSize(long byteCount) {
-      addBytes(byteCount, 0);
+      addBytes(byteCount, 0, 0);
     }
 
     /** For a compressed message, gRPC calls this while it parses, before the service gets it. */
     @Override
     public void inboundUncompressedSize(long byteCount) {
-      addBytes(0, byteCount);
+      addBytes(0, byteCount, 0);
     }
 
     @Override
@@ -108,17 +143,23 @@ public final class RequestMeter extends ServerStreamTracer.Factory implements Se
       updateCharge();
     }
 
-    private synchronized void addBytes(long addedWireBytes, long addedUncompressedBytes) {
+    private synchronized void addBytes(
+        long addedWireBytes, long addedUncompressedBytes, long addedObjectBytes) {
       wireBytes += addedWireBytes;
       uncompressedBytes += addedUncompressedBytes;
+      objectBytes += addedObjectBytes;
       updateCharge();
       if (call != null && !isClosed && !hasRoom()) {
         call.refuseCall();
       }
     }
 
+    private long getRequestBytes() {
+      return Math.max(wireBytes, uncompressedBytes) + objectBytes;
+    }
+
     private boolean hasRoom() {
-      if (Math.max(wireBytes, uncompressedBytes) > SMALL_REQUEST_BYTES) {
+      if (getRequestBytes() > SMALL_REQUEST_BYTES) {
         return budget.tryMakeRoom(clientId, 0);
       }
       return !budget.isExhausted()
@@ -128,7 +169,7 @@ public final class RequestMeter extends ServerStreamTracer.Factory implements Se
 
     private void updateCharge() {
       if (call != null) {
-        long byteCount = isClosed ? 0 : callOverheadBytes + Math.max(wireBytes, uncompressedBytes);
+        long byteCount = isClosed ? 0 : callOverheadBytes + getRequestBytes();
         budget.addBytes(clientId, byteCount - chargedBytes);
         chargedBytes = byteCount;
       }

@@ -1,0 +1,70 @@
+package io.revmirror.etcd.call;
+
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import io.grpc.BindableService;
+import io.grpc.KnownLength;
+import io.grpc.MethodDescriptor;
+import io.grpc.MethodDescriptor.PrototypeMarshaller;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Objects;
+
+/** Parses a request without its unknown fields, which can retain 100 times their encoded size. */
+public final class RequestMarshaller<Q> implements MethodDescriptor.Marshaller<Q> {
+  private final Class<Q> requestClass;
+  private final Parser<? extends Message> parser;
+
+  private RequestMarshaller(PrototypeMarshaller<Q> original) {
+    requestClass = original.getMessageClass();
+    Message prototype = (Message) Objects.requireNonNull(original.getMessagePrototype());
+    parser = DiscardUnknownFieldsParser.wrap(prototype.getParserForType());
+  }
+
+  /** Returns the methods of {@code service}, each with this marshaller for its requests. */
+  public static ServerServiceDefinition wrapService(BindableService service) {
+    ServerServiceDefinition original = service.bindService();
+    ServerServiceDefinition.Builder builder =
+        ServerServiceDefinition.builder(original.getServiceDescriptor().getName());
+    original.getMethods().forEach(method -> builder.addMethod(wrapMethod(method)));
+    return builder.build();
+  }
+
+  private static <Q, R> ServerMethodDefinition<Q, R> wrapMethod(
+      ServerMethodDefinition<Q, R> definition) {
+    MethodDescriptor<Q, R> method = definition.getMethodDescriptor();
+    RequestMarshaller<Q> marshaller =
+        new RequestMarshaller<>((PrototypeMarshaller<Q>) method.getRequestMarshaller());
+    return ServerMethodDefinition.create(
+        method.toBuilder(marshaller, method.getResponseMarshaller()).build(),
+        definition.getServerCallHandler());
+  }
+
+  @Override
+  public InputStream stream(Q request) {
+    throw new UnsupportedOperationException("a server sends no requests");
+  }
+
+  @Override
+  public Q parse(InputStream stream) {
+    try {
+      byte[] bytes;
+      if (stream instanceof KnownLength) {
+        bytes = new byte[stream.available()];
+        stream.readNBytes(bytes, 0, bytes.length);
+      } else {
+        bytes = stream.readAllBytes(); // gRPC limits the decompressed size.
+      }
+      return requestClass.cast(parser.parseFrom(bytes));
+    } catch (IOException e) {
+      throw Status.INTERNAL
+          .withDescription("Invalid protobuf byte sequence")
+          .withCause(e)
+          .asRuntimeException();
+    }
+  }
+}
