@@ -35,6 +35,11 @@ final class EtcdCluster implements AutoCloseable {
   /** Starts a stopped node, with a new etcd port, and does not wait until it is ready. */
   void startNode(int nodeId) throws IOException {
     store.startNode(nodeId);
+    restartServer(nodeId);
+  }
+
+  /** Replaces the closed etcd server of a running node. */
+  void restartServer(int nodeId) throws IOException {
     servers.set(nodeId - 1, startServer(nodeId));
   }
 

@@ -51,7 +51,9 @@ public final class CallerInterceptor implements ServerInterceptor {
       return refuseConnection(call, revocation.message());
     }
     boolean requiresLeader = "true".equals(headers.get(REQUIRE_LEADER_HEADER));
-    if (requiresLeader && store.getTopology().leaderId() == 0) {
+    // A watch stream outlasts a failover, and checks the leader itself.
+    boolean isUnary = call.getMethodDescriptor().getType().clientSendsOneMessage();
+    if (requiresLeader && isUnary && store.getTopology().leaderId() == 0) {
       return refuseCall(call, EtcdErrors.NO_LEADER);
     }
     String reason = readReason(headers);

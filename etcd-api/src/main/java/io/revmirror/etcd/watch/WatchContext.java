@@ -12,5 +12,6 @@ record WatchContext(
     StoreService store,
     MonotonicRevision revisions,
     WatchMemory memory,
+    LeaderMonitor leaderMonitor,
     EventLoop loop,
     ChangedRows.Cache rowCache) {}

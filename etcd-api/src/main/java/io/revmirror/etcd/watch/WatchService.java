@@ -21,9 +21,13 @@ public final class WatchService extends WatchGrpc.WatchImplBase {
 
   public WatchService(StoreService store, MonotonicRevision revisions, List<EventLoop> loops) {
     WatchMemory memory = new WatchMemory(store.getMemoryBudget());
+    LeaderMonitor leaderMonitor = new LeaderMonitor(store, loops.getFirst());
     contexts =
         loops.stream()
-            .map(loop -> new WatchContext(store, revisions, memory, loop, new ChangedRows.Cache()))
+            .map(
+                loop ->
+                    new WatchContext(
+                        store, revisions, memory, leaderMonitor, loop, new ChangedRows.Cache()))
             .toList();
   }
 

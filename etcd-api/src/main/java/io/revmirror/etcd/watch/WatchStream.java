@@ -40,7 +40,6 @@ final class WatchStream implements StreamObserver<WatchRequest> {
   private static final int MAX_WATCHER_COUNT = 10_000;
   private static final long TICK_NANOS = SECONDS.toNanos(1);
   private static final int PROGRESS_INTERVAL_TICKS = 10;
-  private static final int MAX_LEADERLESS_TICKS = 3;
 
   private final WatchContext context;
   private final StoreService store;
@@ -59,7 +58,6 @@ final class WatchStream implements StreamObserver<WatchRequest> {
   private boolean isPeriodicProgressDue;
   private long nextWatchId;
   private long tickCount;
-  private int leaderlessTicks;
   private boolean isAwaitingRequest;
   private boolean isClosed;
 
@@ -141,12 +139,11 @@ final class WatchStream implements StreamObserver<WatchRequest> {
 
   void tick() {
     context.loop().schedule(TICK_NANOS, () -> runGuarded(this::tick));
-    leaderlessTicks = store.getTopology().leaderId() == 0 ? leaderlessTicks + 1 : 0;
     Failure revocation = store.checkRevocation(caller.identity());
     if (revocation != null) {
       closeWithError(Status.UNAUTHENTICATED.withDescription(revocation.message()));
 
-    } else if (caller.requiresLeader() && leaderlessTicks >= MAX_LEADERLESS_TICKS) {
+    } else if (caller.requiresLeader() && context.leaderMonitor().isLeaderLost()) {
       closeWithError(EtcdErrors.NO_LEADER);
     } else if (++tickCount % PROGRESS_INTERVAL_TICKS == 0) {
       isPeriodicProgressDue = true;
@@ -212,7 +209,7 @@ final class WatchStream implements StreamObserver<WatchRequest> {
    */
   private void closeAsLagging() {
     closeWithError(
-        caller.requiresLeader() && store.getTopology().leaderId() == 0
+        caller.requiresLeader() && context.leaderMonitor().isLeaderLost()
             ? EtcdErrors.NO_LEADER
             : Status.UNAVAILABLE.withDescription(
                 "NOT_READY: node " + store.getNodeId() + " has not caught up with a majority"));
