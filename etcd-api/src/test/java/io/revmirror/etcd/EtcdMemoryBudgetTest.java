@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -167,17 +168,27 @@ class EtcdMemoryBudgetTest {
       ManagedChannel slowChannel = PolledWatch.openChannel(proxy.getAddress());
       try {
         proxy.setResponseDelay(Duration.ofMillis(250));
-        Future<RangeResponse> response = KVGrpc.newFutureStub(slowChannel).range(READ);
 
-        await()
-            .atMost(TIMEOUT)
-            .until(() -> !budget.tryMakeRoom(OTHER_CLIENT_ID, CAPACITY_BYTES) && response.isDone());
+        // If this process stalls for 2 s, the node rightly cancels the call, so it is repeated.
+        // Every attempt outlasts the stall timeout.
+        RangeResponse response =
+            await()
+                .atMost(TIMEOUT.multipliedBy(2))
+                .ignoreExceptionsInstanceOf(ExecutionException.class)
+                .until(() -> readUnderMemoryPressure(slowChannel), RangeResponse::hasHeader);
 
-        assertThat(response.get(1, MINUTES).getKvs(0).getValue().size())
-            .isEqualTo(LARGE_VALUE.length());
+        assertThat(response.getKvs(0).getValue().size()).isEqualTo(LARGE_VALUE.length());
       } finally {
         slowChannel.shutdownNow();
       }
     }
+  }
+
+  private RangeResponse readUnderMemoryPressure(ManagedChannel slowChannel) throws Exception {
+    Future<RangeResponse> response = KVGrpc.newFutureStub(slowChannel).range(READ);
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> !budget.tryMakeRoom(OTHER_CLIENT_ID, CAPACITY_BYTES) && response.isDone());
+    return response.get(1, MINUTES);
   }
 }

@@ -20,6 +20,7 @@ import io.revmirror.cli.monitoring.MonitoringServer;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
 import io.revmirror.client.admin.AdminClient;
+import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.etcd.EtcdServer;
 import io.revmirror.etcd.api.KVGrpc;
 import io.revmirror.etcd.api.PutRequest;
@@ -203,6 +204,22 @@ class IdentityRevocationTest {
         assertThat(connection.call(request, TIMEOUT.toNanos()).join())
             .isEqualTo(new Failure(ErrorCode.NOT_READY, "node " + followerId + " is recovering"));
       }
+    }
+  }
+
+  @Test
+  void nodeThatIsCutOffRefusesASubscription() {
+    follower.openLinearizableView().join().close();
+    try (Environment client = SystemEnvironment.create(writerTls)) {
+      RpcConnection connection = connectToFollower(client);
+      blockFollowerCoreLoop();
+      revokeWriter();
+
+      Message reply =
+          connection.call(new Subscribe(1, 0, Subscribe.Mode.REPLICA), TIMEOUT.toNanos()).join();
+
+      ExpectedFailure.assertFails(
+          "Subscribed", () -> assertThat(reply).isInstanceOf(Failure.class));
     }
   }
 
