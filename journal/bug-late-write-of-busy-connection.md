@@ -12,4 +12,4 @@ only lower bounds on the client's deadline, that ping plus the timeout and the l
 that is suspended, or reads only during calls, looks like a stalled network and would lose its writes. For the same reason, the first write of a client whose round
 trip exceeds half its timeout fails: admitting it without a ping would admit a request of any age.
 
-Tests: `WriteGateTest`, with an expected failure for each of the two.
+Tests: `EtcdDeadlineRenewalTest`, and `WriteGateTest` with an expected failure for each of the two.
