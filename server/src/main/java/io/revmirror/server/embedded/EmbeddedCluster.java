@@ -13,9 +13,11 @@ import io.revmirror.protocol.security.TlsConfig;
 import io.revmirror.server.NodeConfig;
 import io.revmirror.server.StoreNode;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -50,6 +52,7 @@ public final class EmbeddedCluster implements AutoCloseable {
   private final UnaryOperator<NodeConfig> configurer;
   private final SortedMap<Integer, Endpoint> endpointsById = new ConcurrentSkipListMap<>();
   private final SortedMap<Integer, RunningNode> runningNodes = new ConcurrentSkipListMap<>();
+  private final List<Socket> portReservations = new ArrayList<>();
 
   private EmbeddedCluster(
       Path directory, @Nullable TlsConfig tlsConfig, UnaryOperator<NodeConfig> configurer) {
@@ -155,8 +158,14 @@ public final class EmbeddedCluster implements AutoCloseable {
   /** Stops all nodes and keeps their files. */
   @Override
   public synchronized void close() {
-
     runningNodes.keySet().forEach(this::stopNode);
+    for (Socket reservation : portReservations) {
+      try {
+        reservation.close();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   private void startFoundingNodes(int nodeCount) throws IOException {
@@ -182,14 +191,17 @@ public final class EmbeddedCluster implements AutoCloseable {
         .toList();
   }
 
+  /**
+   * Reserves a port with a socket that never listens. The node can bind it too, but the system
+   * gives it to no other socket before the node starts or while it is stopped.
+   */
   private void assignEndpoint(int nodeId) throws IOException {
-    while (!endpointsById.containsKey(nodeId)) {
-      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.ofLiteral(HOST))) {
-        Endpoint endpoint = new Endpoint(HOST, socket.getLocalPort());
-        if (!endpointsById.containsValue(endpoint)) {
-          endpointsById.put(nodeId, endpoint);
-        }
-      }
+    if (!endpointsById.containsKey(nodeId)) {
+      Socket reservation = new Socket();
+      portReservations.add(reservation);
+      reservation.setReuseAddress(true);
+      reservation.bind(new InetSocketAddress(0));
+      endpointsById.put(nodeId, new Endpoint(HOST, reservation.getLocalPort()));
     }
   }
 
