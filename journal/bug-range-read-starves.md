@@ -15,7 +15,14 @@ other locks are nearer. A deferred holder keeps its locks. Otherwise its whole q
 | Also lock the row that conflicted | With several hot rows, each attempt loses to another one |
 | Make all overlapping locks exclude each other | A key's lock does not know the row's index positions, and every commit would pay for the search |
 
+A model that checked this fix starved the reader again, with 40 writers of overlapping ranges: they wasted each other's leases, so most were escalated, and
+an escalated holder was never deferred. An escalated lease now defers every commit with a later deadline. In the test's simulation of that load, the reader
+went from 0 to 40 commits in 10 s.
+
+**Still open.** Those writers, whose ranges share neither start nor end, take about 9 attempts for each commit (8 before). The test has an expected failure for that.
+Granting overlapping range locks one at a time is untried.
+
 **Cost.** Writers of the hot row wait for the reader's body, as they do if it reads the row by key. Leases that are not wasted behave as before.
 
-**Test.** `OverlappingLeaseTest`. Six of its seven cases with a reader failed without the fix; the one with a body of 1 ms passed.
+**Test.** `OverlappingLeaseTest`. Seven of its eight cases with a reader failed without their fix; the one with a body of 1 ms passed.
 On real processes, both readers then committed at their third attempt.

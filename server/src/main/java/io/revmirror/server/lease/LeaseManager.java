@@ -44,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Locks on overlapping ranges do not exclude each other, and a commit normally waits for one
  * lease at most. So the next lease of a holder that has conflicted anyway is <em>escalated</em>: it
  * also defers other holders, which keep their locks meanwhile, and commits that have waited once.
+ * Beyond that it defers every commit with a later deadline, so the oldest escalated retry commits.
  */
 public final class LeaseManager {
   private static final int MAX_WAITER_COUNT = 1 << 16;
@@ -164,15 +165,17 @@ public final class LeaseManager {
       policy.recordCommit(estimate);
     }
     LockRequest holder = endedHolders.get(request.grantToken());
-    if (deferralCount > 1 || (holder != null && holder.waiter().isEscalated)) {
-      return false;
-    }
+    boolean yieldsToAnyAge = deferralCount == 1 && (holder == null || !holder.waiter().isEscalated);
+    long deadlineNanos = estimate.deadlineNanos() - waitedNanos;
     long maxWaitNanos = getMaxWaitNanos(estimate) - waitedNanos;
     return locks.tryDeferWrite(
         changes,
         queue -> {
-          if (!queue.canDeferWrite(maxWaitNanos)
-              || (deferralCount > 0 && !queue.hasEscalatedHolder())) {
+          boolean hasPriority =
+              deferralCount == 0
+                  || (queue.hasEscalatedHolder()
+                      && (yieldsToAnyAge || queue.getHolderDeadlineNanos() < deadlineNanos));
+          if (!hasPriority || !queue.canDeferWrite(maxWaitNanos)) {
             return false;
           }
           queue.deferWrite(write, estimate);

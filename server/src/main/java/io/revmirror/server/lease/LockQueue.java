@@ -157,6 +157,11 @@ final class LockQueue {
     acceptsDeferredWrites = true;
   }
 
+  /** Returns the deadline of the holder of the lock, which must have one. */
+  long getHolderDeadlineNanos() {
+    return lockRequests.element().waiter().estimate.deadlineNanos();
+  }
+
   boolean hasEscalatedHolder() {
     return lockedRange != null && lockRequests.element().waiter().isEscalated;
   }

@@ -2,6 +2,7 @@ package io.revmirror.server.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -44,29 +46,38 @@ class OverlappingLeaseTest {
       this.bodyMillis = bodyMillis;
       this.body = body;
       for (int index = 0; index < threadCount; index++) {
-        scheduleAction(nowMillis + index % 7, () -> runAttempt(null));
+        scheduleAction(nowMillis + index % 7, () -> runAttempt(nowMillis, null));
       }
     }
 
-    private void runAttempt(Conflict conflict) {
+    private void runAttempt(int startMillis, Conflict conflict) {
       attemptCount++;
       TestTransaction request = session.beginTransaction();
       body.accept(request);
       if (conflict != null) {
         request.useGrant(conflict);
       }
-      request.reportTiming(new RetryTiming(1000 * bodyMillis, 1000 * LATENCY_MILLIS, 9000, false));
+      request.reportTiming(
+          new RetryTiming(
+              1000 * bodyMillis,
+              1000 * LATENCY_MILLIS,
+              Math.max(0, startMillis + 9000 - nowMillis),
+              false));
       scheduleAction(
           nowMillis + bodyMillis + LATENCY_MILLIS,
           () -> {
-            var _ = request.submit().thenAccept(this::onReply);
+            var _ = request.submit().thenAccept(reply -> onReply(startMillis, reply));
           });
     }
 
-    private void onReply(Message reply) {
+    private void onReply(int startMillis, Message reply) {
       commitCount += reply instanceof Committed ? 1 : 0;
       scheduleAction(
-          nowMillis + 1, () -> runAttempt(reply instanceof Conflict conflict ? conflict : null));
+          nowMillis + 1,
+          () ->
+              runAttempt(
+                  reply instanceof Committed ? nowMillis : startMillis,
+                  reply instanceof Conflict conflict ? conflict : null));
     }
   }
 
@@ -132,6 +143,34 @@ class OverlappingLeaseTest {
 
     assertThat(reader.commitCount).isGreaterThan(10);
     assertThat(reader.attemptCount).isLessThanOrEqualTo(3 * (reader.commitCount + 1));
+  }
+
+  @Test
+  void readerCommitsBesideWritersOfOverlappingRanges() {
+    SplittableRandom random = new SplittableRandom(1);
+    Workers writers =
+        new Workers(
+            40,
+            0,
+            txn -> {
+              int first = 10 + random.nextInt(20);
+              KeyRange range =
+                  new KeyRange(Keys.fromString("d/" + first), Keys.fromString("d/" + (first + 20)));
+              txn.readRange(Keys.ROW_SPACE, range).putRow("d/" + (first + random.nextInt(20)), "");
+            });
+    runUntil(500);
+    Workers reader =
+        new Workers(1, 50, txn -> txn.readRange(Keys.ROW_SPACE, ROWS).putRow("total", ""));
+    runUntil(10_500);
+
+    assertThat(reader.commitCount).isGreaterThan(10);
+    assertThat(writers.commitCount).isGreaterThan(1000);
+    ExpectedFailure.assertFails(
+        "attempts of the writers",
+        () ->
+            assertThat(writers.attemptCount)
+                .as("attempts of the writers")
+                .isLessThan(4 * writers.commitCount));
   }
 
   @Test
