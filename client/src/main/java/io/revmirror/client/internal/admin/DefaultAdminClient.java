@@ -369,7 +369,6 @@ public final class DefaultAdminClient extends AdminClient {
   private CompletableFuture<SnapshotManifest> downloadSnapshot(
       ClusterStatus status, long minRevision, Path backupFile) {
     NodeStatus leader = StatusChecks.getLeaderStatus(status);
-    byte[] attachment = new RevokedIdentities(leader.revokedNames()).encodeAttachment();
     Hello hello = NodeCaller.createHello(leader.clusterId());
     DownloadOptions options =
         new DownloadOptions(
@@ -388,7 +387,10 @@ public final class DefaultAdminClient extends AdminClient {
                     new FileSink(
                         environment.getDisk(),
                         backupFile.toAbsolutePath(),
-                        manifest.withAttachment(attachment)))
+                        manifest.withAttachment(
+                            new RevokedIdentities(
+                                    StatusChecks.getRevokedNames(status, manifest.revision()))
+                                .encodeAttachment())))
             .getResult());
   }
 }

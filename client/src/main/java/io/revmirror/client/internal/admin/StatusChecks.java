@@ -30,6 +30,18 @@ final class StatusChecks {
     return status;
   }
 
+  /** Returns the revoked names, which must include those revoked before {@code revision}. */
+  static List<String> getRevokedNames(ClusterStatus status, long revision) {
+    NodeStatus leader = getLeaderStatus(status);
+    if (leader.replica().revision() < revision) {
+      throw Failures.fromCode(
+          ErrorCode.SNAPSHOT_UNAVAILABLE,
+          "the snapshot of revision %d is newer than the revoked identities of revision %d"
+              .formatted(revision, leader.replica().revision()));
+    }
+    return leader.revokedNames();
+  }
+
   /** Passes if {@code nodeId} is not a member, which the leader reports. */
   static void requireNodeCaughtUp(ClusterStatus status, int nodeId, NodeStatus target) {
     List<NodeReport> nodes = status.nodes().stream().filter(node -> node.id() == nodeId).toList();

@@ -53,6 +53,15 @@ class StatusChecksTest {
   }
 
   @Test
+  void statusThatPrecedesASnapshotDoesNotSupplyItsRevokedNames() {
+    ClusterStatus status = createCluster(LOG_REVISION);
+
+    assertThat(StatusChecks.getRevokedNames(status, LOG_REVISION)).isEmpty();
+    assertThatThrownBy(() -> StatusChecks.getRevokedNames(status, LOG_REVISION + 1))
+        .hasMessageContaining("revision 5548 is newer");
+  }
+
+  @Test
   void comparesDigestsOnlyAtEqualRevisions() {
     List<VerifyReply> replies =
         List.of(
