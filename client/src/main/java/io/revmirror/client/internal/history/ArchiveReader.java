@@ -23,6 +23,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -54,20 +55,23 @@ public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
   }
 
   /**
-   * Returns the result of {@code loader} for the newest undamaged snapshot that leads to {@code
-   * revision}.
+   * Returns the result of {@code loader} for the newest readable, undamaged snapshot that leads to
+   * {@code revision}.
    */
   public <T> T readSnapshotFor(long revision, SnapshotFunction<T> loader) throws IOException {
     catalog.requireRevisions(revision, revision);
-    RevmirrorException firstFailure = null;
+    Exception firstFailure = null;
     for (SnapshotEntry snapshot : catalog.listSnapshotsFor(revision)) {
       try {
         return loader.apply(snapshot);
-      } catch (RevmirrorException e) {
+      } catch (IOException | UncheckedIOException | RevmirrorException e) {
         firstFailure = requireNonNullElse(firstFailure, e);
       }
     }
-    throw requireNonNull(firstFailure);
+    if (firstFailure instanceof IOException readFailure) {
+      throw readFailure;
+    }
+    throw (RuntimeException) requireNonNull(firstFailure);
   }
 
   /** Verifies every chunk, and returns the manifest. */
@@ -84,11 +88,12 @@ public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
     }
   }
 
-  /** Visits the batches after {@code baseRevision}, up to the first gap or damaged block. */
-  public void forEachReadableBatch(long baseRevision, Consumer<ChangeBatch> action)
-      throws IOException {
+  /** Visits the batches after {@code baseRevision}, up to the first gap or unusable block. */
+  public void forEachReadableBatch(long baseRevision, Consumer<ChangeBatch> action) {
     try {
       forEachBatch(baseRevision, catalog.findContiguousEnd(baseRevision), action);
+    } catch (IOException _) {
+      // An unreadable file ends the visit like a damaged one.
     } catch (RevmirrorException e) {
       if (e.getCode() != ErrorCode.CORRUPT_DATA) {
         throw e;
@@ -212,6 +217,11 @@ public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
     try (SnapshotFile file = openSnapshot(snapshot)) {
       return Futures.joinFuture(
           file.loadEngine(ForkJoinPool.commonPool(), ForkJoinPool.getCommonPoolParallelism()));
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof IOException readFailure) {
+        throw readFailure;
+      }
+      throw e;
     } catch (MalformedDataException e) {
       throw createDamageFailure(snapshot, e);
     }

@@ -47,8 +47,8 @@ final class BlockCodec {
   }
 
   /**
-   * Passes each batch to {@code action}, with its verified time or 0. A damaged block after {@code
-   * requiredRevision} ends the reading without a failure.
+   * Passes each batch to {@code action}, with its verified time or 0. A damaged or unreadable block
+   * after {@code requiredRevision} ends the reading without a failure.
    */
   static void readBatches(
       Disk disk,
@@ -85,6 +85,10 @@ final class BlockCodec {
     } catch (MalformedDataException | EOFException e) {
       if (revision < requiredRevision) {
         throw Catalog.createDamageFailure(path, e.getMessage());
+      }
+    } catch (IOException e) {
+      if (revision < requiredRevision) {
+        throw e;
       }
     }
   }
