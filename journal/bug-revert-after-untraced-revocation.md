@@ -10,7 +10,7 @@ deletes of 0.4.0 record a key or range that has no row. The other revocations co
 | Skip such rows after any later deletion | The same on a busy store. The operator would override it without a review. |
 | Infer the possible scope of each later commit | Chosen. `RevocationDetector` has the rules, and `--include-possibly-revoked` overrides them. |
 
-The rule for keys covers every deletion of a whole key range that found a row, whichever client sent it.
+The rule for keys covers every deletion of a prefix, or of a key range within a table, that found a row, whichever client sent it.
 
 Cost: an ordinary later delete or update also makes a revert skip rows, such as all rows with the same status in an index by status. The replay
 parses each selected value for each index, and looks up each created key if the job deleted rows.
@@ -19,7 +19,7 @@ Still open, because the history is the same as without a revocation, or as after
 
 - A revocation that finds no row. An empty etcd delete could be recorded only by taking a revision, which etcd does not.
 - One that selects by a filter or a range of strings, and removes no adjacent row and no entry with the same first field.
-- One that commits in the milliseconds between the revert's last received batch and its own commit.
+- An etcd delete of a key range that is no prefix and finds rows only in other tables.
 
 In the original case, the grant that was revoked by an empty etcd delete is skipped only because another user's revocation deleted the adjacent key.
 

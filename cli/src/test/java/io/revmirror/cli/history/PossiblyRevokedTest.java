@@ -1,16 +1,29 @@
 package io.revmirror.cli.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.history.model.BackupSchedule;
+import io.revmirror.client.history.model.ChangeSelection;
+import io.revmirror.client.history.model.SkippedRow;
+import io.revmirror.client.internal.history.ArchiveReader;
+import io.revmirror.client.internal.revert.RevertPlan;
+import io.revmirror.client.internal.revert.RevertWriter;
 import io.revmirror.engine.ExpectedFailure;
+import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job hides rows from a later revocation that records no key range, and is then reverted. */
@@ -105,6 +118,105 @@ class PossiblyRevokedTest extends BackupFixture {
     assertPossiblyRevoked(revertJob(revision, " --prefix=g/1"));
     assertPossiblyRevoked(revertJob(revision, ""));
     assertThat(readRows()).containsOnlyKeys("g/1", "g/2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "jobs/1, users/ann, false",
+    "jobs/1, acl/ann, false",
+    "grants/bob, users/ann, true",
+    "groups/1, users/ann, true",
+    "groups/1, groups/2, false",
+    "jobs/1, jobs/1, true"
+  })
+  void deletionInAnotherTableCountsOnlyIfNoRowSurvivesUnderACommonPrefix(
+      String deletedKey, String otherKey, boolean isPossiblyRevoked) {
+    commitWrites("", "grants/ann=x", otherKey + "=x");
+    long revision = commitWrites("job", "grants/ann");
+    commitWrites("", deletedKey + "=x");
+    commitWrites("", deletedKey);
+
+    assertPossiblyRevoked(
+        revertJob(revision, ""), isPossiblyRevoked ? new String[] {"grants/ann"} : new String[0]);
+    assertThat(readRows().containsKey("grants/ann")).isEqualTo(!isPossiblyRevoked);
+  }
+
+  /** The surviving row {@code g/3} separates {@code g/1} from {@code g/5}. */
+  @ParameterizedTest
+  @CsvSource({"g/2, , false", "g/5, /u, false", "g/5, /u, true", "g/5, /n, false"})
+  void revocationThatThePlanHasNotSeenRejectsTheCommit(
+      String revokedKey, @Nullable String pointer, boolean isIndexCreatedLater) throws IOException {
+    Runnable indexCreation =
+        () -> {
+          if (pointer != null) {
+            FieldType type = pointer.equals("/n") ? FieldType.INTEGER : FieldType.STRING;
+            createIndex(IndexSpec.of("by_field", "g/", IndexField.ofJson(pointer, type)));
+          }
+        };
+    if (!isIndexCreatedLater) {
+      indexCreation.run();
+    }
+    commitWrites(
+        "",
+        formatGrant("ann", 1),
+        formatGrant("ann", 2),
+        formatGrant("bob", 3),
+        formatGrant("ann", 5));
+    long revision = commitWrites("job", "g/1");
+    waitUntilSaved();
+    RevertPlan plan =
+        RevertPlan.readArchive(
+            ArchiveReader.open(new LocalDisk(), backupDirectory),
+            ChangeSelection.ALL.withFirstRevision(revision).withLastRevision(revision),
+            "revert");
+    if (isIndexCreatedLater) {
+      indexCreation.run();
+    }
+    commitWrites("revocation", revokedKey);
+
+    RevertWriter writer =
+        new RevertWriter(client, TransactionOptions.DEFAULT.withTimeout(TIMEOUT), plan, () -> {});
+    CompletableFuture<Long> run =
+        CompletableFuture.supplyAsync(() -> writer.writeRows(_ -> {}), Thread::startVirtualThread);
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> run.isDone() || client.getCommitStatistics().conflictCount() > 0);
+    long lastRevision = waitUntilSaved();
+    ArchiveReader.open(new LocalDisk(), backupDirectory)
+        .forEachBatch(plan.getRevision(), lastRevision, plan::applyBatch);
+
+    assertThat(plan.createResult(run.join()).skippedRows())
+        .map(SkippedRow::getCause)
+        .containsExactly(SkippedRow.Cause.POSSIBLY_REVOKED);
+    assertThat(readRows()).doesNotContainKey("g/1");
+  }
+
+  @Test
+  void revertCompletesWhileAnotherWriterAddsRowsToTheSameEntry() {
+    createIndex(IndexSpec.of("by_user", "g/", IndexField.ofJson("/u")));
+    commitWrites(
+        "",
+        IntStream.range(0, 1000)
+            .mapToObj(index -> formatGrant("ann", index))
+            .toArray(String[]::new));
+    long revision =
+        commitWrites(
+            "job", IntStream.range(0, 1000).mapToObj(index -> "g/" + index).toArray(String[]::new));
+    AtomicBoolean isRunning = new AtomicBoolean(true);
+    CompletableFuture<Void> writes =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int index = 1000; isRunning.get(); index++) {
+                commitWrites("", formatGrant("ann", index));
+              }
+            },
+            Thread::startVirtualThread);
+    try {
+      assertThat(revertJob(revision, "").get("reverted_count").asLong()).isEqualTo(1000);
+    } finally {
+      isRunning.set(false);
+      writes.join();
+    }
   }
 
   /** Such a revocation commits nothing, like the etcd API's delete of an absent key. */

@@ -18,10 +18,15 @@ import io.revmirror.client.history.model.SkippedRow;
 import io.revmirror.client.internal.history.ArchiveReader;
 import io.revmirror.client.internal.revert.RevertPlan;
 import io.revmirror.client.internal.revert.RevertWriter;
+import io.revmirror.engine.Engine;
+import io.revmirror.engine.disk.Disk;
+import io.revmirror.engine.disk.DiskFile;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,6 +47,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RevertTest extends BackupFixture {
   private record Version(@Nullable String value, boolean isSelected) {}
@@ -52,10 +58,19 @@ class RevertTest extends BackupFixture {
     DELETE_PREFIX
   }
 
-  @Test
-  void undoesExactlyTheTrailingSelectedChangesOfEachRow() {
+  /** Unless {@code includesPossiblyRevoked}, a row that is never deleted follows each key. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void undoesExactlyTheTrailingSelectedChangesOfEachRow(boolean includesPossiblyRevoked) {
     Random random = new Random(16);
     Map<String, List<Version>> versionsByKey = new TreeMap<>();
+    if (!includesPossiblyRevoked) {
+      for (int keyIndex = 0; keyIndex < 1000; keyIndex++) {
+        versionsByKey.put(formatRandomKey(keyIndex) + "!", List.of(new Version("x", false)));
+      }
+      commitWrites(
+          "", versionsByKey.keySet().stream().map(key -> key + "=x").toArray(String[]::new));
+    }
     commitRandomWrites(random, versionsByKey, false);
     long firstRevision = client.readFresh(View::getRevision).value() + 1;
     for (int round = 0; round < 3; round++) {
@@ -88,8 +103,9 @@ class RevertTest extends BackupFixture {
     assertThat(expectedCount).isGreaterThan(50);
 
     String words =
-        "revert --include-possibly-revoked --prefix=a --identity=loopback --with-reason=job --from-revision=%d --to-revision=%d"
-            .formatted(firstRevision, lastRevision);
+        "revert --prefix=a --identity=loopback --with-reason=job --from-revision=%d --to-revision=%d"
+                .formatted(firstRevision, lastRevision)
+            + (includesPossiblyRevoked ? " --include-possibly-revoked" : "");
     assertThat(runOnBackup(words).waitForJson(0).get("pending_count").asLong())
         .isEqualTo(expectedCount);
     runOnBackup(words.replace("loopback", "other") + " --yes").waitForJson(0);
@@ -128,7 +144,7 @@ class RevertTest extends BackupFixture {
     }
 
     RevertWriter writer =
-        new RevertWriter(client, TransactionOptions.DEFAULT.withTimeout(TIMEOUT), plan);
+        new RevertWriter(client, TransactionOptions.DEFAULT.withTimeout(TIMEOUT), plan, () -> {});
     CompletableFuture<Long> run =
         CompletableFuture.supplyAsync(() -> writer.writeRows(_ -> {}), Thread::startVirtualThread);
     await()
@@ -270,6 +286,33 @@ class RevertTest extends BackupFixture {
 
     runOnBackup("revert --yes --from-revision=3 --to-revision=3").waitForJson(0);
     assertThat(readRows()).isEqualTo(Map.of("a", "old"));
+  }
+
+  /** The offset 20 is in the first chunk of a snapshot. */
+  @ParameterizedTest
+  @CsvSource({
+    "0000000000000000002.snapshot, -1",
+    "0000000000000000002.snapshot, 20",
+    "0000000000000000003.segment, -1"
+  })
+  void unreadableFileCostsOnlyTheRevisionsThatNeedIt(String fileName, long failingOffset)
+      throws IOException {
+    commitWrites("", "a=old");
+    saveSnapshot();
+    commitWrites("job", "a=wrong");
+    saveSnapshot();
+    commitWrites("", "other=1");
+    waitUntilSaved();
+    backup.close();
+    ArchiveReader archive =
+        ArchiveReader.open(createFailingDisk(fileName, failingOffset), backupDirectory);
+
+    RevertPlan plan = RevertPlan.readArchive(archive, selectRevisions(3, 3), "revert");
+    assertThat(plan.createResult(0).revertedCount()).isEqualTo(1);
+    assertThat(plan.getRevision()).isEqualTo(fileName.endsWith(".segment") ? 3 : 4);
+    try (Engine engine = archive.loadEngine(2)) {
+      assertThat(engine.getRevision()).isEqualTo(2);
+    }
   }
 
   @Test
@@ -415,6 +458,36 @@ class RevertTest extends BackupFixture {
     startBackup(BackupSchedule.DEFAULT);
   }
 
+  /** Fails the reads of {@code fileName} that include {@code failingOffset}, or all if it is -1. */
+  private static Disk createFailingDisk(String fileName, long failingOffset) {
+    Disk disk = new LocalDisk();
+    return createProxy(
+        Disk.class,
+        (_, method, arguments) -> {
+          Object result = method.invoke(disk, arguments);
+          if (!(result instanceof DiskFile file) || !((Path) arguments[0]).endsWith(fileName)) {
+            return result;
+          }
+          return createProxy(
+              DiskFile.class,
+              (_, fileMethod, values) -> {
+                if (fileMethod.getName().equals("read")
+                    && (failingOffset < 0
+                        || (values[0] instanceof Long offset
+                            && values[values.length - 1] instanceof Integer length
+                            && offset <= failingOffset
+                            && failingOffset < offset + length))) {
+                  throw new IOException("Input/output error");
+                }
+                return fileMethod.invoke(file, values);
+              });
+        });
+  }
+
+  private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+
   private List<Integer> listDeletedCounts(String key) {
     return runOnBackup("history " + key).waitForJson(0).findValues("deleted_count").stream()
         .map(JsonNode::asInt)
@@ -436,7 +509,7 @@ class RevertTest extends BackupFixture {
       boolean isJob = commitIndex % 3 != 1;
       List<String> writes = new ArrayList<>();
       for (int keyIndex : random.ints(0, 1000).distinct().limit(130).toArray()) {
-        String key = (keyIndex < 900 ? "a" : "b") + keyIndex;
+        String key = formatRandomKey(keyIndex);
         List<Version> versions = versionsByKey.computeIfAbsent(key, _ -> new ArrayList<>());
         boolean isDeletion =
             !versions.isEmpty() && versions.getLast().value() != null && random.nextBoolean();
@@ -446,6 +519,10 @@ class RevertTest extends BackupFixture {
       }
       commitWrites(isJob ? "job" : "", writes.toArray(String[]::new));
     }
+  }
+
+  private static String formatRandomKey(int keyIndex) {
+    return (keyIndex < 900 ? "a" : "b") + keyIndex;
   }
 
   private Revert prepareRevert(ChangeSelection selection) throws IOException {

@@ -154,7 +154,7 @@ public final class Revert implements AutoCloseable {
         options.withReason((reasonPrefix + " " + options.getReason()).strip());
     waitUntilCurrent();
     long revision =
-        new RevertWriter(client, commitOptions, plan)
+        new RevertWriter(client, commitOptions, plan, this::requireOpenStream)
             .writeRows(
                 rowCount -> {
                   requireOpenStream();

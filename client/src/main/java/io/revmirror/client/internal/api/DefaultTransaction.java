@@ -13,7 +13,9 @@ import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.commit.Guard;
+import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.protocol.commit.Write;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The typed writes and guards of one attempt. Arrays from the caller are copied. */
@@ -107,6 +109,11 @@ final class DefaultTransaction extends DefaultView
   @Override
   public void validateWrittenKeys(long committedRevision) {
     buffer.validateWrittenKeys(committedRevision);
+  }
+
+  @Override
+  public void validateCatalogAndRanges(List<ReadRange> ranges) {
+    buffer.validateCatalogAndRanges(ranges);
   }
 
   @Override

@@ -1,6 +1,8 @@
 package io.revmirror.client.internal.revert;
 
+import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
+import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -42,11 +44,44 @@ final class AdjacentRows {
     existingKeys.remove(key);
   }
 
-  /** Returns the view of {@code rows} that no known existing row separates from {@code key}. */
+  /** Returns the range from the known row before {@code key} to the one after it, inclusive. */
+  KeyRange findEnclosingRange(byte[] key) {
+    byte @Nullable [] lowerKey = existingKeys.lower(key);
+    byte @Nullable [] upperKey = existingKeys.higher(key);
+    return new KeyRange(
+        lowerKey == null ? new byte[0] : lowerKey,
+        upperKey == null ? null : Keys.getSuccessor(upperKey));
+  }
+
+  /**
+   * Returns the view of {@code rows} that a deletion of {@code key} may have covered: no known
+   * existing row separates them from it, and they share its table or a prefix without such a row.
+   */
   <T> NavigableMap<byte[], T> selectAdjacent(NavigableMap<byte[], T> rows, byte[] key) {
     byte @Nullable [] lowerKey = existingKeys.lower(key);
     byte @Nullable [] upperKey = existingKeys.higher(key);
-    NavigableMap<byte[], T> tail = lowerKey == null ? rows : rows.tailMap(lowerKey, false);
-    return upperKey == null ? tail : tail.headMap(upperKey, false);
+    int prefixLength =
+        Math.min(
+            getTablePrefixLength(key),
+            Math.max(
+                getExcludingPrefixLength(key, lowerKey), getExcludingPrefixLength(key, upperKey)));
+    return new KeyRange(lowerKey == null ? new byte[0] : Keys.getSuccessor(lowerKey), upperKey)
+        .intersectWith(KeyRange.ofPrefix(Arrays.copyOf(key, prefixLength)))
+        .selectEntries(rows);
+  }
+
+  /** Returns the length up to and including the first slash that is not leading, or 0. */
+  private static int getTablePrefixLength(byte[] key) {
+    for (int index = 1; index < key.length; index++) {
+      if (key[index] == '/') {
+        return index + 1;
+      }
+    }
+    return 0;
+  }
+
+  /** Returns the length from which no prefix of {@code key} is one of {@code otherKey}. */
+  private static int getExcludingPrefixLength(byte[] key, byte @Nullable [] otherKey) {
+    return otherKey == null ? 0 : Arrays.mismatch(key, otherKey) + 1;
   }
 }

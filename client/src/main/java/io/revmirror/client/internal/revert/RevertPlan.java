@@ -1,6 +1,7 @@
 package io.revmirror.client.internal.revert;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.revmirror.client.Row;
 import io.revmirror.client.Table;
@@ -10,6 +11,7 @@ import io.revmirror.client.history.model.ChangeSelection;
 import io.revmirror.client.history.model.PendingRow;
 import io.revmirror.client.history.model.RevertResult;
 import io.revmirror.client.history.model.SkippedRow;
+import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.history.ArchiveReader;
 import io.revmirror.client.internal.history.ArchiveWriter;
 import io.revmirror.client.internal.history.ChangeFilter;
@@ -21,6 +23,7 @@ import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.row.RowSlice;
 import io.revmirror.engine.snapshot.SnapshotManifest;
+import io.revmirror.protocol.ErrorCode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -46,7 +49,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Safety: a pending row has had no change from its last selected one up to {@code revision}. Its
  * commit conflicts with any change after {@code revision}. That holds for an absent row too, which
  * has no mod revision to guard. A delete that finds no row counts as a change. The commit of an
- * absent row conflicts with the deletion of any prefix, and is repeated if that spared the row.
+ * absent row conflicts with the deletion of any prefix, and is repeated if that spared the row. A
+ * commit also conflicts with each later change that could mark one of its rows as possibly revoked.
  */
 public final class RevertPlan {
   private static final int SCAN_PAGE_ROWS = 256;
@@ -162,6 +166,7 @@ public final class RevertPlan {
     }
     revision = batch.getRevision();
     historyHash = OptionalLong.of(batch.getHistoryHash());
+    notifyAll();
   }
 
   /**
@@ -263,6 +268,26 @@ public final class RevertPlan {
         .toList();
   }
 
+  /** Returns whether the commits of {@code restores} validate ranges, and so may conflict. */
+  synchronized boolean hasWatchedRanges(List<RowRestore> restores) {
+    return !includesPossiblyRevoked
+        && restores.stream().anyMatch(restore -> !detector.listWatchedRanges(restore).isEmpty());
+  }
+
+  /** Returns whether {@link #getRevision} has reached {@code minRevision} within the timeout. */
+  synchronized boolean waitForRevision(long minRevision, long timeoutNanos) {
+    long deadlineNanos = System.nanoTime() + timeoutNanos;
+    try {
+      while (revision < minRevision && deadlineNanos - System.nanoTime() > 0) {
+        NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw Failures.fromCode(ErrorCode.CLOSED, "the revert was interrupted");
+    }
+    return revision >= minRevision;
+  }
+
   /** Adds those of {@code restores} that are still pending, and returns them. */
   synchronized List<RowRestore> addWrites(Transaction transaction, List<RowRestore> restores) {
     List<RowRestore> pending =
@@ -272,7 +297,12 @@ public final class RevertPlan {
                     restore.row.state == RevertedRow.State.PENDING && !isWithheld(restore.row))
             .toList();
     pending.forEach(restore -> restore.addTo(transaction));
-    ((WriteValidation) transaction).validateWrittenKeys(revision);
+    WriteValidation validation = (WriteValidation) transaction;
+    validation.validateWrittenKeys(revision);
+    if (!includesPossiblyRevoked) {
+      validation.validateCatalogAndRanges(
+          pending.stream().map(detector::listWatchedRanges).flatMap(List::stream).toList());
+    }
     return pending;
   }
 

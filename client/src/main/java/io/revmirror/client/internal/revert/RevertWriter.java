@@ -1,14 +1,17 @@
 package io.revmirror.client.internal.revert;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.Client;
 import io.revmirror.client.CommitResult;
+import io.revmirror.client.ConflictException;
 import io.revmirror.client.RejectedException;
 import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.UnavailableException;
 import io.revmirror.client.View;
 import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.transaction.ReadRevisionSource;
 import io.revmirror.protocol.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -17,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
@@ -24,12 +28,17 @@ import java.util.function.LongConsumer;
 
 /**
  * Commits the pending rows of a {@link RevertPlan}. A rejected commit is repeated as two halves.
+ *
+ * <p>Commits that validate ranges would conflict with each other, so each of them starts once the
+ * plan has seen the previous one.
  */
 public final class RevertWriter {
   private static final int TARGET_COMMIT_BYTES = 32 << 10;
   private static final int MAX_COMMITS_IN_FLIGHT = 16;
   private static final long RETRY_DELAY_MILLIS = 500;
   private static final int MAX_OVERLOAD_RETRIES = 120;
+  private static final int MAX_CONFLICT_RETRIES = 5;
+  private static final long STREAM_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
   /** The rejections that depend on single rows. */
   private static final Set<ErrorCode> ROW_REJECTIONS =
@@ -43,9 +52,13 @@ public final class RevertWriter {
   private final Client client;
   private final TransactionOptions options;
   private final RevertPlan plan;
+  private final Runnable streamCheck;
   private final AtomicLong revision = new AtomicLong();
 
-  public RevertWriter(Client client, TransactionOptions options, RevertPlan plan) {
+  /** {@code streamCheck} throws if the stream that advances {@code plan} has ended. */
+  public RevertWriter(
+      Client client, TransactionOptions options, RevertPlan plan, Runnable streamCheck) {
+    this.streamCheck = streamCheck;
     this.client = client;
     this.options = options;
     this.plan = plan;
@@ -58,11 +71,13 @@ public final class RevertWriter {
    * @param progressListener receives the number of rows processed so far
    */
   public long writeRows(LongConsumer progressListener) {
+    List<RowRestore> restores = plan.listRestores();
     RestoreOrder order =
-        RestoreOrder.computeOrder(plan.listRestores(), client.readFresh(View::listIndexes).value());
+        RestoreOrder.computeOrder(restores, client.readFresh(View::listIndexes).value());
     AtomicLong processedCount = new AtomicLong();
     IntConsumer onCommit = rowCount -> progressListener.accept(processedCount.addAndGet(rowCount));
-    commitConcurrently(order.independentGroups(), MAX_COMMITS_IN_FLIGHT, onCommit);
+    int maxInFlight = plan.hasWatchedRanges(restores) ? 1 : MAX_COMMITS_IN_FLIGHT;
+    commitConcurrently(order.independentGroups(), maxInFlight, onCommit);
     commitConcurrently(order.dependentGroups(), 1, onCommit);
     return revision.get();
   }
@@ -121,21 +136,55 @@ public final class RevertWriter {
 
   /** After a conflict, the body runs again without the rows that the stream has reported since. */
   private void commitRestores(List<RowRestore> restores) {
+    if (plan.hasWatchedRanges(restores)) {
+      waitForStream(revision.get());
+    }
+    int conflictCount = 0;
     for (int retryCount = 0; ; retryCount++) {
       try {
-        CommitResult<List<RowRestore>> commit =
-            client.transact(options, transaction -> plan.addWrites(transaction, restores));
+        CommitResult<List<RowRestore>> commit = runTransaction(restores);
         plan.markReverted(commit.value());
         revision.accumulateAndGet(commit.revision(), Math::max);
         return;
+      } catch (ConflictException e) {
+        if (++conflictCount > MAX_CONFLICT_RETRIES) {
+          throw e;
+        }
+        waitForStream(client.readFresh(View::getRevision).revision());
       } catch (UnavailableException e) {
         if (e.getCode() != ErrorCode.OVERLOADED
-            || retryCount == MAX_OVERLOAD_RETRIES
+            || retryCount >= MAX_OVERLOAD_RETRIES
             || Thread.currentThread().isInterrupted()) {
           throw e;
         }
         LockSupport.parkNanos(MILLISECONDS.toNanos(RETRY_DELAY_MILLIS));
       }
+    }
+  }
+
+  /**
+   * The leader delays other writes to the ranges of a transaction that keeps conflicting. A retry
+   * from the current revision therefore succeeds on a busy store too.
+   */
+  private CommitResult<List<RowRestore>> runTransaction(List<RowRestore> restores) {
+    AtomicBoolean isRetry = new AtomicBoolean();
+    return client.transact(
+        options,
+        transaction -> {
+          if (isRetry.getAndSet(true)) {
+            // This opens a view, and the leader then validates from that view's revision.
+            long readRevision = ((ReadRevisionSource) transaction).getReadRevision();
+            if (!plan.waitForRevision(readRevision, STREAM_TIMEOUT_NANOS)) {
+              throw new ConflictException("the revert has not received revision " + readRevision);
+            }
+          }
+          return plan.addWrites(transaction, restores);
+        });
+  }
+
+  private void waitForStream(long minRevision) {
+    while (!plan.waitForRevision(minRevision, STREAM_TIMEOUT_NANOS)) {
+      streamCheck.run();
     }
   }
 }

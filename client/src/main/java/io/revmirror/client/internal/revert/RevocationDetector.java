@@ -5,9 +5,12 @@ import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexKeyBuilder;
 import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.IndexState;
 import io.revmirror.engine.model.IndexTrees;
+import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.row.RowSlice;
+import io.revmirror.protocol.commit.ReadRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -26,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * is inferred from what it removed:
  *
  * <ul>
- *   <li>A deleted row stands for every key range around it that no row survived.
+ *   <li>A deleted row stands for every prefix of its key, and every key range around it within its
+ *       table, that no row survived.
  *   <li>A removed index member stands for all entries with its first field. If the commit deletes
  *       rows and that field is an integer or an instant, which queries select by range, it stands
  *       for the whole index.
@@ -68,8 +72,9 @@ final class RevocationDetector {
 
   void putIndex(IndexDefinition definition) {
     WatchedIndex previous = indexesById.get(definition.id());
-    if (!IndexTrees.isNullTreeId(definition.id())
-        && (previous == null || !previous.spec.equals(definition.spec()))) {
+    if (previous != null && previous.spec.equals(definition.spec())) {
+      previous.state = definition.getQueryState();
+    } else if (!IndexTrees.isNullTreeId(definition.id())) {
       WatchedIndex index = new WatchedIndex(definition);
       indexesById.put(definition.id(), index);
       rows.stream().filter(RevertedRow::needsWrite).forEach(index::watchRow);
@@ -85,6 +90,28 @@ final class RevocationDetector {
       }
       indexesById.values().forEach(index -> index.watchRow(row));
     }
+  }
+
+  /**
+   * Returns ranges of which a commit must change one to mark the row of {@code restore}, unless it
+   * follows a change of the index catalog. The leader validates only indexes that serve queries.
+   */
+  List<ReadRange> listWatchedRanges(RowRestore restore) {
+    List<ReadRange> ranges = new ArrayList<>();
+    if (restore.expectedValue == null) {
+      ranges.add(new ReadRange(Keys.ROW_SPACE, adjacentRows.findEnclosingRange(restore.row.key)));
+    }
+    indexesById.forEach(
+        (indexId, index) -> {
+          if (index.state == IndexState.READY) {
+            index
+                .finder
+                .findJoinedEntries(restore)
+                .map(entry -> index.getWatchedRange(entry.values().getFirst()))
+                .forEach(range -> ranges.add(new ReadRange(indexId, range)));
+          }
+        });
+    return ranges;
   }
 
   /** Takes every change of the current commit, whether selected or not. */
@@ -162,8 +189,10 @@ final class RevocationDetector {
     private final IndexSpec spec;
     private final EntryFinder finder;
     private final Map<@Nullable Object, List<RevertedRow>> rowsByFirstField = new HashMap<>();
+    private IndexState state;
 
     WatchedIndex(IndexDefinition definition) {
+      state = definition.getQueryState();
       spec = definition.spec();
       finder = new EntryFinder(definition);
     }
@@ -179,8 +208,7 @@ final class RevocationDetector {
     }
 
     void markRows(byte[] removedPosition, boolean deletesRows, String message) {
-      FieldType type = spec.fields().getFirst().type();
-      if (deletesRows && (type == FieldType.INTEGER || type == FieldType.INSTANT)) {
+      if (deletesRows && isQueriedByRange()) {
         markAllRows(message);
       } else {
         Object firstField = IndexKeyBuilder.decodeValues(spec, removedPosition).getFirst();
@@ -193,6 +221,21 @@ final class RevocationDetector {
         rowsByFirstField.values().forEach(joiningRows -> markJoiningRows(joiningRows, message));
         rowsByFirstField.clear();
       }
+    }
+
+    /** Returns the positions whose removal may mark the rows that join {@code firstField}. */
+    KeyRange getWatchedRange(@Nullable Object firstField) {
+      return switch (firstField) {
+        case String text when !isQueriedByRange() ->
+            KeyRange.ofPrefix(new IndexKeyBuilder().appendString(text).build());
+        case Boolean flag -> KeyRange.ofPrefix(new IndexKeyBuilder().appendBoolean(flag).build());
+        case null, default -> KeyRange.ALL;
+      };
+    }
+
+    private boolean isQueriedByRange() {
+      FieldType type = spec.fields().getFirst().type();
+      return type == FieldType.INTEGER || type == FieldType.INSTANT;
     }
 
     private void markJoiningRows(@Nullable List<RevertedRow> joiningRows, String message) {

@@ -210,6 +210,13 @@ public final class TransactionBuffer implements SourceView {
     writeValidationRevision = committedRevision;
   }
 
+  /** Treats the index catalog and {@code ranges} as read, without opening a view. */
+  public void validateCatalogAndRanges(List<ReadRange> ranges) {
+    requireOpen();
+    hasReadCatalog = true;
+    ranges.forEach(readRange -> readSet.addRange(readRange.space(), readRange.range()));
+  }
+
   public void addBeforeCommitAction(Consumer<TransactionId> action) {
     requireOpen();
     beforeCommitAction = beforeCommitAction == null ? action : beforeCommitAction.andThen(action);
