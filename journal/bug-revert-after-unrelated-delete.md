@@ -6,4 +6,6 @@ A deleted key now stands only for ranges within its first path segment, and for 
 prefix deletion that found a row. Cost: an etcd delete of a range that is no prefix, and that found rows only in other tables, is not detected. Its commit
 equals that of the unrelated delete. A key without a slash, or a store without another row, keeps the unbounded rule.
 
-Test: `PossiblyRevokedTest.deletionInAnotherTableCountsOnlyIfNoRowSurvivesUnderACommonPrefix`.
+Rows that the revert had restored did not count as surviving either, so one revocation during a revert withheld all 90,000 remaining rows. They count now.
+
+Tests: `restoredRowSeparatesTheRemainingRowsFromALaterDeletion` and `PossiblyRevokedTest.deletionInAnotherTableCountsOnlyIfNoRowSurvivesUnderACommonPrefix`.

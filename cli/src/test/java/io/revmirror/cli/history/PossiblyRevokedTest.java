@@ -141,6 +141,17 @@ class PossiblyRevokedTest extends BackupFixture {
     assertThat(readRows().containsKey("grants/ann")).isEqualTo(!isPossiblyRevoked);
   }
 
+  @Test
+  void restoredRowSeparatesTheRemainingRowsFromALaterDeletion() {
+    commitWrites("", "g/1=x", "g/2=x", "g/3=x", "g/4=x");
+    long revision = commitWrites("job", "g/1", "g/2", "g/3");
+    assertPossiblyRevoked(revertJob(revision, " --prefix=g/2"));
+    commitWrites("revocation", "g/4");
+
+    assertPossiblyRevoked(revertJob(revision, ""), "g/3");
+    assertThat(readRows()).containsOnlyKeys("g/1", "g/2");
+  }
+
   /** The surviving row {@code g/3} separates {@code g/1} from {@code g/5}. */
   @ParameterizedTest
   @CsvSource({"g/2, , false", "g/5, /u, false", "g/5, /u, true", "g/5, /n, false"})

@@ -9,9 +9,9 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys of the existing rows nearest to the keys that selected changes delete. A deletion of a
- * key range cannot have extended past a row that still exists. It keeps at most two keys between
- * two deleted ones; an omitted row only widens a result.
+ * The keys of the existing rows at and nearest to the keys that selected changes delete. A deletion
+ * of a key range cannot have extended past a row that still exists. It keeps at most two keys
+ * between two deleted ones; an omitted row only widens a result.
  */
 final class AdjacentRows {
   private final NavigableSet<byte[]> deletedKeys = new TreeSet<>(Keys.ORDER);
@@ -29,6 +29,7 @@ final class AdjacentRows {
   void addRow(byte[] key) {
     byte[] lowerKey = deletedKeys.floor(key);
     if (lowerKey != null && Keys.ORDER.compare(lowerKey, key) == 0) {
+      existingKeys.add(lowerKey);
       return;
     }
     byte[] upperKey = deletedKeys.higher(key);
