@@ -6,6 +6,6 @@ A deleted key now stands only for ranges within its first path segment, and for 
 prefix deletion that found a row. Cost: an etcd delete of a range that is no prefix, and that found rows only in other tables, is not detected. Its commit
 equals that of the unrelated delete. A key without a slash, or a store without another row, keeps the unbounded rule.
 
-Rows that the revert had restored did not count as surviving either, so one revocation during a revert withheld all 90,000 remaining rows. They count now.
+Rows that the revert had restored did not count as surviving either. They count now. A deletion directly next to the rows that remain absent still withholds all of them.
 
 Tests: `restoredRowSeparatesTheRemainingRowsFromALaterDeletion` and `PossiblyRevokedTest.deletionInAnotherTableCountsOnlyIfNoRowSurvivesUnderACommonPrefix`.
