@@ -106,10 +106,26 @@ final class WatcherGroup implements BatchSubscriber {
   public void onBatch(ChangeBatch batch) {
     stream.runGuarded(
         () -> {
-          pendingBatchId = context.rowCache().addBatch(batch);
-          pendingWatchers.addAll(watchers);
-          sendPendingRows();
+          if (batch.skipsRevisions()) {
+            cancelSkippedWatchers(batch);
+          }
+          if (!watchers.isEmpty()) {
+            pendingBatchId = context.rowCache().addBatch(batch);
+            pendingWatchers.addAll(watchers);
+            sendPendingRows();
+          }
         });
+  }
+
+  /** A watcher that continues after a skipped revision may have seen commits that a vouch lost. */
+  private void cancelSkippedWatchers(ChangeBatch batch) {
+    for (Watcher watcher : getWatchers()) {
+      long deliveredRevision = watcher.getDeliveredRevision();
+      if (deliveredRevision > batch.getBaseRevision()
+          && deliveredRevision + 1 < batch.getFirstRevision()) {
+        stream.cancelWatcher(watcher.getId(), batch.getFirstRevision());
+      }
+    }
   }
 
   @Override

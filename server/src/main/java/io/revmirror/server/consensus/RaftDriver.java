@@ -222,7 +222,10 @@ public final class RaftDriver {
     publishRevocations();
     replica.applyEntries(output.committedEntries(), this::onCommitted, this::onApplied);
     leadership.updatePipeline(quotaMonitor.getRestriction());
-    readBarrier.completeReads(output.readIndex(), replica.getPublishedIndex());
+    // Until the skip after a vouch is published, a read could not tell that a revision is lost.
+    boolean isSkipPending =
+        replica.getState().getEngine().getRevision() < raft.getMembership().minRevision();
+    readBarrier.completeReads(output.readIndex(), isSkipPending ? -1 : replica.getPublishedIndex());
     if (readBarrier.hasConfirmedReads()) {
       replica.requestPublication();
     }

@@ -111,6 +111,10 @@ final class SimulatedFleet implements AutoCloseable {
     return List.copyOf(endpoints.values());
   }
 
+  StoreNode getNode(int nodeId) {
+    return nodes.get(nodeId);
+  }
+
   Machine getNodeMachine(int nodeId) {
     return nodeMachines.get(nodeId);
   }

@@ -10,12 +10,15 @@ import io.revmirror.client.Table;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.internal.admin.DefaultAdminClient;
 import io.revmirror.engine.disk.SimulatedDisk;
+import io.revmirror.server.service.StoreService;
 import io.revmirror.testkit.ApplicationThread;
 import io.revmirror.testkit.Machine;
 import io.revmirror.testkit.SimulatedProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -116,10 +119,43 @@ class VouchRevisionTest {
 
     assertThat(runTask(() -> restarted.readFresh(view -> view.get(ROWS, "key")).value()))
         .contains("saved");
-    assertThat(restarted.getStatistics().snapshotBytes()).isPositive();
+    assertThat(restarted.getStatistics().digestMismatchCount()).isZero();
+  }
+
+  @Test
+  void noLinearizableReadPrecedesTheSkip() throws IOException {
+    long lostRevision = putThroughNewClient("lost");
+    restartWithOldDisk();
+    List<Long> revisions = new ArrayList<>();
+    CompletableFuture<?> readiness =
+        admin.vouch(List.of()).thenCompose(_ -> admin.waitUntilReady(TIMEOUT));
+    while (!readiness.isDone()) {
+      for (int nodeId : NODE_IDS) {
+        var _ =
+            fleet
+                .getNode(nodeId)
+                .getService()
+                .thenCompose(StoreService::openLinearizableView)
+                .thenAccept(
+                    view -> {
+                      revisions.add(view.getRevision());
+                      view.close();
+                    });
+      }
+      fleet.scheduler.runFor(MILLISECONDS.toNanos(1));
+    }
+    fleet.runInterval(1);
+
+    assertThat(Collections.min(revisions)).isGreaterThan(lostRevision);
   }
 
   private void vouchForOldDisk() throws IOException {
+    restartWithOldDisk();
+    fleet.scheduler.runUntilDone(admin.vouch(List.of()));
+    fleet.scheduler.runUntilDone(admin.waitUntilReady(TIMEOUT));
+  }
+
+  private void restartWithOldDisk() throws IOException {
     for (int nodeId : NODE_IDS) {
       fleet.getNodeMachine(nodeId).losePower();
       fleet.getNodeMachine(nodeId).getDisk().wipeFiles();
@@ -129,8 +165,6 @@ class VouchRevisionTest {
       fleet.startNode(nodeId);
     }
     fleet.runInterval(2);
-    fleet.scheduler.runUntilDone(admin.vouch(List.of()));
-    fleet.scheduler.runUntilDone(admin.waitUntilReady(TIMEOUT));
   }
 
   private long putThroughNewClient(String value) {
