@@ -1,9 +1,10 @@
-# A read error in a checkpoint, log segment or state file stopped every start of the node
+# Open: a read error in a checkpoint, log segment or state file stops every start of the node.
 
 A model testing the nodes' storage suspected it from the code. With `EIO` injected by `strace`, the node exited with `STORAGE_FAILURE`,
 although it recovers from wrong bytes in the same files.
 
-A failed read of an open file is now a `ReadFailedException`, which recovery treats as damage: it sets the file aside and, where needed,
-recovers from the others. Failures to open a file, such as a missing permission, still stop the node, because they say nothing about the data.
+f5b30dd5 treated a failed read as damage, set the file aside and recovered from the others. A model that checked it made the error transient: a single node then never
+recovered, and with two of three nodes affected, the advised vouch lost all 100 saved rows although the files were intact. That is worse than an exit, so it was undone.
+Untried: set a file aside only after a leader has offered the data that it holds.
 
-Tests: `DamageRecoveryTest.unreadableFileIsRepairedFromAnotherNode` and `checkpointWithAnUnreadableChunkIsRebuiltFromTheLog`.
+Test: `DamageRecoveryTest.nodeWithAnUnreadableLogStarts`, an expected failure.

@@ -10,14 +10,15 @@ A model found it while looking for a stall that feeds itself in [a burst across 
 1. The window stayed full whatever the latency, so the system worked on calls that expired.
 2. A request that waited 4 s behind others counted as lost. The client closed the connection, which discarded all its replies, and the handshake queued behind the old requests.
 
-**Fix.** While the call that ended last took over 1 s, or half of its timeout, the window is 16. The reply timeout restarts while earlier requests are being answered and no later one is.
+**Fix.** While the call that ended last took over a quarter of its timeout, the window is 16. The reply timeout restarts while earlier requests are being answered and no later one is.
 
 | Offered a second | Commits in 5 s, of 178: before | After | After, with slow start |
 |---|---|---|---|
 | 70 | 0 to 338, 128 on average; unknown outcomes | 177 or 178; only `OVERLOADED` | The same |
 | 400 | 0 to 158, 43 on average; unknown outcomes | 0 to 178, 99 on average; unknown outcomes | 177 or 178 after the first window |
 
-**Cost.** A client whose every commit takes over 1 s has 16 in progress. A connection that goes silent just after a reply may be closed after 8 s instead of 4.
+**Cost.** A client whose every commit takes over a quarter of its timeout has 16 in progress. The first fix also counted 1 s as late. A model that checked it
+slowed the nodes' syncs to 700 ms, and up to 1,629 of 2,000 commits that 0.4.0 saved were refused. Half of the timeout failed `GoodputTest`. A connection that goes silent just after a reply may be closed after 8 s instead of 4.
 
 **Not fixed.** One timely call restores the whole window, so a load of many times the capacity fills it again at once. Growing the window by one for each timely call (slow start)
 fixes that in the simulation, but is a congestion controller, and was not adopted. No rule of this kind helps the first window, which is sent before any reply.

@@ -12,7 +12,6 @@ public interface DiskFile extends Closeable {
    * Reads exactly {@code length} bytes.
    *
    * @throws java.io.EOFException if the file ends before {@code position + length}
-   * @throws ReadFailedException if the device reports an error
    */
   byte[] read(long position, int length) throws IOException;
 

@@ -3,7 +3,6 @@ package io.revmirror.engine.disk;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
@@ -30,14 +29,8 @@ final class LocalDiskFile implements DiskFile {
     byte[] bytes = new byte[length];
     int readBytes = 0;
     while (readBytes < length) {
-      int count;
-      try {
-        count = channel.read(wrapSlice(bytes, readBytes, length - readBytes), position + readBytes);
-      } catch (ClosedChannelException e) {
-        throw e;
-      } catch (IOException e) {
-        throw new ReadFailedException(path, position + readBytes, e);
-      }
+      int count =
+          channel.read(wrapSlice(bytes, readBytes, length - readBytes), position + readBytes);
       if (count < 0) {
         throw new EOFException(path + " ends before offset " + (position + length));
       }

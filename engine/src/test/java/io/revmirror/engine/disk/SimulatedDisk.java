@@ -302,8 +302,7 @@ public final class SimulatedDisk implements Disk {
         if (sector != null
             && sector.position() >= position
             && sector.position() < position + length) {
-          throw new ReadFailedException(
-              sector.path(), position, new IOException("simulated I/O error"));
+          throw new IOException("simulated I/O error in " + sector.path());
         }
         return inode.read((int) position, length);
       }

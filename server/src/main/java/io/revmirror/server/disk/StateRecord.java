@@ -4,21 +4,16 @@ import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.DiskFile;
-import io.revmirror.engine.disk.ReadFailedException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The content of a small state file: {@code crc32c:i32 version:i32 clusterId:uuid nodeId:i32
  * payload}.
  */
 public record StateRecord(NodeIdentity identity, byte[] payload) {
-  private static final Logger LOGGER = LoggerFactory.getLogger(StateRecord.class);
-
   /** The version of the whole data directory layout. */
   private static final int FORMAT_VERSION = 1;
 
@@ -37,9 +32,6 @@ public record StateRecord(NodeIdentity identity, byte[] payload) {
     byte[] bytes;
     try (DiskFile file = disk.openForReading(path)) {
       bytes = file.read(0, (int) Math.min(file.getSize(), MAX_BYTES));
-    } catch (ReadFailedException e) {
-      LOGGER.warn("A state file is damaged: {}", e.getMessage());
-      return null;
     }
     ByteReader reader = new ByteReader(bytes);
     if (bytes.length < HEADER_BYTES || reader.readInt() != computeChecksum(bytes, bytes.length)) {

@@ -1,7 +1,6 @@
 package io.revmirror.server.log;
 
 import io.revmirror.engine.disk.DiskFile;
-import io.revmirror.engine.disk.ReadFailedException;
 import io.revmirror.raft.model.EntryType;
 import io.revmirror.raft.model.LogEntry;
 import io.revmirror.raft.model.LogSummary;
@@ -92,10 +91,6 @@ public final class LogRecovery {
     byte[] bytes;
     try (DiskFile file = directory.getDisk().openForReading(getPath(number))) {
       bytes = file.read(0, Math.toIntExact(file.getSize()));
-    } catch (ReadFailedException e) {
-      damage = e.toString();
-      rejectedSegments.add(number);
-      return;
     }
     int offset = 0;
     while (true) {

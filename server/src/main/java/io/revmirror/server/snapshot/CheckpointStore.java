@@ -3,7 +3,6 @@ package io.revmirror.server.snapshot;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.disk.DiskTasks;
-import io.revmirror.engine.disk.ReadFailedException;
 import io.revmirror.engine.disk.SnapshotFile;
 import io.revmirror.engine.disk.SnapshotFileWriter;
 import io.revmirror.engine.snapshot.SnapshotManifest;
@@ -186,7 +185,7 @@ public final class CheckpointStore implements Closeable {
       Path path = directory.getFilePath(DataDirectory.CHECKPOINT_PREFIX, number);
       try {
         addCheckpoint(path);
-      } catch (MalformedDataException | ReadFailedException e) {
+      } catch (MalformedDataException e) {
         quarantineFile(path, e);
       }
     }
@@ -207,16 +206,14 @@ public final class CheckpointStore implements Closeable {
         .thenApply(CheckpointAttachment.decode(checkpoint.getManifest())::attachEngine)
         .exceptionallyCompose(
             error ->
-                error.getCause() instanceof Exception cause
-                        && (cause instanceof MalformedDataException
-                            || cause instanceof ReadFailedException)
-                    ? DiskTasks.submitTask(workers, () -> discardCheckpoint(checkpoint, cause))
+                error.getCause() instanceof MalformedDataException damage
+                    ? DiskTasks.submitTask(workers, () -> discardCheckpoint(checkpoint, damage))
                         .thenCompose(older -> loadOrFallBack(older, workers))
                     : CompletableFuture.failedFuture(error));
   }
 
-  private Optional<Checkpoint> discardCheckpoint(Checkpoint checkpoint, Exception damage)
-      throws IOException {
+  private Optional<Checkpoint> discardCheckpoint(
+      Checkpoint checkpoint, MalformedDataException damage) throws IOException {
     synchronized (this) {
       checkpoints.remove(checkpoint);
     }
@@ -225,7 +222,7 @@ public final class CheckpointStore implements Closeable {
     return Optional.ofNullable(findNewest());
   }
 
-  private void quarantineFile(Path path, Exception damage) throws IOException {
+  private void quarantineFile(Path path, MalformedDataException damage) throws IOException {
     LOGGER.warn("Checkpoint {} is damaged: {}", path, damage.getMessage());
     directory.quarantineFile(path);
   }

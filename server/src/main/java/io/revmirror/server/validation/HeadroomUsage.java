@@ -15,7 +15,20 @@ final class HeadroomUsage {
   /** Further prefixes are not limited, which bounds the map. */
   private static final int MAX_PREFIX_COUNT = 1024;
 
+  /** They free nothing, and each adds at most 8 KiB to a log that may have no room to shrink. */
+  private static final int MAX_ABSENT_DELETE_COUNT = 1024;
+
   private final Map<String, Long> bytesByPrefix = new HashMap<>();
+  private int absentDeleteCount;
+
+  /** Counts deletes that find no row and no headroom, and returns true unless they are too many. */
+  boolean tryAddAbsentDeletes(int count) {
+    if (count > MAX_ABSENT_DELETE_COUNT - absentDeleteCount) {
+      return false;
+    }
+    absentDeleteCount += count;
+    return true;
+  }
 
   /** Counts a new row and returns true, unless the prefix of {@code key} has taken its share. */
   boolean tryAddRow(byte[] key, long growthBytes, long headroomBytes) {
@@ -33,5 +46,6 @@ final class HeadroomUsage {
 
   void clear() {
     bytesByPrefix.clear();
+    absentDeleteCount = 0;
   }
 }

@@ -47,9 +47,6 @@ public record WriteRestriction(
     if (commit.rowChanges().isEmpty()) {
       return allowsGrowth() || commit.catalogChange().stored() == null;
     }
-    if (commit.rowChanges().stream().allMatch(change -> change.row() == null)) {
-      return true;
-    }
     long growthBytes = 0;
     byte[] createdKey = null;
     int createdRowCount = 0;
@@ -75,6 +72,8 @@ public record WriteRestriction(
         || (hasHeadroom()
             && createdRowCount <= (hasDelete ? 1 : 0)
             && growthBytes <= (long) MAX_SMALL_UPDATE_BYTES * commit.rowChanges().size()
-            && (createdKey == null || usage.tryAddRow(createdKey, growthBytes, headroomBytes)));
+            && (createdKey == null || usage.tryAddRow(createdKey, growthBytes, headroomBytes)))
+        || (commit.rowChanges().stream().allMatch(change -> change.row() == null)
+            && usage.tryAddAbsentDeletes(commit.rowChanges().size()));
   }
 }

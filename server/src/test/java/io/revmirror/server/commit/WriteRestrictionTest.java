@@ -103,6 +103,13 @@ class WriteRestrictionTest {
         .setWriteRestriction(new WriteRestriction("full", -1, Integer.MAX_VALUE, 0));
     session.beginTransaction().deleteRow("absent").expectCommit();
     session.beginTransaction().deleteRow("absent").putRow("a", "2").expectFailure(QUOTA_EXCEEDED);
+
+    TestTransaction job = session.beginTransaction();
+    for (int index = 0; index < 2000; index++) {
+      job.deleteRow("absent/" + index);
+    }
+    job.expectFailure(QUOTA_EXCEEDED);
+    session.beginTransaction().deleteRow("a").expectCommit();
   }
 
   @Test

@@ -39,8 +39,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>{@link ClusterSelector} fixes the cluster id. Nodes of other clusters are ignored, and so are
  * those that the {@link TermFence} excludes. The client follows a restored cluster, which has a new
- * id, only if a majority of the configured endpoints report the new id, and the old one has no node
- * that answers, or neither a leader nor a majority.
+ * id, only if no node of the old one answers and a majority of the configured endpoints report the
+ * new id.
  */
 public final class ClusterConnections {
   /** How long an operation waits for a leader: longer than a failover, yet a prompt refusal. */
@@ -269,11 +269,7 @@ public final class ClusterConnections {
   }
 
   private void onTick() {
-    boolean wasQuorumLost = isQuorumLost();
     leaderlessTicks = leader == null ? leaderlessTicks + 1 : 0;
-    if (isQuorumLost() && !wasQuorumLost) {
-      onLinkChanged();
-    }
     publishProblem();
     streamLinks().forEach(NodeLink::dialIfDue);
     if (++tickCount % KEEPALIVE_INTERVAL_TICKS == 0) {
@@ -337,12 +333,10 @@ public final class ClusterConnections {
   }
 
   private void selectCluster() {
-    Map<Endpoint, Welcome> answers = getAnswers();
-    if (clusterId != null
-        && streamClusterLinks().findAny().isPresent()
-        && (!isQuorumLost() || ClusterSelector.hasQuorum(answers.values(), clusterId))) {
+    if (streamClusterLinks().findAny().isPresent()) {
       return;
     }
+    Map<Endpoint, Welcome> answers = getAnswers();
     Optional<UUID> selectedId = selector.selectByMajority(answers);
     boolean hasTriedEndpoints =
         selectionTicks >= SELECTION_TIMEOUT_TICKS
@@ -351,10 +345,7 @@ public final class ClusterConnections {
       selector.listOtherMembers(answers).forEach(this::dialMember);
       selectedId = selector.selectCluster(answers);
     }
-    selectedId
-        .filter(id -> !id.equals(clusterId))
-        .filter(selector.listClusterIds(answers)::contains)
-        .ifPresent(this::switchCluster);
+    selectedId.filter(selector.listClusterIds(answers)::contains).ifPresent(this::switchCluster);
   }
 
   private void switchCluster(UUID selectedId) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * abandons when the leader changes. Loop-confined.
  */
 abstract class LeaderCall<T> {
-  static final long REPLY_TIMEOUT_NANOS = SECONDS.toNanos(4);
+  private static final long REPLY_TIMEOUT_NANOS = SECONDS.toNanos(4);
 
   final CompletableFuture<T> future;
   final long deadlineNanos;

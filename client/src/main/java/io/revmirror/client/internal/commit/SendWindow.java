@@ -24,14 +24,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Liveness: a slow system may not complete a full window within the timeout, so that it would
  * work only on calls that expire. Therefore the window is minimal while the call that ended last
- * was late.
+ * took over a quarter of its timeout.
  *
  * <p>Thread-safe. Waiting calls are admitted and refused on the loop, outside the lock.
  */
 final class SendWindow {
-  /** A sent call is late after this time, or after half of its timeout. */
-  private static final long MAX_TIMELY_NANOS = LeaderCall.REPLY_TIMEOUT_NANOS / 4;
-
   /** A call's part of the window. */
   final class Slot {
     /** Completes when the call may proceed, or fails with the refusal. */
@@ -89,8 +86,7 @@ final class SendWindow {
     void release() {
       synchronized (SendWindow.this) {
         if (isSent && isCounted) {
-          wasLastCallLate =
-              context.getNanoTime() - sentNanos > Math.min(MAX_TIMELY_NANOS, timeoutNanos / 2);
+          wasLastCallLate = context.getNanoTime() - sentNanos > timeoutNanos / 4;
         }
         isSuspended = false;
         setCounted(false);
