@@ -13,3 +13,14 @@ of session outcomes, and the client's window. They were timed together, alternat
 
 No difference shows, and no answer was wrong. The workload records its read revision without `getRevision()`, which now costs a writing body a round trip.
 The peak rate and the etcd API were not timed.
+
+`bin/revmirror bench reads --contenders MIRROR --records 1000000 --repeats 1 --seconds 1`, at dbad8cbe, in µs:
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| Raw point read | 0.57, 1.89, 0.48 | 0.47, 0.69, 0.68 |
+| Raw lookup of 10 rows | 2.21, 2.24, 2.23 | 2.40, 2.42, 2.57 |
+| Point read of a record | 0.69, 0.63, 0.63 | 0.64, 0.70, 0.73 |
+| Lookup of 10 records | 3.76, 3.61, 3.51 | 3.91, 3.67, 4.10 |
+
+Lookups took about 8% longer, raw ones too; the cause was not examined. Point reads vary too much to tell.

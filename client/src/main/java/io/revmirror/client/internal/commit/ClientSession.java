@@ -20,6 +20,9 @@ import java.util.concurrent.CompletableFuture;
 final class ClientSession {
   private static final int MAX_UNRESOLVED_SEQUENCES = 1024;
 
+  /** The store retains 262,144 for each session, which leaves room for the attempts in flight. */
+  private static final int MAX_UNKNOWN_COUNT = 1 << 16;
+
   private record EndedAttempt(
       TransactionId transactionId, TransactionFuture<?> callResult, boolean isAnnounced) {}
 
@@ -36,6 +39,7 @@ final class ClientSession {
   private final Queue<EndedAttempt> unreportedAttempts = new ArrayDeque<>();
 
   private long lastSequence;
+  private long unknownCount;
   private boolean isExpired;
 
   ClientSession(long sessionId, UUID clusterId) {
@@ -48,7 +52,11 @@ final class ClientSession {
    * is, since the store keeps its outcomes for 24 hours anyway.
    */
   boolean isUsableWith(RpcConnection leader) {
-    return !isExpired && belongsTo(leader) && unresolvedSequences.size() < MAX_UNRESOLVED_SEQUENCES;
+    return !isExpired && belongsTo(leader) && hasRoomForUnknownOutcomes();
+  }
+
+  boolean hasRoomForUnknownOutcomes() {
+    return unresolvedSequences.size() < MAX_UNRESOLVED_SEQUENCES && unknownCount < MAX_UNKNOWN_COUNT;
   }
 
   boolean belongsTo(RpcConnection connection) {
@@ -74,6 +82,7 @@ final class ClientSession {
   void endAttempt(TransactionId transactionId, boolean isOutcomeKnown) {
     openSequences.remove(transactionId.sequence());
     if (!isOutcomeKnown) {
+      unknownCount++;
       unresolvedSequences.add(transactionId.sequence());
     }
   }

@@ -45,6 +45,17 @@ class ClientSessionTest {
     assertThat(createRequest().acknowledgedSequence()).isEqualTo(1);
   }
 
+  @Test
+  void sessionEndsBeforeTheStoreDiscardsItsUnknownOutcomes() {
+    int unknownCount = 0;
+    for (; session.hasRoomForUnknownOutcomes() && unknownCount < 262_144; unknownCount++) {
+      session.endAttempt(session.beginAttempt(() -> {}), false);
+      session.onCommitted(createRequest());
+    }
+
+    assertThat(unknownCount).isBetween(10_000, 131_072);
+  }
+
   private CommitRequest createRequest() {
     return session.createRequest(
         second, PAYLOAD, 0, Conflict.NO_GRANT, false, new Admission(0, false));
