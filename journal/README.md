@@ -139,6 +139,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-admin-calls-sent-once](bug-admin-calls-sent-once.md): `vouch` and `verify` failed when a connection closed, and a repeated `member replace` failed after it had taken effect.
 - [bug-async-transaction-yields](bug-async-transaction-yields.md): `transactAsync` on a mirror blocked its caller for up to a second while the event loop was starved.
 - [bug-backup-exit-code](bug-backup-exit-code.md): `backup --continuous` exited with 143 after SIGTERM, whether or not its last revision could be restored.
+- [bug-backup-file-with-outdated-revocations](bug-backup-file-with-outdated-revocations.md): `backup FILE` could pair a snapshot with an older list of revoked identities.
 - [bug-backup-of-lost-history](bug-backup-of-lost-history.md): After a `vouch` that lost commits, `revert` undid a revocation and a continuous backup continued the lost history.
 - [bug-backup-start-during-outage](bug-backup-start-during-outage.md): A continuous backup that started during an outage exited after 10 s.
 - [bug-before-commit-holds-window](bug-before-commit-holds-window.md): `beforeCommit` actions that wrote through the same client stalled it.
@@ -157,10 +158,13 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-distant-etcd-client](bug-distant-etcd-client.md): An etcd client could not write if its round trip exceeded 1 s or half its timeout, and hung if it had no deadline.
 - [bug-distant-mirror-starves](bug-distant-mirror-starves.md): Open: a mirror 100 to 200 ms away fails many of its transactions on hot keys.
 - [bug-download-starves-at-disk-quota](bug-download-starves-at-disk-quota.md): At the disk quota, a download that was slower than one checkpoint never finished
+- [bug-embedded-cluster-port-race](bug-embedded-cluster-port-race.md): `EmbeddedCluster` could lose a node's port to another socket, which failed tests now and then.
 - [bug-empty-array-hides-row](bug-empty-array-hides-row.md): An index that starts with a key segment omitted rows whose shared array is empty.
 - [bug-empty-flush-revision](bug-empty-flush-revision.md): `BulkWriter.flush()` without writes returned 0, which `waitForPropagation` rejects.
 - [bug-ended-view-answers](bug-ended-view-answers.md): An ended view answered `listIndexes()` and `getRevision()`.
 - [bug-etcd-memory-outside-budget](bug-etcd-memory-outside-budget.md): Responses of etcd writes, small calls and connections had no bound on a node's memory.
+- [bug-etcd-parsed-requests](bug-etcd-parsed-requests.md): Concurrent etcd transactions with many operations exhausted a node's heap.
+- [bug-etcd-watch-survives-vouch](bug-etcd-watch-survives-vouch.md): An etcd watcher that resumed during a `vouch` kept the lost commits, without the compaction error.
 - [bug-expiry-keeps-damaged-snapshot](bug-expiry-keeps-damaged-snapshot.md): A continuous backup expired its last good snapshot, kept a damaged one and reported no loss.
 - [bug-floor-after-failed-wait](bug-floor-after-failed-wait.md): Not reproduced: a saved commit might skip the revision floor and keep its window slot if the wait for its mirror failed.
 - [bug-foreign-half-of-endpoints](bug-foreign-half-of-endpoints.md): A client used a foreign cluster if half of its endpoints were foreign and the others were down.
@@ -170,6 +174,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-held-history-counts-against-quota](bug-held-history-counts-against-quota.md): History that a slow reader held counted against the disk quota, so writes were refused early
 - [bug-id-before-empty-commit-expires](bug-id-before-empty-commit-expires.md): An acknowledged id resolved to `OUTCOME_EXPIRED` although the history was whole, if it or a later commit of its session had changed nothing.
 - [bug-import-saves-malformed-csv-rows](bug-import-saves-malformed-csv-rows.md): An import saved a ragged first CSV row with shifted cells, and a repeated header with a byte order mark as a row.
+- [bug-import-shifted-cells](bug-import-shifted-cells.md): A CSV import saved shifted cells if every row had an unquoted delimiter, or the header ended with one.
 - [bug-index-build-starves](bug-index-build-starves.md): Not reproduced: an index build takes over 90 s on saturated CPUs.
 - [bug-inserts-use-quota-headroom](bug-inserts-use-quota-headroom.md): Inserts that also deleted an absent key used up the headroom, and a revocation was then refused
 - [bug-instant-under-old-leader](bug-instant-under-old-leader.md): During an upgrade from 0.3.0, a row with a `+0200` instant could be neither changed nor deleted.
@@ -179,31 +184,35 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-killed-restore](bug-killed-restore.md): A killed `restore` could not be repeated, and a node started on its directory without the data.
 - [bug-late-admin-requests](bug-late-admin-requests.md): A delayed `identity reinstate` undid a later revocation, and a vouch outlasted the command that sent it.
 - [bug-late-etcd-write](bug-late-etcd-write.md): An etcd write could commit after its timeout, and undo a delete that followed that timeout.
+- [bug-late-write-of-busy-connection](bug-late-write-of-busy-connection.md): An etcd write of a client that keeps writing committed after its timeout and undid a later delete.
 - [bug-list-indexes-not-validated](bug-list-indexes-not-validated.md): A transaction that listed the indexes, or caught a query's failure, committed although the indexes had changed.
 - [bug-lost-probe-keeps-mirror-stale](bug-lost-probe-keeps-mirror-stale.md): After a vouch, a probe of a lost revision kept a mirror `STALE`, or made it report a digest mismatch and reload.
+- [bug-many-unknown-outcomes-expire](bug-many-unknown-outcomes-expire.md): A client's oldest unknown outcomes expired early once it had more than 262,144.
 - [bug-merge-alters-ignored-data](bug-merge-alters-ignored-data.md): A merge moved skipped array elements to the end, and gave a replacement object the read-only member of its predecessor.
 - [bug-no-headroom-at-default-disk-quota](bug-no-headroom-at-default-disk-quota.md): At the default disk quota there was no headroom, so the documented revocation was refused
-- [bug-old-node-blocks-following-a-restore](bug-old-node-blocks-following-a-restore.md): A running client did not follow a restore while one node of the old cluster answered.
+- [bug-old-node-blocks-following-a-restore](bug-old-node-blocks-following-a-restore.md): Open: a running client does not follow a restore while one node of the old cluster answers.
 - [bug-overlapping-backups](bug-overlapping-backups.md): `backup FILE` reported success for a file that could not be restored, if a second backup to FILE overlapped.
 - [bug-pinned-snapshot-stale](bug-pinned-snapshot-stale.md): A `StoreClient` pinned a snapshot that could be more than 2 s stale if the node's reply was delayed.
 - [bug-quota-of-stopped-voter-forgotten](bug-quota-of-stopped-voter-forgotten.md): The memory quota of a voter that was down was forgotten once the others had restarted
 - [bug-range-read-starves](bug-range-read-starves.md): A transaction that read a range or an index entry never committed while one row in it was hot.
 - [bug-read-burst-not-retryable](bug-read-burst-not-retryable.md): A burst of reads on a `StoreClient` failed with the non-retryable `LIMIT_EXCEEDED`.
-- [bug-read-error-stops-start](bug-read-error-stops-start.md): A read error in a checkpoint, log segment or state file stopped every start of the node
+- [bug-read-error-stops-start](bug-read-error-stops-start.md): Open: a read error in a checkpoint, log segment or state file stops every start of the node.
 - [bug-reinstate-with-silent-node](bug-reinstate-with-silent-node.md): Not reproduced: `identity reinstate` was suspected to fail on every attempt while one node is silent.
 - [bug-resumed-watches-exhaust-heap](bug-resumed-watches-exhaust-heap.md): Watches and subscribers that resumed from the log each held their own copy of it, and exhausted the heap of one node after another.
 - [bug-reverse-scan-retry-storm](bug-reverse-scan-retry-storm.md): Transactions that read with `reverse().limit(1)` and appended caused a retry storm.
+- [bug-revert-after-unrelated-delete](bug-revert-after-unrelated-delete.md): After a job deleted a whole table, one delete in the next table made `revert` skip every row.
 - [bug-revert-after-untraced-revocation](bug-revert-after-untraced-revocation.md): `revert --yes` restored a grant that had been revoked through an index query, through etcd, or by a 0.3.0 application.
 - [bug-revert-with-damaged-snapshot](bug-revert-with-damaged-snapshot.md): `revert` failed on a damaged snapshot for which an earlier one could substitute.
 - [bug-revert-with-truncated-segment](bug-revert-with-truncated-segment.md): With a truncated segment, `revert` left a job's rows and counted them as needing no change.
+- [bug-revert-with-unreadable-file](bug-revert-with-unreadable-file.md): `revert`, `export` and `restore` failed on an unreadable backup file that the request did not need.
 - [bug-revisions-reused](bug-revisions-reused.md): New commits took the revisions of those that a `vouch` had lost, and a restore with a slow clock could do the same.
+- [bug-revocation-during-revert](bug-revocation-during-revert.md): A running `revert --yes` restored grants after their revocation by index, also after the propagation barrier.
 - [bug-revocation-missing-from-backup](bug-revocation-missing-from-backup.md): A continuous backup could hold a commit but lack the identity revocation before it.
 - [bug-revoke-member-identity](bug-revoke-member-identity.md): `identity revoke` accepted the identity of a voter that was down, which then could not rejoin.
 - [bug-revoked-identity-still-served](bug-revoked-identity-still-served.md): A revoked identity could still write, read and watch: on calls that it had opened earlier, and through a node that was behind.
 - [bug-scan-conflicts-with-prefix-deletion](bug-scan-conflicts-with-prefix-deletion.md): A transaction that scanned from the first key conflicted with every prefix deletion.
 - [bug-session-outcomes-unbounded](bug-session-outcomes-unbounded.md): The outcomes of closed clients grew until no node could download a checkpoint, and then until every checkpoint failed and filled the disk.
 - [bug-simulation-depends-on-cores](bug-simulation-depends-on-cores.md): A simulation seed's events depended on the number of cores, and seed 4301448 failed on six.
-- [bug-simulation-hangs-in-bulk-job](bug-simulation-hangs-in-bulk-job.md): The simulation hung once the steps of bulk jobs ran on a worker pool of the client.
 - [bug-slow-clock-during-backup-outage](bug-slow-clock-during-backup-outage.md): `--time` selected a later state if the leader's clock was slow while the backup was stopped.
 - [bug-stale-transaction-results](bug-stale-transaction-results.md): On a lagging mirror, `getRevision()` in a writing body, an exception of `beforeCommit` and an `UnavailableException` of the body were stale.
 - [bug-status-page-on-starting-node](bug-status-page-on-starting-node.md): A node that had not joined yet showed the status of the whole cluster to a revoked identity.
@@ -212,8 +221,12 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-timed-out-id-expires](bug-timed-out-id-expires.md): An id that `orTimeout` reported as unknown resolved to `OUTCOME_EXPIRED` within minutes instead of 24 hours.
 - [bug-tutorial-revocation-at-quota](bug-tutorial-revocation-at-quota.md): The tutorial's `revokeUser` failed at a quota.
 - [bug-two-common-names](bug-two-common-names.md): A certificate with the subject `CN=alice,CN=Users,...` got the name `Users`, so revoking `alice` had no effect.
+- [bug-typed-checks-refused-valid-use](bug-typed-checks-refused-valid-use.md): The stricter typed checks refused reads and writes that were correct in 0.4.0.
 - [bug-typed-put-reads-back-initial-value](bug-typed-put-reads-back-initial-value.md): A typed put of false, null or an empty list read back as the field's initial value, if the mapper omitted it.
 - [bug-typed-row-missed-by-query](bug-typed-row-missed-by-query.md): A typed row decoded to a value whose query missed it, so a revocation by index left the row.
+- [bug-typed-unchecked-members](bug-typed-unchecked-members.md): A typed read returned a value that its query missed, and a merge dropped a change, for members that the index check did not see.
 - [bug-untrue-command-results](bug-untrue-command-results.md): Some commands printed untrue messages or exit codes.
+- [bug-upgrade-reinstates-identity](bug-upgrade-reinstates-identity.md): The upgrade reinstated a revoked certificate that has several common names.
+- [bug-watch-across-failover](bug-watch-across-failover.md): A leader crash ended `etcdctl watch` instead of letting it resume.
 - [bug-weakened-tests](bug-weakened-tests.md): Three tests had become weaker than the checks that they replaced.
 - [bug-window-exceeds-timeout](bug-window-exceeds-timeout.md): A client whose send window held more than the system completed in a few seconds committed almost nothing, and got `OUTCOME_UNKNOWN` and `NO_QUORUM`.

@@ -56,7 +56,8 @@ final class ClientSession {
   }
 
   boolean hasRoomForUnknownOutcomes() {
-    return unresolvedSequences.size() < MAX_UNRESOLVED_SEQUENCES && unknownCount < MAX_UNKNOWN_COUNT;
+    return unresolvedSequences.size() < MAX_UNRESOLVED_SEQUENCES
+        && unknownCount < MAX_UNKNOWN_COUNT;
   }
 
   boolean belongsTo(RpcConnection connection) {
