@@ -3,6 +3,7 @@ package io.revmirror.server.consensus;
 import io.revmirror.engine.Engine;
 import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.cluster.Topology;
+import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.raft.model.Membership;
@@ -77,6 +78,10 @@ public final class RaftHandle {
 
   public long getCompactRevision() {
     return replica.getState().getCompactRevision();
+  }
+
+  public List<SkippedRange> getSkippedRanges() {
+    return replica.getState().getSkippedRanges();
   }
 
   /** The topology names this node as the leader only once commits are accepted. */

@@ -5,6 +5,7 @@ import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.propagation.IssuersReply;
 import io.revmirror.protocol.propagation.PropagationReply;
+import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.server.consensus.RaftDriver;
 import io.revmirror.server.consensus.RaftHandle;
 import java.util.function.Consumer;
@@ -50,6 +51,10 @@ public final class PropagationService {
           ErrorCode.FUTURE_REVISION,
           "revision " + revision + " is above the store's revision " + storeRevision);
     }
+    if (SkippedRange.isLost(revision, raft.getSkippedRanges())) {
+      // With any other code, a client before 0.5.0 repeats the request until its timeout.
+      return new Failure(ErrorCode.FUTURE_REVISION, SkippedRange.createRefusal(revision).message());
+    }
     return new IssuersReply(
         driver.getRaft().getReadRequesters().getAgeNanosByNonce().entrySet().stream()
             .map(
@@ -67,6 +72,9 @@ public final class PropagationService {
           new Failure(
               ErrorCode.NOT_READY,
               "node " + raft.getContext().getNodeId() + " has not reached revision " + revision));
+    } else if (SkippedRange.isLost(revision, raft.getSkippedRanges())) {
+      // A mirror that raised its floor to that revision would count as having seen it.
+      receiver.accept(SkippedRange.createRefusal(revision));
     } else {
       long nonce = driver.getRaft().getReadRequesters().getOwnNonce();
       permits.waitForHolders(revision, () -> receiver.accept(new PropagationReply(nonce)));

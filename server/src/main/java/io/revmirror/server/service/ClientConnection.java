@@ -268,7 +268,9 @@ final class ClientConnection {
     getClientMonitor().addTarget(connection);
     raft.getReadBarrier()
         .waitUntilCurrent(
-            () -> receiver.accept(new DelayProbe(raft.getEngine().getRevision())),
+            () ->
+                receiver.accept(
+                    new DelayProbe(raft.getEngine().getRevision(), raft.getSkippedRanges())),
             receiver::accept);
   }
 

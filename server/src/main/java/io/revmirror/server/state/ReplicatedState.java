@@ -11,10 +11,12 @@ import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.server.stream.History;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,7 @@ public final class ReplicatedState {
   private IndexCatalog catalog;
   private long bytesSinceCheckpoint;
   private volatile long compactRevision;
+  private volatile List<SkippedRange> skippedRanges;
 
   /**
    * Continues from a checkpoint.
@@ -46,6 +49,9 @@ public final class ReplicatedState {
     ByteReader reader = new ByteReader(attachment);
     this.compactRevision = reader.hasRemaining() ? reader.readVarLong() : 0;
     this.sessions = new SessionTable(reader);
+    this.skippedRanges =
+        reader.hasRemaining() ? reader.readList(SkippedRange::readFrom) : List.of();
+    reader.requireEnd();
     this.conflictWindowBytes = conflictWindowBytes;
     this.initialRevision = engine.getWriterView().getRevision();
     this.catalog = engine.getWriterView().getCatalog();
@@ -58,6 +64,8 @@ public final class ReplicatedState {
     if (batch.skipsRevisions()) {
       // A read at a skipped revision saw lost commits, so it must not pass validation.
       window = new ConflictWindow(conflictWindowBytes, batch.getRevision());
+      SkippedRange range = new SkippedRange(batch.getBaseRevision(), batch.getFirstRevision());
+      skippedRanges = Stream.concat(skippedRanges.stream(), Stream.of(range)).toList();
     }
     catalog = window.recordBatch(batch, catalog);
     if (window.getFloorRevision() > initialRevision) {
@@ -103,10 +111,15 @@ public final class ReplicatedState {
    */
   public Supplier<byte[]> captureAttachment(boolean isClusterUpgraded) {
     long capturedRevision = compactRevision;
+    List<SkippedRange> capturedRanges = skippedRanges;
     SessionTable copy = sessions.createCopy();
     return () -> {
       ByteWriter writer = new ByteWriter().writeVarLong(capturedRevision);
       copy.writeTo(writer, isClusterUpgraded);
+      // Only an upgraded cluster skips revisions, so earlier versions never meet this list.
+      if (!capturedRanges.isEmpty()) {
+        writer.writeList(capturedRanges, SkippedRange::writeTo);
+      }
       return writer.toByteArray();
     };
   }
@@ -114,6 +127,11 @@ public final class ReplicatedState {
   /** Returns the revision below which the etcd API refuses to read history, or 0. Thread-safe. */
   public long getCompactRevision() {
     return compactRevision;
+  }
+
+  /** Returns the revisions that vouches have skipped. Thread-safe. */
+  public List<SkippedRange> getSkippedRanges() {
+    return skippedRanges;
   }
 
   public Engine getEngine() {

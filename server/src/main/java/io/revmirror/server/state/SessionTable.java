@@ -43,7 +43,6 @@ public final class SessionTable {
     }
     clockMillis = reader.readVarLong();
     reader.readList(input -> Session.readFrom(input, version)).forEach(this::addSession);
-    reader.requireEnd();
   }
 
   /** Returns an independent table, which another thread may read. */

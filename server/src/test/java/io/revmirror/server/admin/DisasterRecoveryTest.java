@@ -9,7 +9,6 @@ import io.revmirror.client.RevisionFloor;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.Table;
 import io.revmirror.client.UnavailableException;
-import io.revmirror.client.View;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.engine.model.TransactionId;
@@ -181,7 +180,7 @@ class DisasterRecoveryTest {
   void mirrorDiscardsCommitsThatVouchingLost() throws IOException {
     admin.compact(TIMEOUT).join();
     cluster.stopNode(1);
-    long lostRevision = mirror.put(ROWS, "key", "lost").revision();
+    mirror.put(ROWS, "key", "lost");
     destroyDisks(2, 3);
     for (int nodeId = 1; nodeId <= 3; nodeId++) {
       cluster.startNode(nodeId).getService().join();
@@ -189,8 +188,8 @@ class DisasterRecoveryTest {
     admin.vouch(List.of()).join();
 
     await().atMost(TIMEOUT).until(() -> mirror.getStatistics().reloadCount() > 0);
-    waitForSavedValue();
-    assertThat(mirror.read(View::getRevision).revision()).isGreaterThan(lostRevision);
+    assertThatThrownBy(() -> mirror.read(view -> view.get(ROWS, "key")))
+        .isInstanceOf(UnavailableException.class);
   }
 
   @Test

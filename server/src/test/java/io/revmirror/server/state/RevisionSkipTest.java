@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.store.OffHeapEngine;
+import io.revmirror.protocol.read.SkippedRange;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,15 @@ class RevisionSkipTest {
   private final ReplicatedState state = new ReplicatedState(engine, new byte[0], WINDOW_BYTES);
   private final ChangeBatch batch =
       ChangeBatch.decode(state.createSkippingBatch(NEW_REVISION, 0).getBytes());
+
+  @Test
+  void checkpointKeepsTheSkippedRange() {
+    state.apply(batch);
+    byte[] attachment = state.captureAttachment(/* isClusterUpgraded= */ true).get();
+
+    assertThat(new ReplicatedState(engine, attachment, WINDOW_BYTES).getSkippedRanges())
+        .containsExactly(new SkippedRange(1, NEW_REVISION));
+  }
 
   @Test
   void skippedRevisionHasNoConflictWindow() {

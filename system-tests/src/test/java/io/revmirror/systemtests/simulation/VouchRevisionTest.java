@@ -3,10 +3,15 @@ package io.revmirror.systemtests.simulation;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.revmirror.client.Client;
 import io.revmirror.client.Mirror;
+import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
+import io.revmirror.client.TransactionOptions;
+import io.revmirror.client.View;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.internal.admin.DefaultAdminClient;
 import io.revmirror.engine.disk.SimulatedDisk;
@@ -23,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,15 +95,50 @@ class VouchRevisionTest {
   }
 
   @Test
-  void mirrorWithALostCommitReloadsAndCommits() throws IOException {
-    putThroughNewClient("lost");
+  void processThatSawALostRevisionIsRefused() throws IOException {
+    StoreClient client = connectClient();
+    long lostRevision = runTask(() -> client.put(ROWS, "key", "lost").revision());
     assertThat(readFreshValue()).contains("lost");
+    vouchForOldDisk();
+    putThroughNewClient("new");
+    fleet.runInterval(3);
+
+    for (Client refused : List.of(mirror, client)) {
+      assertLost(lostRevision, () -> refused.read(view -> view.get(ROWS, "key")));
+      assertLost(lostRevision, () -> refused.put(ROWS, "key", "refused"));
+      assertLost(lostRevision, () -> refused.waitForPropagation(lostRevision));
+    }
+  }
+
+  @Test
+  void mirrorThatAppliedALostCommitWithoutReadingItReloadsAndCommits() throws IOException {
+    putThroughNewClient("lost");
     vouchForOldDisk();
     fleet.runInterval(3);
 
     assertThat(readFreshValue()).contains("saved");
     runTask(() -> mirror.put(ROWS, "key", "new"));
     assertThat(readFreshValue()).contains("new");
+  }
+
+  @Test
+  void lostRevisionIsRefusedAsAMinimumAndAsABarrier() throws IOException {
+    long lostRevision = putThroughNewClient("lost");
+    vouchForOldDisk();
+    fleet.runInterval(3);
+    TransactionOptions options = TransactionOptions.DEFAULT.withMinRevision(lostRevision);
+
+    for (Client client : List.of(connectClient(), mirror)) {
+      // The second round has a floor above the lost revision.
+      for (int round = 0; round < 2; round++) {
+        assertLost(lostRevision, () -> client.waitForPropagation(lostRevision));
+        assertLost(lostRevision, () -> client.readAtLeast(lostRevision, View::getRevision));
+        assertLost(lostRevision, () -> client.transact(options, body -> body.get(ROWS, "key")));
+        long revision =
+            runTask(() -> client.readAtLeast(lostRevision - 1, View::getRevision).revision());
+        assertThat(revision).isGreaterThan(lostRevision);
+      }
+    }
   }
 
   @Test
@@ -165,6 +206,16 @@ class VouchRevisionTest {
       fleet.startNode(nodeId);
     }
     fleet.runInterval(2);
+  }
+
+  private void assertLost(long revision, ThrowingCallable operation) {
+    assertThat(runTask(() -> catchThrowable(operation)))
+        .isInstanceOf(RevmirrorException.class)
+        .hasMessageContaining("a vouch has lost the commit of revision " + revision);
+  }
+
+  private StoreClient connectClient() {
+    return runTask(() -> fleet.configureBuilder(StoreClient.builder(), process).connect());
   }
 
   private long putThroughNewClient(String value) {

@@ -60,7 +60,7 @@ abstract class AbstractClient implements Client {
   @Override
   public final <T extends @Nullable Object> ReadResult<T> readAtLeast(
       long minRevision, Function<View, T> reader) {
-    return runReader(waitForRevisionFloor(minRevision), reader);
+    return runReader(minRevision, waitForRevisionFloor(minRevision), reader);
   }
 
   @Override
@@ -72,7 +72,7 @@ abstract class AbstractClient implements Client {
         .continueOnExecutor(
             getBackend().waitUntilFresh(),
             getContext().getConfig().readTimeoutNanos(),
-            _ -> runReader(floor, reader));
+            _ -> runReader(0, floor, reader));
   }
 
   @Override
@@ -84,7 +84,7 @@ abstract class AbstractClient implements Client {
         .continueOnExecutor(
             getBackend().waitForRevision(revision),
             getContext().getConfig().readTimeoutNanos(),
-            _ -> runReader(revision, reader));
+            _ -> runReader(minRevision, revision, reader));
   }
 
   @Override
@@ -217,9 +217,11 @@ abstract class AbstractClient implements Client {
     return revision;
   }
 
+  /** {@code minRevision} is the higher of the caller's {@code requestedRevision} and the floor. */
   private <T extends @Nullable Object> ReadResult<T> runReader(
-      long minRevision, Function<View, T> reader) {
+      long requestedRevision, long minRevision, Function<View, T> reader) {
     try (SourceView view = getBackend().openView(minRevision)) {
+      getBackend().requireNotLost(requestedRevision);
       T value;
       try {
         value = reader.apply(new DefaultView(view));
@@ -228,6 +230,8 @@ abstract class AbstractClient implements Client {
         throw e;
       }
       long revision = view.getRevision();
+      // A store client may have learned of a vouch only while it opened the view.
+      getBackend().requireNotLost(requestedRevision);
       view.checkStaleness();
       return new ReadResult<>(value, revision);
     }

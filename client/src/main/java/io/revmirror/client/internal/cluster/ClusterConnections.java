@@ -8,11 +8,13 @@ import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.cluster.Welcome;
+import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.security.Identity;
@@ -68,7 +70,7 @@ public final class ClusterConnections {
   private long discoveryDeadlineNanos;
   private long tickCount;
   private long selectionTicks;
-  private TermFence fence = new TermFence(this::onLinkChanged);
+  private volatile TermFence fence = new TermFence(this::onLinkChanged);
   private @Nullable RpcConnection leader;
 
   /** Counted in ticks, so that a pause of this process is not taken for a loss of quorum. */
@@ -132,11 +134,22 @@ public final class ClusterConnections {
     return Math.max(revisionFloor.get(), inheritedFloor);
   }
 
-  /** Thread-safe. Only the first caller with a new revision writes to shared memory. */
+  /**
+   * Thread-safe. Only the first caller with a new revision writes to shared memory. A floor that a
+   * vouch has lost stays, so that the process remains refused.
+   */
   public void raiseRevisionFloor(long revision) {
     AtomicLong floor = revisionFloor;
     if (revision > floor.get()) {
-      floor.accumulateAndGet(revision, Math::max);
+      floor.updateAndGet(current -> fence.isLost(current) ? current : Math.max(current, revision));
+    }
+  }
+
+  /** Throws if a vouch is known to have lost {@code revision}. Thread-safe. */
+  public void requireNotLost(long revision) {
+    if (fence.isLost(revision)) {
+      Failure refusal = SkippedRange.createRefusal(revision);
+      throw Failures.fromCode(refusal.code(), refusal.message());
     }
   }
 

@@ -5,8 +5,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.read.DelayProbe;
+import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.protocol.rpc.RpcConnection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Their term may be lower or higher than that of the real leader. A lower term is never
  * admitted, nor a second leader of the accepted term. A higher term is accepted once a quorum read
  * in it has reached the revisions that the process has seen, as it does under every real leader.
+ * After a vouch, that read also tells which revisions were skipped; the process must have seen
+ * none.
  */
 final class TermFence {
   private static final long CHECK_TIMEOUT_NANOS = SECONDS.toNanos(2);
@@ -27,6 +31,7 @@ final class TermFence {
   private long probedRevision;
   private int acceptedLeaderId;
   private @Nullable String regression;
+  private volatile List<SkippedRange> skippedRanges = List.of();
 
   TermFence(Runnable changeHandler) {
     this.changeHandler = changeHandler;
@@ -35,7 +40,7 @@ final class TermFence {
   /** Returns whether a node that reports {@code topology} may answer the client. */
   boolean isAdmitted(Topology topology) {
     return topology.leaderId() == 0
-        ? topology.term() >= acceptedTerm
+        ? topology.term() >= acceptedTerm && !followsVouch(topology)
         : topology.term() == acceptedTerm && topology.leaderId() == acceptedLeaderId;
   }
 
@@ -43,6 +48,12 @@ final class TermFence {
     acceptedTerm = previous.acceptedTerm;
     acceptedLeaderId = previous.acceptedLeaderId;
     probedRevision = previous.probedRevision;
+    skippedRanges = previous.skippedRanges;
+  }
+
+  /** Returns whether a vouch before the accepted term skipped {@code revision}. Thread-safe. */
+  boolean isLost(long revision) {
+    return SkippedRange.isLost(revision, skippedRanges);
   }
 
   void recordProbe(long revision) {
@@ -73,7 +84,7 @@ final class TermFence {
       return;
     }
     long minRevision = Math.max(revisionFloor, followsVouch(topology) ? 0 : probedRevision);
-    if (minRevision == 0) {
+    if (minRevision == 0 && topology.term() < Topology.TERMS_PER_VOUCH) {
       acceptLeader(topology);
     } else if (pendingChecks.add(connection)) {
       Futures.addCallback(
@@ -81,20 +92,26 @@ final class TermFence {
           (reply, _) -> {
             pendingChecks.remove(connection);
             if (reply != null && topology.term() > acceptedTerm) {
-              onRevisionRead(topology, reply.revision(), minRevision);
+              onRevisionRead(topology, reply, minRevision, revisionFloor);
             }
           });
     }
   }
 
-  private void onRevisionRead(Topology topology, long revision, long minRevision) {
-    if (revision >= minRevision) {
+  private void onRevisionRead(
+      Topology topology, DelayProbe reply, long minRevision, long revisionFloor) {
+    if (SkippedRange.isLost(revisionFloor, reply.skippedRanges())) {
+      regression =
+          SkippedRange.createRefusal(revisionFloor).message()
+              + ", which this process has seen; restart the process";
+    } else if (reply.revision() >= minRevision) {
+      skippedRanges = reply.skippedRanges();
       acceptLeader(topology);
       changeHandler.run();
     } else {
       regression =
           "the leader of term %d is at revision %d, but this process has seen revision %d"
-              .formatted(topology.term(), revision, minRevision);
+              .formatted(topology.term(), reply.revision(), minRevision);
     }
   }
 

@@ -11,6 +11,9 @@ public interface ReadBackend {
 
   void raiseRevisionFloor(long revision);
 
+  /** Throws if a vouch is known to have lost {@code revision}. */
+  void requireNotLost(long revision);
+
   /** Returns whether the backend serves views, but none at {@code revision} yet. */
   boolean isBehind(long revision);
 

@@ -34,6 +34,11 @@ public final class RemoteBackend implements ReadBackend {
   }
 
   @Override
+  public void requireNotLost(long revision) {
+    cluster.requireNotLost(revision);
+  }
+
+  @Override
   public boolean isBehind(long revision) {
     return false;
   }
@@ -75,6 +80,7 @@ public final class RemoteBackend implements ReadBackend {
 
   /** Receives the revision of a view before any of its data is returned. */
   void acceptRevision(long revision, long minRevision) {
+    requireNotLost(minRevision);
     if (revision < minRevision) {
       throw Failures.fromCode(
           ErrorCode.FUTURE_REVISION,

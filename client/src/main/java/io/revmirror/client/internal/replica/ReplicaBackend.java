@@ -67,6 +67,11 @@ public final class ReplicaBackend implements ReadBackend {
   }
 
   @Override
+  public void requireNotLost(long revision) {
+    cluster.requireNotLost(revision);
+  }
+
+  @Override
   public boolean isBehind(long revision) {
     return waiters.isBehind(revision);
   }
@@ -109,6 +114,7 @@ public final class ReplicaBackend implements ReadBackend {
     if (confirmation == null || !confirmation.isFreshAt(nowNanos)) {
       throw waiters.createRefusal();
     }
+    requireNotLost(minRevision);
     EngineView view;
     try {
       view = confirmation.engine().openView();

@@ -161,6 +161,13 @@ final class TransactionRun<T extends @Nullable Object> {
       failTransaction(Failures.fromCode(ErrorCode.CLOSED, "the transaction was abandoned"));
       return;
     }
+    try {
+      runner.backend.requireNotLost(minRevision);
+      runner.backend.requireNotLost(minViewRevision);
+    } catch (RevmirrorException e) {
+      failTransaction(e);
+      return;
+    }
     attemptCount++;
     trace.beginBody();
     unconfirmedRevision = 0;
