@@ -8,6 +8,10 @@ A model checking the revision skip found it: `waitForPropagation` confirmed a re
 reads the ranges with the `DelayProbe` that precedes the acceptance of a leader. It accepts none if the process's floor is lost, and refuses a lost minimum revision.
 Nodes also refuse the barrier's `PropagationRequest`, which would raise the floors of other processes to the lost revision.
 
+A model that checked this fix ended the refusal with a listener: its mirror received the skipping batch before any leader was accepted, and raised the floor past the
+lost revision. The mirror now records the range of that batch first (`MirrorSyncTest.listenerDoesNotRaiseAFloorThatAVouchHasLost`, which failed without that). It also
+found that confirming a barrier counts as seeing its revision, which the manual now says.
+
 **Cost.** One round trip for each new leader of a vouched cluster, also in a new process. A refused process needs a restart.
 
 **Limits.** A client before 0.5.0 does not send its floor with reads and gets no ranges, so it continues. Its barrier for a lost revision is refused with `FUTURE_REVISION`,

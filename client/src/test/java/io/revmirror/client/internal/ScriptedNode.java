@@ -100,9 +100,14 @@ public final class ScriptedNode implements ConnectionHandler {
 
   /** Appends and streams a batch of one commit. */
   public void commitRow() {
-    long revision = state.revision() + 1;
+    commitRowAt(state.revision() + 1);
+  }
+
+  /** Skips the revisions before {@code revision}, as after a vouch. */
+  public void commitRowAt(long revision) {
+    ChangeBatchBuilder builder = new ChangeBatchBuilder(state.revision(), state.historyHash());
     ChangeBatch batch =
-        new ChangeBatchBuilder(state.revision(), state.historyHash())
+        (revision > state.revision() + 1 ? builder.skipToRevision(revision) : builder)
             .beginCommit(TransactionId.NONE)
             .putRow(Keys.fromString("key" + revision), new byte[1], revision, 1)
             .endCommit()

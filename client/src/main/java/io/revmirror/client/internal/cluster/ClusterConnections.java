@@ -145,6 +145,11 @@ public final class ClusterConnections {
     }
   }
 
+  /** Records a range that the stream has shown, perhaps before any leader has reported it. */
+  public void recordSkippedRange(SkippedRange range) {
+    fence.addSkippedRange(range);
+  }
+
   /** Throws if a vouch is known to have lost {@code revision}. Thread-safe. */
   public void requireNotLost(long revision) {
     if (fence.isLost(revision)) {

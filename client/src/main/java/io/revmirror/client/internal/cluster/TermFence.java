@@ -10,6 +10,7 @@ import io.revmirror.protocol.rpc.RpcConnection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +52,11 @@ final class TermFence {
     skippedRanges = previous.skippedRanges;
   }
 
-  /** Returns whether a vouch before the accepted term skipped {@code revision}. Thread-safe. */
+  void addSkippedRange(SkippedRange range) {
+    skippedRanges = Stream.concat(skippedRanges.stream(), Stream.of(range)).distinct().toList();
+  }
+
+  /** Returns whether a vouch is known to have skipped {@code revision}. Thread-safe. */
   boolean isLost(long revision) {
     return SkippedRange.isLost(revision, skippedRanges);
   }

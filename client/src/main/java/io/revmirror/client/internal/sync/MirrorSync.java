@@ -21,6 +21,7 @@ import io.revmirror.protocol.Message;
 import io.revmirror.protocol.propagation.FloorRequest;
 import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.read.ProbeReply;
+import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.runtime.RuntimeThreadGroup;
@@ -200,6 +201,10 @@ public final class MirrorSync
 
   @Override
   public void onPublished(ChangeBatch batch) {
+    if (batch.skipsRevisions()) {
+      cluster.recordSkippedRange(
+          new SkippedRange(batch.getBaseRevision(), batch.getFirstRevision()));
+    }
     waiters.releaseRevisionWaiters();
     for (BatchSubscriber subscriber : state.subscribers) {
       cluster.raiseRevisionFloor(batch.getRevision());

@@ -114,6 +114,18 @@ class MirrorSyncTest implements BatchSubscriber {
   }
 
   @Test
+  void listenerDoesNotRaiseAFloorThatAVouchHasLost() {
+    cluster.startClient();
+    cluster.connections.raiseRevisionFloor(3);
+
+    cluster.nodes.forEach(node -> node.commitRowAt(1000));
+    cluster.commitRow();
+
+    assertThat(events).contains("batch 1001");
+    assertThat(cluster.connections.getRevisionFloor()).isEqualTo(3);
+  }
+
+  @Test
   void reloadsAfterADigestMismatch() {
     cluster.startClient();
     ProbeReply actual = cluster.getNode(1).getState();
