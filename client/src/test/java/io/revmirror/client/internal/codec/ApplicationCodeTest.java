@@ -208,6 +208,23 @@ class ApplicationCodeTest {
     ExpectedFailure.assertFails("not to be null", () -> assertThat(failure).isNotNull());
   }
 
+  static final class Expiring {
+    public String name = "a";
+
+    @JsonProperty(access = JsonProperty.Access.WRITE_ONLY)
+    public long expiresAt = Long.MAX_VALUE;
+  }
+
+  @Test
+  void refusesAChangeOfAnUnstoredMemberWithALargeInitialValue() throws IOException {
+    assertThat(updateRow(Expiring.class, "{'name':'a'}", value -> value.name = "b"))
+        .isEqualTo("{'name':'b'}");
+    Throwable failure =
+        catchThrowable(
+            () -> updateRow(Expiring.class, "{'name':'a'}", value -> value.expiresAt = 0));
+    ExpectedFailure.assertFails("not to be null", () -> assertThat(failure).isNotNull());
+  }
+
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   record Device(String owner, boolean active, int level) {}
 
