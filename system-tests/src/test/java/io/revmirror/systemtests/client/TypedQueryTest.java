@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -109,6 +110,58 @@ class TypedQueryTest {
         assertThat(client.read(view -> view.find(accounts.selectAll())).value())
             .map(Row::key)
             .containsExactly("b", "c");
+      }
+    }
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  static final class Session {
+    static final AtomicBoolean IS_EXPIRED = new AtomicBoolean();
+
+    public String user = "ann";
+
+    @JsonProperty(access = JsonProperty.Access.WRITE_ONLY)
+    public UUID token = UUID.randomUUID();
+
+    public String getState() {
+      return IS_EXPIRED.get() ? "expired" : null;
+    }
+  }
+
+  @Test
+  void rowWithVaryingMembersIsEditedRepairedAndDeleted(@TempDir Path directory) throws IOException {
+    Table<Session> sessions = Table.ofJson("sessions/", Session.class);
+    Query<Session> expired = sessions.getIndex("state").select("expired");
+    try (ClientFixture fixture = new ClientFixture(directory, 1)) {
+      fixture.createIndex(IndexSpec.of("state", "sessions/", IndexField.ofJson("/state")));
+      for (Client client : List.of(fixture.connectStoreClient(), fixture.connectMirror())) {
+        Session.IS_EXPIRED.set(false);
+        client.put(sessions, "a", new Session());
+        client.put(sessions, "b", new Session());
+        Session.IS_EXPIRED.set(true);
+
+        Session session = client.readFresh(view -> view.get(sessions, "a")).value().orElseThrow();
+        Runnable merge =
+            () ->
+                client.write(
+                    txn -> {
+                      assertThat(txn.get(sessions, "a")).isPresent();
+                      txn.put(sessions, "a", session);
+                    });
+        session.user = "bob";
+        merge.run();
+        assertThat(client.readFresh(view -> view.get(sessions, "a")).value().orElseThrow().user)
+            .isEqualTo("bob");
+        session.token = USER;
+        assertThatThrownBy(merge::run).hasMessageContainingAll("sessions/a", "/token");
+
+        client.write(
+            txn -> {
+              txn.replace(sessions, "a", txn.get(sessions, "a").orElseThrow());
+              txn.delete(sessions, "b");
+            });
+        assertThat(client.readFresh(view -> view.findKeys(expired)).value()).containsExactly("a");
+        assertThat(client.readFresh(view -> view.get(sessions, "b")).value()).isEmpty();
       }
     }
   }

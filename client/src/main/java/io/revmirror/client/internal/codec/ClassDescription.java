@@ -27,6 +27,8 @@ public record ClassDescription(
    * @param toUnwrappedName for {@code @JsonUnwrapped}, maps a stored name to that in {@code
    *     valueClass}, or to null
    * @param isComputed whether it has only a getter: no field, setter or creator parameter
+   * @param isOmittable whether the mapper omits some of its values, as under {@code NON_NULL}
+   * @param accessorName the Java name of the getter or field that the mapper writes it from
    */
   public record Property(
       String name,
@@ -35,7 +37,9 @@ public record ClassDescription(
       Type valueType,
       List<Class<?>> referencedClasses,
       @Nullable Function<String, @Nullable String> toUnwrappedName,
-      boolean isComputed) {}
+      boolean isComputed,
+      boolean isOmittable,
+      String accessorName) {}
 
   /** Returns the property that the mapper reads from member {@code memberName}, or null. */
   @Nullable Property findProperty(String memberName) {

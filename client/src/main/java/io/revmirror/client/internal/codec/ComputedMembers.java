@@ -6,37 +6,44 @@ import io.revmirror.client.internal.codec.JsonTree.ObjectTree;
 import io.revmirror.client.internal.codec.JsonTree.Scalar;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the members that a getter computes. Their value may depend on the time of the call. */
 final class ComputedMembers {
   private ComputedMembers() {}
 
-  /** Returns whether the non-recursive {@code type} has a computed member at any depth. */
-  static boolean hasComputedMember(ClassCatalog catalog, Class<?> type) {
+  /**
+   * Returns whether the non-recursive record {@code type} has, at any depth, a member that the
+   * mapper writes from another method than a component's accessor.
+   */
+  static boolean hasCustomGetter(ClassCatalog catalog, Class<?> type) {
     return type.isRecord()
         && catalog.getDescription(type).properties().stream()
             .anyMatch(
                 property ->
-                    property.isComputed() || hasComputedMember(catalog, property.valueClass()));
+                    Stream.of(type.getRecordComponents())
+                            .noneMatch(
+                                component -> component.getName().equals(property.accessorName()))
+                        || hasCustomGetter(catalog, property.valueClass()));
   }
 
   /**
-   * Returns whether {@code pointer} leads through a computed member that {@code stored} has.
+   * Returns whether {@code pointer} leads through a computed member for which {@code stored} may
+   * hold an earlier result. Absence is the stored form of a result that the mapper omits.
    *
    * @param known the encoding of the value that {@code stored} decodes to, with its source classes
    */
-  static boolean isStored(ClassCatalog catalog, JsonTree stored, JsonTree known, String pointer) {
+  static boolean hasStoredResult(
+      ClassCatalog catalog, JsonTree stored, JsonTree known, String pointer) {
     List<JsonTree> storedObjects = streamObjects(stored).toList();
     List<JsonTree> knownObjects = streamObjects(known).toList();
     for (String name : IndexedPaths.splitPointer(pointer)) {
-      long computedCount =
+      List<Property> computed =
           knownObjects.stream()
-              .map(object -> catalog.findProperty(object, name))
-              .filter(ComputedMembers::isComputed)
-              .count();
-      if (computedCount > 0) {
-        return computedCount
+              .flatMap(object -> Stream.ofNullable(catalog.findProperty(object, name)))
+              .filter(Property::isComputed)
+              .toList();
+      if (!computed.isEmpty()) {
+        return computed.stream().filter(property -> !property.isOmittable()).count()
             <= storedObjects.stream()
                 .filter(object -> !object.getMember(name).equals(Scalar.ABSENT))
                 .count();
@@ -49,10 +56,6 @@ final class ComputedMembers {
       }
     }
     return false;
-  }
-
-  private static boolean isComputed(@Nullable Property property) {
-    return property != null && property.isComputed();
   }
 
   private static List<JsonTree> collectMemberObjects(List<JsonTree> objects, String name) {

@@ -26,6 +26,12 @@ public interface JsonBinding<T> {
       Object value, MemberScope scope, BiConsumer<String, @Nullable Object> sourceListener)
       throws IOException;
 
+  /**
+   * Returns whether any class encoded so far in a scope other than {@code CONFIGURED} has a member
+   * that {@link MemberScope#DECLARED} adds.
+   */
+  boolean hasSeenWriteOnlyMember();
+
   /** Encodes {@code value} with the annotations of property {@code name} of {@code owner}. */
   byte[] writeProperty(Class<?> owner, String name, Object value) throws IOException;
 

@@ -5,7 +5,6 @@ import io.revmirror.client.internal.codec.decoder.RecordDecoder;
 import io.revmirror.client.internal.codec.decoder.SpellingVerifier;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +19,13 @@ public final class JsonCodec<T> implements ValueCodec<T> {
   private final QueryValues queryValues;
   private final @Nullable RecordDecoder<T> recordDecoder;
   private final SpellingVerifier verifier;
+  private final UnwrittenMemberCheck unwrittenMembers;
 
   /** A table of {@code JsonNode} reads any row, so that it can correct one. */
   private final boolean isTreeTable;
 
   /** The record decoder compares only components with the row, and not a getter's result. */
-  private final boolean hasComputedMember;
+  private final boolean hasCustomGetter;
 
   /**
    * Creates the codec of {@code type}.
@@ -35,13 +35,13 @@ public final class JsonCodec<T> implements ValueCodec<T> {
   public JsonCodec(Class<T> type, JsonBinding<T> binding) {
     this.binding = binding;
     this.encoder = new ValueEncoder(binding);
+    this.unwrittenMembers = new UnwrittenMemberCheck(binding);
     this.isTreeTable = binding.getVersion().containsClass(type);
     this.catalog = new ClassCatalog(binding);
     this.queryValues = new QueryValues(type, binding, catalog);
     new AnnotationCheck(binding.getVersion(), catalog).checkClass(type);
     this.recordDecoder = RecordDecoder.tryCreate(type, binding.createInspector());
-    this.hasComputedMember =
-        recordDecoder != null && ComputedMembers.hasComputedMember(catalog, type);
+    this.hasCustomGetter = recordDecoder != null && ComputedMembers.hasCustomGetter(catalog, type);
     this.verifier = new SpellingVerifier(type, binding.createInspector(), binding::writeProperty);
   }
 
@@ -62,7 +62,8 @@ public final class JsonCodec<T> implements ValueCodec<T> {
     if (decoded == null) {
       decoded = readValue(bytes);
       verifyRow(key, bytes, decoded, indexes);
-    } else if (hasComputedMember) {
+      unwrittenMembers.recordRead(bytes, decoded);
+    } else if (hasCustomGetter) {
       checkIndexKeys(key, bytes, decoded, indexes);
     }
     return decoded;
@@ -89,9 +90,7 @@ public final class JsonCodec<T> implements ValueCodec<T> {
   /** Fails if {@link #decodeRow} would refuse {@code bytes} although the mapper reads them. */
   private void checkEncodedRow(byte[] key, byte[] bytes, CatalogSource indexes) throws IOException {
     if (isTreeTable
-        || (recordDecoder != null
-            && !hasComputedMember
-            && recordDecoder.tryDecode(bytes) != null)) {
+        || (recordDecoder != null && !hasCustomGetter && recordDecoder.tryDecode(bytes) != null)) {
       return;
     }
     T value;
@@ -120,7 +119,7 @@ public final class JsonCodec<T> implements ValueCodec<T> {
           encoded,
           indexes,
           pointer ->
-              ComputedMembers.isStored(
+              ComputedMembers.hasStoredResult(
                   catalog, JsonText.parseTree(bytes), encoder.describeValue(value), pointer));
     }
   }
@@ -152,7 +151,8 @@ public final class JsonCodec<T> implements ValueCodec<T> {
           Arrays.equals(encoder.encodeValue(previous, isIndexed), previousBytes)
               ? updatedBytes
               : mergeUpdate(previousBytes, previous, value, isIndexed);
-      checkUnwrittenMembers(value, updatedBytes, mergedBytes);
+      decode(mergedBytes); // A merge must not make the row unreadable.
+      unwrittenMembers.checkMerge(value, updatedBytes, mergedBytes);
       return mergedBytes;
     } catch (IOException e) {
       throw new IOException(
@@ -176,34 +176,6 @@ public final class JsonCodec<T> implements ValueCodec<T> {
             merged,
             updated,
             tree -> encoder.encodeTree(decode(JsonText.writeTree(tree)), isIndexed)));
-  }
-
-  /**
-   * The merge cannot see a change to a member that the mapper only reads, and would lose it. A
-   * field that merely has a setter is the application's own state, unless the row stores it.
-   */
-  private void checkUnwrittenMembers(T value, byte[] updatedBytes, byte[] mergedBytes)
-      throws IOException {
-    T merged = decode(mergedBytes);
-    Set<String> paths = encoder.findUnwrittenChanges(value, merged, MemberScope.DECLARED);
-    if (!paths.isEmpty()) {
-      paths.removeAll(encoder.findVaryingMembers(mergedBytes));
-    }
-    if (paths.isEmpty() && !Arrays.equals(updatedBytes, mergedBytes)) {
-      // Decoded values come first, because value may refer to any object of the application.
-      paths = encoder.findUnwrittenChanges(decode(updatedBytes), merged, MemberScope.COMPLETE);
-      if (!paths.isEmpty()) {
-        paths.removeAll(encoder.findVaryingMembers(mergedBytes));
-      }
-      if (!paths.isEmpty()) {
-        paths.retainAll(encoder.findUnwrittenChanges(value, merged, MemberScope.COMPLETE));
-      }
-    }
-    if (!paths.isEmpty()) {
-      throw new IOException(
-          "the put changes member %s, which the mapper does not write"
-              .formatted(paths.iterator().next()));
-    }
   }
 
   private final class LimitedRoundTrip implements RoundTrip {

@@ -1,7 +1,5 @@
 package io.revmirror.client.internal.codec;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.revmirror.client.internal.codec.JsonTree.ArrayTree;
 import io.revmirror.client.internal.codec.JsonTree.ObjectTree;
 import io.revmirror.client.internal.codec.JsonTree.Scalar;
@@ -9,7 +7,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,8 +14,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 final class ValueEncoder {
   /** A member that an encoding lacks. {@code path} has no array indexes, so sets compare too. */
   private record OmittedMember(String path, JsonTree value) {}
-
-  /** Epoch seconds or a finer unit, or a date as text or as an array. */
-  private static final Pattern TIMESTAMP = Pattern.compile("\\d{10}|\\d{4}[-,]\\d");
 
   private final JsonBinding<?> binding;
 
@@ -77,53 +69,6 @@ final class ValueEncoder {
       }
     }
     return null;
-  }
-
-  /**
-   * Returns the paths of the members in {@code scope} that the mapper only reads, and that differ
-   * between the two values.
-   */
-  Set<String> findUnwrittenChanges(Object expected, Object actual, MemberScope scope)
-      throws IOException {
-    Map<OmittedMember, Integer> expectedCounts = countUnwrittenMembers(expected, scope);
-    Map<OmittedMember, Integer> actualCounts =
-        expectedCounts.isEmpty() ? Map.of() : countUnwrittenMembers(actual, scope);
-    return expectedCounts.entrySet().stream()
-        .filter(entry -> !entry.getValue().equals(actualCounts.get(entry.getKey())))
-        .map(entry -> entry.getKey().path())
-        .collect(Collectors.toCollection(LinkedHashSet::new));
-  }
-
-  /**
-   * Returns the paths of the unwritten members that {@code json} lacks, and whose initial value
-   * varies between decodings. Two decodings can read the same time, so a timestamp always counts.
-   */
-  Set<String> findVaryingMembers(byte[] json) throws IOException {
-    Object first = binding.readValue(json);
-    Object second = binding.readValue(json);
-    Set<String> paths = new HashSet<>();
-    if (first == null || second == null) {
-      return paths;
-    }
-    for (MemberScope scope : List.of(MemberScope.DECLARED, MemberScope.COMPLETE)) {
-      paths.addAll(findUnwrittenChanges(first, second, scope));
-      for (OmittedMember member : countUnwrittenMembers(first, scope).keySet()) {
-        if (TIMESTAMP.matcher(new String(JsonText.writeTree(member.value()), UTF_8)).find()) {
-          paths.add(member.path());
-        }
-      }
-    }
-    paths.removeAll(collectValues(JsonText.parseTree(json), "", new HashMap<>()).keySet());
-    return paths;
-  }
-
-  private Map<OmittedMember, Integer> countUnwrittenMembers(Object value, MemberScope scope)
-      throws IOException {
-    byte[] wide = tryWrite(value, scope);
-    byte[] written = tryWrite(value, MemberScope.UNFILTERED);
-    return wide == null || written == null || Arrays.equals(wide, written)
-        ? Map.of()
-        : countOmittedMembers(JsonText.parseTree(written), JsonText.parseTree(wide));
   }
 
   private byte[] restoreOmittedMembers(Object value, byte[] configured, Predicate<String> isIndexed)
@@ -203,7 +148,7 @@ final class ValueEncoder {
     return !(tree instanceof Scalar) && tree.isDefaultValue();
   }
 
-  private static String appendName(String pointer, String name) {
+  static String appendName(String pointer, String name) {
     return pointer + "/" + name.replace("~", "~0").replace("/", "~1");
   }
 

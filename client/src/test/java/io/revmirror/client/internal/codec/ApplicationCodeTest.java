@@ -23,6 +23,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -89,6 +90,59 @@ class ApplicationCodeTest {
     Throwable failure =
         catchThrowable(() -> decodeRow(Address.class, "{'email':'a@x','domain':'y'}", "/domain"));
     ExpectedFailure.assertFails("not to be null", () -> assertThat(failure).isNotNull());
+  }
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  record Lease(long expiresAt) {
+    public String getState() {
+      return expiresAt <= CLOCK_SECONDS.get() ? "expired" : null;
+    }
+  }
+
+  @Test
+  void readsAndRepairsARowWhoseOmittedComputedMemberHasAValueNow() throws IOException {
+    Lease lease = new Lease(CLOCK_SECONDS.get() + 1000);
+    String stored = encodeRow(null, lease, createIndex("/state"));
+    assertThat(stored).doesNotContain("state");
+    CLOCK_SECONDS.addAndGet(1000);
+
+    assertThat(decodeRow(Lease.class, stored, "/state")).isEqualTo(lease);
+    assertThat(encodeRow(stored, lease, createIndex("/state"))).isEqualTo(stored);
+    assertThat(encodeRow(null, lease, createIndex("/state"))).contains("'state':'expired'");
+  }
+
+  @Test
+  void absentComputedMemberIsAcceptedOnlyIfTheMapperCanOmitIt() throws IOException {
+    record Item(String name) {
+      @JsonInclude(JsonInclude.Include.NON_EMPTY)
+      public String getState() {
+        return "expired";
+      }
+
+      public String getKind() {
+        return "item";
+      }
+    }
+    record Order(List<Item> items) {}
+    String stored = "{'items':[{'name':'a'},{'name':'b','state':'new'}]}";
+    assertThat(decodeRow(Order.class, stored, "/items/state").items()).hasSize(2);
+    assertThatThrownBy(() -> decodeRow(Order.class, stored, "/items/kind"))
+        .hasMessageStartingWith("member /items/kind ");
+  }
+
+  @Test
+  void refusesAComponentThatASeparateGetterConverts() throws IOException {
+    record Contact(String email) {
+      public String getEmail() {
+        return email.toLowerCase(Locale.ROOT);
+      }
+    }
+    record Book(List<Contact> items) {}
+    assertThat(encodeRow(null, new Contact("Ann"), createIndex("/email")))
+        .isEqualTo("{'email':'ann'}");
+    assertRefusedIfIndexed(Contact.class, "{'email':'Ann'}", "{'email':'ann'}", "/email");
+    assertRefusedIfIndexed(
+        Book.class, "{'items':[{'email':'Ann'}]}", "{'items':[{'email':'ann'}]}", "/items/email");
   }
 
   static final class Owned {
@@ -165,6 +219,8 @@ class ApplicationCodeTest {
         .isEqualTo(stored.replace("5", "500"));
   }
 
+  private static final AtomicLong CLOCK_SECONDS = new AtomicLong(1_800_000_000L);
+
   static final class Traced {
     public String name;
 
@@ -172,7 +228,7 @@ class ApplicationCodeTest {
     public UUID requestId = UUID.randomUUID();
 
     @JsonProperty(access = JsonProperty.Access.WRITE_ONLY)
-    public long startedAt = 1_800_000_000L;
+    public long startedAt = CLOCK_SECONDS.get();
 
     @JsonProperty(access = JsonProperty.Access.WRITE_ONLY)
     public String plan = "free";
@@ -190,7 +246,8 @@ class ApplicationCodeTest {
       assertThat(updateRow(Traced.class, stored, value -> value.name = "b"))
           .isEqualTo(stored.replace("'a'", "'b'"));
       // The value was decoded one second before the put.
-      assertThat(updateRow(Traced.class, stored, value -> value.startedAt--)).isEqualTo(stored);
+      assertThat(updateRow(Traced.class, stored, _ -> CLOCK_SECONDS.incrementAndGet()))
+          .isEqualTo(stored);
       assertThatThrownBy(() -> updateRow(Traced.class, stored, value -> value.plan = "paid"))
           .hasMessageContaining("/plan");
     }
@@ -201,11 +258,12 @@ class ApplicationCodeTest {
 
   @Test
   void refusesAChangeOfAnUnstoredMemberWithAVaryingInitialValue() {
-    Throwable failure =
-        catchThrowable(
+    assertThatThrownBy(
             () ->
-                updateRow(Traced.class, "{'name':'a'}", value -> value.requestId = new UUID(1, 2)));
-    ExpectedFailure.assertFails("not to be null", () -> assertThat(failure).isNotNull());
+                updateRow(Traced.class, "{'name':'a'}", value -> value.requestId = new UUID(1, 2)))
+        .hasMessageContaining("changes member /requestId");
+    assertThatThrownBy(() -> updateRow(Traced.class, "{'name':'a'}", value -> value.startedAt--))
+        .hasMessageContaining("changes member /startedAt");
   }
 
   static final class Expiring {
@@ -219,10 +277,9 @@ class ApplicationCodeTest {
   void refusesAChangeOfAnUnstoredMemberWithALargeInitialValue() throws IOException {
     assertThat(updateRow(Expiring.class, "{'name':'a'}", value -> value.name = "b"))
         .isEqualTo("{'name':'b'}");
-    Throwable failure =
-        catchThrowable(
-            () -> updateRow(Expiring.class, "{'name':'a'}", value -> value.expiresAt = 0));
-    ExpectedFailure.assertFails("not to be null", () -> assertThat(failure).isNotNull());
+    assertThatThrownBy(
+            () -> updateRow(Expiring.class, "{'name':'a'}", value -> value.expiresAt = 0))
+        .hasMessageContaining("changes member /expiresAt");
   }
 
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
@@ -351,9 +408,7 @@ class ApplicationCodeTest {
   }
 
   private <T> String updateRow(Class<T> type, String stored, Consumer<T> edit) throws IOException {
-    T value = decodeRow(type, stored, "/other");
-    edit.accept(value);
-    return encodeRow(stored, value, () -> IndexCatalog.EMPTY);
+    return TestCodecs.updateRow(TestCodecs.createCodec(version, type), stored, edit);
   }
 
   @SuppressWarnings("unchecked") // The codec is used only for value.

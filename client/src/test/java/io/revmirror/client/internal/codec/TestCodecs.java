@@ -6,6 +6,9 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.revmirror.client.internal.codec.jackson2.Jackson2Binding;
 import io.revmirror.client.internal.codec.jackson3.Jackson3Binding;
+import io.revmirror.engine.model.IndexCatalog;
+import java.io.IOException;
+import java.util.function.Consumer;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -28,6 +31,23 @@ final class TestCodecs {
         version == JacksonVersion.JACKSON_2
             ? new Jackson2Binding<>(type, JACKSON_2_MAPPER)
             : new Jackson3Binding<>(type, JACKSON_3_MAPPER));
+  }
+
+  static <T> T readRow(JsonCodec<T> codec, String stored) throws IOException {
+    return codec.decodeRow(new byte[] {'k'}, toJson(stored), () -> IndexCatalog.EMPTY);
+  }
+
+  static <T> String mergeRow(JsonCodec<T> codec, String stored, T value) throws IOException {
+    return toSingleQuoted(
+        codec.encodeRow(new byte[] {'k'}, toJson(stored), value, () -> IndexCatalog.EMPTY));
+  }
+
+  /** Reads {@code stored}, applies {@code edit} to the value, and merges it. */
+  static <T> String updateRow(JsonCodec<T> codec, String stored, Consumer<T> edit)
+      throws IOException {
+    T value = readRow(codec, stored);
+    edit.accept(value);
+    return mergeRow(codec, stored, value);
   }
 
   static byte[] toJson(String singleQuoted) {

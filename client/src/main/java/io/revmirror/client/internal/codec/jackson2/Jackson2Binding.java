@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.codec.jackson2;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
 import com.fasterxml.jackson.databind.AnnotationIntrospector;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,7 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
   private final ObjectReader reader;
   private final ObjectWriter writer;
   private final Map<MemberScope, ObjectWriter> widerWriters = new ConcurrentHashMap<>();
+  private final AtomicBoolean hasSeenWriteOnlyMember = new AtomicBoolean();
 
   /** Binds {@code type} with the default mapper. */
   public Jackson2Binding(Class<T> type) {
@@ -94,6 +97,11 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
   }
 
   @Override
+  public boolean hasSeenWriteOnlyMember() {
+    return hasSeenWriteOnlyMember.get();
+  }
+
+  @Override
   public byte[] writeProperty(Class<?> owner, String name, Object value) throws IOException {
     SerializerProvider provider = mapper.getSerializerProviderInstance();
     ByteArrayOutputStream output = new ByteArrayOutputStream();
@@ -107,7 +115,8 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
     return scope == MemberScope.CONFIGURED
         ? writer
         : widerWriters.computeIfAbsent(
-            scope, _ -> Jackson2ScopeIntrospector.createWriter(mapper, scope));
+            scope,
+            _ -> Jackson2ScopeIntrospector.createWriter(mapper, scope, hasSeenWriteOnlyMember));
   }
 
   @SuppressWarnings("unchecked") // The innermost serializer of the property accepts argument.
@@ -166,13 +175,13 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
     return new ClassDescription(
         bean.findProperties().stream()
             .filter(BeanPropertyDefinition::couldSerialize)
-            .map(this::describeProperty)
+            .map(property -> describeProperty(bean, property))
             .toList(),
         relatedClasses,
         config.isEnabled(MapperFeature.ACCEPT_CASE_INSENSITIVE_PROPERTIES));
   }
 
-  private Property describeProperty(BeanPropertyDefinition property) {
+  private Property describeProperty(BeanDescription bean, BeanPropertyDefinition property) {
     AnnotationIntrospector introspector = writer.getConfig().getAnnotationIntrospector();
     List<String> aliases =
         Stream.ofNullable(introspector.findPropertyAliases(property.getAccessor()))
@@ -185,6 +194,18 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
         .forEach(subtype -> classes.add(subtype.getType()));
     JavaType valueType = collectClasses(property.getAccessor().getType(), classes);
     NameTransformer unwrapper = introspector.findUnwrappingNameTransformer(property.getAccessor());
+    SerializationConfig config = writer.getConfig();
+    Class<?> rawType = property.getAccessor().getRawType();
+    // The order of precedence is that of Jackson's PropertyBuilder.
+    JsonInclude.Value classInclusion =
+        JsonInclude.Value.mergeAll(
+            config.getDefaultPropertyInclusion(),
+            bean.findPropertyInclusion(JsonInclude.Value.empty()),
+            config.getDefaultPropertyInclusion(bean.getBeanClass(), JsonInclude.Value.empty()));
+    JsonInclude.Value inclusion =
+        config
+            .getDefaultInclusion(rawType, rawType, classInclusion)
+            .withOverrides(property.findInclusion());
     return new Property(
         property.getName(),
         aliases,
@@ -192,7 +213,9 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
         valueType,
         classes,
         unwrapper == null ? null : unwrapper::reverse,
-        !property.hasField() && !property.hasSetter() && !property.hasConstructorParameter());
+        !property.hasField() && !property.hasSetter() && !property.hasConstructorParameter(),
+        MemberScope.isOmittable(inclusion),
+        property.getAccessor().getName());
   }
 
   /** Adds the classes in {@code type} to {@code classes}, and returns its innermost value type. */

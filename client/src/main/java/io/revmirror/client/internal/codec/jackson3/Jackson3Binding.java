@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.codec.jackson3;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.revmirror.client.internal.codec.ClassDescription;
 import io.revmirror.client.internal.codec.ClassDescription.Property;
 import io.revmirror.client.internal.codec.JacksonVersion;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -51,6 +53,7 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
   private final ObjectReader reader;
   private final ObjectWriter writer;
   private final Map<MemberScope, ObjectWriter> widerWriters = new ConcurrentHashMap<>();
+  private final AtomicBoolean hasSeenWriteOnlyMember = new AtomicBoolean();
 
   /** Takes {@code objectMapper} as an {@code Object}, so that callers link without Jackson 3. */
   public Jackson3Binding(Class<T> type, Object objectMapper) {
@@ -98,6 +101,11 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
   }
 
   @Override
+  public boolean hasSeenWriteOnlyMember() {
+    return hasSeenWriteOnlyMember.get();
+  }
+
+  @Override
   public byte[] writeProperty(Class<?> owner, String name, Object value) throws IOException {
     PropertyValue propertyValue = new PropertyValue(owner, name, value);
     return callMapper(
@@ -118,7 +126,8 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
     return scope == MemberScope.CONFIGURED
         ? writer
         : widerWriters.computeIfAbsent(
-            scope, _ -> Jackson3ScopeIntrospector.createWriter(mapper, scope));
+            scope,
+            _ -> Jackson3ScopeIntrospector.createWriter(mapper, scope, hasSeenWriteOnlyMember));
   }
 
   @SuppressWarnings("unchecked") // The innermost serializer of the property accepts argument.
@@ -179,13 +188,13 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
     return new ClassDescription(
         bean.findProperties().stream()
             .filter(BeanPropertyDefinition::couldSerialize)
-            .map(this::describeProperty)
+            .map(property -> describeProperty(bean, property))
             .toList(),
         relatedClasses,
         config.isEnabled(MapperFeature.ACCEPT_CASE_INSENSITIVE_PROPERTIES));
   }
 
-  private Property describeProperty(BeanPropertyDefinition property) {
+  private Property describeProperty(BeanDescription bean, BeanPropertyDefinition property) {
     AnnotationIntrospector introspector = writer.getConfig().getAnnotationIntrospector();
     List<String> aliases =
         Stream.ofNullable(
@@ -200,6 +209,18 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
     JavaType valueType = collectClasses(property.getAccessor().getType(), classes);
     NameTransformer unwrapper =
         introspector.findUnwrappingNameTransformer(writer.getConfig(), property.getAccessor());
+    SerializationConfig config = writer.getConfig();
+    Class<?> rawType = property.getAccessor().getRawType();
+    // The order of precedence is that of Jackson's PropertyBuilder.
+    JsonInclude.Value classInclusion =
+        JsonInclude.Value.mergeAll(
+            config.getDefaultPropertyInclusion(),
+            bean.findPropertyInclusion(JsonInclude.Value.empty()),
+            config.getDefaultPropertyInclusion(bean.getBeanClass(), JsonInclude.Value.empty()));
+    JsonInclude.Value inclusion =
+        config
+            .getDefaultInclusion(rawType, rawType, classInclusion)
+            .withOverrides(property.findInclusion());
     return new Property(
         property.getName(),
         aliases,
@@ -207,7 +228,9 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
         valueType,
         classes,
         unwrapper == null ? null : unwrapper::reverse,
-        !property.hasField() && !property.hasSetter() && !property.hasConstructorParameter());
+        !property.hasField() && !property.hasSetter() && !property.hasConstructorParameter(),
+        MemberScope.isOmittable(inclusion),
+        property.getAccessor().getName());
   }
 
   /** Adds the classes in {@code type} to {@code classes}, and returns its innermost value type. */
