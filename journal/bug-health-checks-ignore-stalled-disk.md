@@ -5,6 +5,11 @@ Found by a model testing the nodes, which blocked `fdatasync` on one follower.
 **Cause.** A follower answers heartbeats and applies commits without its own sync, and the checks looked only at those.
 
 **Fix.** A node has caught up only if its synced log also reaches the leader's applied position at the start of the command. That covers `ready`, `safe-to-stop`,
-`transfer-leadership`, promotions and `member remove`. The status already had that position, so it works with older nodes. A disk that stalls after the last write shows at the next one.
+`transfer-leadership`, promotions and `member remove`. The status already had that position, so it works with older nodes.
 
-**Test.** `AdminOperationsTest.followerWhoseDiskHasStalledHasNotCaughtUp`.
+That missed a disk that stalls after its last write, in an idle cluster. A node now answers a status request only after its log's thread has completed a sync, of the log or
+of the file `sync-probe`, and reports itself as not ready after 1 s without one. With syncs delayed by 0.3, 1.05 and 3 s, both commands still succeed, because they retry.
+
+**Cost.** A status request takes one sync, and 1 s on a stalled disk. Metrics and HTTP health checks do not probe.
+
+**Tests.** `AdminOperationsTest.followerWhoseDiskHasStalledHasNotCaughtUp` and `checksNoticeADiskThatStallsAfterItsLastWrite`, and `SyncProbeTest`.

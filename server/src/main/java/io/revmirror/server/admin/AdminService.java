@@ -58,9 +58,10 @@ public final class AdminService {
     statusReporter.recordIdentity(name);
   }
 
+  /** Unlike a {@link StatusRequest}, it does not probe the disk. */
   public CompletableFuture<NodeStatus> getStatus() {
     CompletableFuture<NodeStatus> status = new CompletableFuture<>();
-    coreLoop.execute(() -> reportStatus(status::complete));
+    coreLoop.execute(() -> reportStatus(/* diskProblem= */ "", status::complete));
     return status;
   }
 
@@ -88,18 +89,19 @@ public final class AdminService {
         });
   }
 
-  private void reportStatus(Consumer<? super NodeStatus> receiver) {
+  private void reportStatus(String diskProblem, Consumer<? super NodeStatus> receiver) {
     driver
         .getReplica()
         .waitForRevision(
             driver.getStorage().getFeed().getRevision(),
-            () -> receiver.accept(statusReporter.createStatus(latencySupplier.get())));
+            () -> receiver.accept(statusReporter.createStatus(latencySupplier.get(), diskProblem)));
   }
 
   private void executeRequest(
       AdminRequest request, RequestFence fence, Consumer<Message> receiver) {
     switch (request) {
-      case StatusRequest _ -> reportStatus(receiver);
+      case StatusRequest _ ->
+          driver.getStorage().getSyncProbe().checkDisk(problem -> reportStatus(problem, receiver));
       case VerifyRequest _ -> verifier.verifyReplica(receiver);
       case CheckpointRequest checkpoint -> {
         BatchMark mark = checkpoint.compactHistory() ? BatchMark.COMPACTION : BatchMark.CHECKPOINT;

@@ -71,14 +71,12 @@ final class MembershipOperations {
     int id = member.id();
     if (raft.getMembership().findMember(id) == null) {
       List<Integer> stoppedIds = listStoppedLearnerIds();
-      if (!stoppedIds.isEmpty()) {
-        // The new node may be stopped too, and an election disregards only one stopped learner.
+      if (!stoppedIds.isEmpty() && !driver.isPeerConnected(id)) {
+        // An election disregards only one stopped learner.
         return new Failure(
             ErrorCode.NOT_READY,
-            "the learners "
-                + stoppedIds
-                + " are unreachable; start or remove them before adding node "
-                + id);
+            "node %d and the learners %s are unreachable; start that node, or start or remove the learners"
+                .formatted(id, stoppedIds));
       }
       raft.addLearner(id, member.endpoint().toString());
     } else if (committed.equals(raft.getMembership())) {

@@ -55,13 +55,15 @@ final class StatusReporter {
     }
   }
 
-  NodeStatus createStatus(CommitLatency commitLatency) {
+  /** The node is not ready unless {@code diskProblem} is empty. */
+  NodeStatus createStatus(CommitLatency commitLatency, String diskProblem) {
     try (EngineView view = driver.getHandle().getEngine().openView()) {
-      return createStatus(commitLatency, view);
+      return createStatus(commitLatency, diskProblem, view);
     }
   }
 
-  private NodeStatus createStatus(CommitLatency commitLatency, EngineView view) {
+  private NodeStatus createStatus(
+      CommitLatency commitLatency, String diskProblem, EngineView view) {
     RaftStatus raft = driver.getRaft().getStatus();
     ReplicaStatus replica = createReplicaStatus(view);
     boolean isReady = driver.getHandle().getReadBarrier().isCurrent();
@@ -72,6 +74,9 @@ final class StatusReporter {
     if (!isReady) {
       details.add(describeWait(raft));
       details.addAll(driver.listDialFailures());
+    }
+    if (!diskProblem.isEmpty()) {
+      details.add(diskProblem);
     }
     QuotaStatus quota = driver.getQuotaMonitor().createStatus();
     String refusalCause =
@@ -89,7 +94,7 @@ final class StatusReporter {
         driver.getContext().clusterId(),
         driver.getContext().getNodeId(),
         NodeRole.valueOf(raft.role().name()),
-        isReady,
+        isReady && diskProblem.isEmpty(),
         String.join("; ", details),
         driver.getHandle().getTopology(),
         replica,

@@ -24,6 +24,7 @@ public final class DataDirectory implements Closeable {
   private static final String IDENTITY_FILE = "identity";
   private static final String LOCK_FILE = "lock";
   private static final String RESTORE_FILE = "restoring";
+  private static final String PROBE_FILE = "sync-probe";
   private static final String QUARANTINE_SUFFIX = ".damaged";
   private static final String NUMBER_PATTERN = "\\d{12}";
   private static final String DATA_FILE_PATTERN =
@@ -168,6 +169,14 @@ public final class DataDirectory implements Closeable {
     }
     disk.rename(temporaryPath, path.resolve(name));
     sync();
+  }
+
+  /** Writes and syncs one byte. The sync of an unchanged file need not reach the device. */
+  public void writeProbeFile() throws IOException {
+    try (DiskFile file = disk.openForWriting(path.resolve(PROBE_FILE))) {
+      file.write(0, new byte[1]);
+      file.sync();
+    }
   }
 
   /** Sets an unusable file aside, because it may hold the only copy of some data. */

@@ -67,6 +67,12 @@ public final class CheckpointStore implements Closeable {
     return checkpoints.isEmpty() ? Long.MAX_VALUE : checkpoints.getLast().getManifest().revision();
   }
 
+  /** Returns whether a superseded checkpoint has a revision that the newest one cannot serve. */
+  public synchronized boolean hasEarlierRevision() {
+    return !checkpoints.isEmpty()
+        && checkpoints.getFirst().getManifest().revision() != getNewestRevision();
+  }
+
   public synchronized long getNewestFileBytes() {
     return checkpoints.isEmpty() ? 0 : checkpoints.getLast().getManifest().getCompressedBytes();
   }

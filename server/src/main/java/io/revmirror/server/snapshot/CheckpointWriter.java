@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -55,26 +56,38 @@ public final class CheckpointWriter {
   private final BackgroundIo background;
   private final Executor writerThread;
   private final EventLoop coreLoop;
+  private final BooleanSupplier spaceReservation;
   private final Runnable onRetry;
+
+  /** Shared by the requests since the last write started. */
+  private CompletableFuture<Void> nextResult = new CompletableFuture<>();
+
   private long lastRequestNanos;
   private long lastCompletionNanos;
   private @Nullable Request activeRequest;
   private volatile @Nullable Request waitingRequest;
   private volatile int failureCount;
 
-  /** Creates a writer that runs {@code onRetry} some time after a failure, to get a new request. */
+  /**
+   * Creates a writer that runs {@code onRetry} some time after a failure, to get a new request.
+   *
+   * @param spaceReservation runs before each write. If it returns false, the request's view is
+   *     closed, and its future completes with the next write, which the caller must request.
+   */
   public CheckpointWriter(
       LongSupplier nanoClock,
       CheckpointStore store,
       BackgroundIo background,
       Executor writerThread,
       EventLoop coreLoop,
+      BooleanSupplier spaceReservation,
       Runnable onRetry) {
     this.nanoClock = nanoClock;
     this.store = store;
     this.background = background;
     this.writerThread = writerThread;
     this.coreLoop = coreLoop;
+    this.spaceReservation = spaceReservation;
     this.onRetry = onRetry;
     lastRequestNanos = nanoClock.getAsLong();
     lastCompletionNanos = lastRequestNanos;
@@ -100,8 +113,7 @@ public final class CheckpointWriter {
     if (replaced != null) {
       replaced.view().close();
     }
-    CompletableFuture<Void> result =
-        replaced != null ? replaced.result() : new CompletableFuture<>();
+    CompletableFuture<Void> result = nextResult;
     waitingRequest =
         new Request(
             view,
@@ -134,8 +146,13 @@ public final class CheckpointWriter {
     if (activeRequest != null || request == null) {
       return;
     }
-    activeRequest = request;
     waitingRequest = null;
+    if (!spaceReservation.getAsBoolean()) {
+      request.view().close();
+      return;
+    }
+    activeRequest = request;
+    nextResult = new CompletableFuture<>();
     long durationNanos = request.chunkIntervalNanos() * estimateChunkCount(request.view());
     DiskTasks.handleResult(
         background

@@ -63,6 +63,7 @@ public final class NodeStorage {
   private final CheckpointWriter checkpointWriter;
   private final SnapshotService snapshotService;
   private final Retention retention;
+  private final SyncProbe syncProbe;
   private @Nullable SnapshotDownload<LoadedCheckpoint> download;
   private boolean isDamaged;
   private @Nullable CompletableFuture<Void> closeResult;
@@ -119,6 +120,7 @@ public final class NodeStorage {
             background,
             threads.checkpointWriter(),
             coreLoop,
+            this::tryReserveCheckpointSpace,
             requestCheckpoint);
     snapshotService =
         new SnapshotService(
@@ -129,7 +131,14 @@ public final class NodeStorage {
             threads.readers(),
             budget,
             requestCheckpoint);
-    retention = new Retention(config, files, log, feed, holds, background);
+    retention = new Retention(environment::nanoTime, config, files, log, feed, holds, background);
+    syncProbe =
+        new SyncProbe(
+            environment::nanoTime,
+            directory,
+            log.getIndex(),
+            background.guardExecutor(threads.logWriter()),
+            coreLoop);
   }
 
   /**
@@ -188,7 +197,8 @@ public final class NodeStorage {
   }
 
   /**
-   * Writes a checkpoint of {@code view} in the background, and closes the view.
+   * Writes a checkpoint of {@code view} in the background, and closes the view. The future
+   * completes once it, or a later one, is durable.
    *
    * @param compactHistory whether to drop the history that the checkpoint covers
    */
@@ -201,19 +211,17 @@ public final class NodeStorage {
     if (compactHistory) {
       retention.requestCompaction(point);
     }
-    CompletableFuture<Void> result =
-        checkpointWriter.writeCheckpoint(view, metadata, stateAttachment);
-    if (retention.isCheckpointSpaceHeld()) {
-      deleteObsoleteFiles();
-    }
-    return result.thenRun(
-        () -> {
-          retention.onCheckpoint(point);
-          if (retention.isNearQuota()) {
-            // Until this, the log that the checkpoint replaces takes space that the next one needs.
-            deleteObsoleteFiles();
-          }
-        });
+    return checkpointWriter
+        .writeCheckpoint(view, metadata, stateAttachment)
+        .thenRun(
+            () -> {
+              retention.onCheckpoint(point);
+              if (retention.isNearQuota()) {
+                // Until this, the log that the checkpoint replaces takes space that the next one
+                // needs.
+                deleteObsoleteFiles();
+              }
+            });
   }
 
   /** Downloads, saves and loads a checkpoint of at least {@code minLogIndex}, one at a time. */
@@ -247,6 +255,10 @@ public final class NodeStorage {
 
   public LogIndex getLogIndex() {
     return log.getIndex();
+  }
+
+  public SyncProbe getSyncProbe() {
+    return syncProbe;
   }
 
   public SnapshotService getSnapshotService() {
@@ -311,6 +323,20 @@ public final class NodeStorage {
     }
   }
 
+  /** Frees the space for a checkpoint, or returns false if that must wait for a download. */
+  private boolean tryReserveCheckpointSpace() {
+    if (checkpoints.hasEarlierRevision()) {
+      deleteObsoleteFiles();
+    }
+    if (retention.tryPostponeCheckpoint()) {
+      return false;
+    }
+    if (retention.isCheckpointSpaceHeld()) {
+      retention.deleteObsoleteFiles(/* isWritingCheckpoint= */ true, listener::onCompactLog);
+    }
+    return true;
+  }
+
   private void deleteObsoleteFiles() {
     boolean isDownloading = download != null && !download.getResult().isDone();
     retention.deleteObsoleteFiles(
@@ -324,7 +350,9 @@ public final class NodeStorage {
           if (closeResult == null) {
             scheduleRetention(RETENTION_INTERVAL_NANOS);
             deleteObsoleteFiles();
-            if (checkpointWriter.isIdleFor(MIN_CHECKPOINT_GAP_NANOS)) {
+            if (retention.isPostponedCheckpointDue()) {
+              listener.onCheckpointNeeded();
+            } else if (checkpointWriter.isIdleFor(MIN_CHECKPOINT_GAP_NANOS)) {
               retention.requestCheckpointIfDue(listener::onCheckpointNeeded);
             }
             log.checkMarker();

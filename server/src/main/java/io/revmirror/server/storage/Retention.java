@@ -1,5 +1,7 @@
 package io.revmirror.server.storage;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
+
 import io.revmirror.engine.Engine;
 import io.revmirror.server.disk.BackgroundIo;
 import io.revmirror.server.disk.DataDirectory;
@@ -14,6 +16,8 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which checkpoints and log segments to delete. In order of precedence:
@@ -29,6 +33,10 @@ import java.util.function.LongConsumer;
  * <p>Confined to the core loop.
  */
 final class Retention {
+  /** Half of the default timeout of {@code backup} and {@code compact}. */
+  private static final long MAX_POSTPONEMENT_NANOS = MINUTES.toNanos(5);
+
+  private final LongSupplier nanoClock;
   private final StorageConfig config;
   private final DataDirectory directory;
   private final CheckpointStore checkpoints;
@@ -46,6 +54,9 @@ final class Retention {
    */
   private boolean isCheckpointSpaceHeld;
 
+  /** Null unless a requested checkpoint waits for downloads. */
+  private @Nullable Long postponementStartNanos;
+
   private long lastRequestIndex;
   private CompletableFuture<?> lastPointWrite = CompletableFuture.completedFuture(null);
 
@@ -53,12 +64,14 @@ final class Retention {
   private long appliedIndex;
 
   Retention(
+      LongSupplier nanoClock,
       StorageConfig config,
       RecoveredFiles files,
       DurableLog log,
       ChangeFeed feed,
       RetentionHolds holds,
       BackgroundIo background) {
+    this.nanoClock = nanoClock;
     this.config = config;
     this.directory = files.directory();
     this.checkpoints = files.checkpoints();
@@ -128,10 +141,7 @@ final class Retention {
    */
   void requestCheckpointIfDue(Runnable requester) {
     LogIndex index = log.getIndex();
-    boolean releasesLog =
-        index.getLastPosition().index() > lastRequestIndex
-            && index.findIndexForSize(getMaxHistoryBytes() + quotaBytes / 8)
-                > checkpoints.getNewestLogIndex();
+    boolean releasesLog = index.getLastPosition().index() > lastRequestIndex && isLogOversized();
     boolean mayShrink =
         getRequiredBytes() >= (isCheckpointSpaceHeld ? headroomEndBytes : quotaBytes)
             && feed.getRevision() != checkpoints.getNewestRevision();
@@ -139,6 +149,34 @@ final class Retention {
       lastRequestIndex = index.getLastPosition().index();
       requester.run();
     }
+  }
+
+  /**
+   * Returns true if a requested checkpoint must wait for downloads that it would end. The caller
+   * requests it again once {@link #isPostponedCheckpointDue}.
+   */
+  boolean tryPostponeCheckpoint() {
+    if (postponementStartNanos == null) {
+      postponementStartNanos = nanoClock.getAsLong();
+    }
+    if (isPostponedCheckpointDue()) {
+      postponementStartNanos = null;
+    }
+    return postponementStartNanos != null;
+  }
+
+  boolean isPostponedCheckpointDue() {
+    return postponementStartNanos != null
+        && (nanoClock.getAsLong() - postponementStartNanos >= MAX_POSTPONEMENT_NANOS
+            || !isCheckpointSpaceHeld
+            || !checkpoints.hasEarlierRevision()
+            || getRequiredBytes() >= headroomEndBytes
+            || isLogOversized());
+  }
+
+  private boolean isLogOversized() {
+    return log.getIndex().findIndexForSize(getMaxHistoryBytes() + quotaBytes / 8)
+        > checkpoints.getNewestLogIndex();
   }
 
   /** Deletes what the rules allow. {@code onCompactLog} first receives the log's new base index. */

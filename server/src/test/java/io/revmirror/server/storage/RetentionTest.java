@@ -1,7 +1,10 @@
 package io.revmirror.server.storage;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.revmirror.engine.ExpectedFailure;
+import io.revmirror.engine.disk.DiskFile;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.snapshot.HoldReply;
 import io.revmirror.protocol.snapshot.HoldRequest;
@@ -11,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RetentionTest extends StorageTestBase {
   RetentionTest() {
@@ -101,8 +106,71 @@ class RetentionTest extends StorageTestBase {
     node.environment.setPoolPaused("storage-background", true);
 
     var _ = node.startCheckpoint(false);
+    continueDownload(node, 299);
+    assertThat(scheduler.runUntil(node.storage::isWritingCheckpoint, SECONDS.toNanos(3))).isTrue();
 
     assertThat(isServed(node, 300)).isFalse();
+  }
+
+  @Test
+  void downloadOfTenMinutesOutlastsARequestedCheckpoint() throws IOException {
+    TestNode node = startDownloadAtQuota();
+
+    CompletableFuture<Void> result = node.startCheckpoint(false);
+    continueDownload(node, 600);
+
+    assertThat(result).isCompleted();
+    ExpectedFailure.assertFails(
+        "the held checkpoint",
+        () -> assertThat(isServed(node, 300)).as("the held checkpoint").isTrue());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void requestedCheckpointWaitsForTheDownloadThatHoldsItsSpace(boolean compactHistory)
+      throws IOException {
+    TestNode node = startDownloadAtQuota();
+
+    CompletableFuture<Void> result = node.startCheckpoint(compactHistory);
+    continueDownload(node, 240);
+    assertThat(isServed(node, 300)).isTrue();
+    assertThat(node.listFiles("checkpoint-")).hasSize(2);
+
+    scheduler.runForMillis(15_000);
+    assertThat(result).isCompleted();
+    assertThat(isServed(node, 306)).isTrue();
+    assertThat(node.storage.getFeed().getOldestRevision() == 306).isEqualTo(compactHistory);
+  }
+
+  @Test
+  void checkpointRequestedDuringAWriteWaitsForADownload() throws IOException {
+    TestNode node = startNodeWithCheckpointOfHalfTheQuota();
+    renewHold(node, 300);
+    node.environment.setPoolPaused("storage-background", true);
+    node.commitThrough(301);
+    var _ = node.startCheckpoint(false);
+    node.commitThrough(302);
+    CompletableFuture<Void> result = node.startCheckpoint(false);
+    node.environment.setPoolPaused("storage-background", false);
+
+    continueDownload(node, 20);
+    assertThat(result).isNotDone();
+    assertThat(isServed(node, 300)).isTrue();
+    assertThat(node.listFiles("checkpoint-")).hasSize(2);
+
+    scheduler.runForMillis(15_000);
+    assertThat(result).isCompleted();
+    assertThat(isServed(node, 302)).isTrue();
+  }
+
+  @Test
+  void checkpointDoesNotWaitForADownloadThatTheNewestOneServes() throws IOException {
+    TestNode node = startNodeWithCheckpointOfHalfTheQuota();
+    for (int count = 0; count < 3; count++) {
+      CompletableFuture<Void> result = node.startCheckpoint(false);
+      continueDownload(node, 5);
+      assertThat(result).isCompleted();
+    }
   }
 
   @Test
@@ -162,6 +230,22 @@ class RetentionTest extends StorageTestBase {
       scheduler.runForMillis(3000);
     }
     return node;
+  }
+
+  private TestNode startNodeWithCheckpointOfHalfTheQuota() throws IOException {
+    TestNode node = startNode(TestNode.SMALL_CONFIG.withMaxHistoryBytes(1 << 30), 300);
+    node.writeCheckpoint(true);
+    try (DiskFile file = node.disk.openForReading(node.listFiles("checkpoint-").getFirst())) {
+      node.storage.setDiskQuota(2 * file.getSize(), node.storage.getRequiredDiskBytes() * 4);
+    }
+    return node;
+  }
+
+  private void continueDownload(TestNode node, int durationSeconds) {
+    for (int second = 0; second < durationSeconds; second++) {
+      renewHold(node, 300);
+      scheduler.runForMillis(1000);
+    }
   }
 
   private static boolean isServed(TestNode node, long revision) {

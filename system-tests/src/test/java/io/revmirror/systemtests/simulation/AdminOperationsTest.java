@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.admin.AdminClient;
+import io.revmirror.client.admin.NodeReport;
 import io.revmirror.client.internal.admin.DefaultAdminClient;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
@@ -93,6 +94,39 @@ class AdminOperationsTest {
 
     fleet.getNodeMachine(followerIds.get(0)).getProcess().setPoolPaused("log-writer", false);
     waitForResult(admin.waitUntilSafeToStop(followerIds.get(2), TIMEOUT));
+  }
+
+  @Test
+  void checksNoticeADiskThatStallsAfterItsLastWrite() {
+    List<Integer> followerIds = fleet.getFollowerIds();
+    SimulatedProcess stalledProcess = fleet.getNodeMachine(followerIds.get(0)).getProcess();
+    waitForResult(admin.waitUntilReady(TIMEOUT));
+    fleet.runInterval(1);
+    stalledProcess.setPoolPaused("log-writer", true);
+    assertFails(admin.waitUntilReady(TIMEOUT), ErrorCode.NOT_READY);
+
+    fleet.getNodeMachine(followerIds.get(1)).killProcess();
+    assertFails(admin.waitUntilSafeToStop(followerIds.get(2), TIMEOUT), ErrorCode.NOT_READY);
+    assertFails(admin.removeMember(followerIds.get(2), TIMEOUT), ErrorCode.NOT_READY);
+    waitForResult(admin.waitUntilSafeToStop(followerIds.get(0), TIMEOUT));
+
+    stalledProcess.setPoolPaused("log-writer", false);
+    waitForResult(admin.waitUntilSafeToStop(followerIds.get(2), TIMEOUT));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void runningNodeReplacesAMemberWhileALearnerIsStopped(int oldNodeId) throws IOException {
+    waitForResult(admin.addMember(new Member(6, fleet.addEmptyNode(6), false), TIMEOUT));
+    Endpoint endpoint = fleet.addEmptyNode(7);
+    fleet.startNode(7);
+
+    waitForResult(admin.replaceMember(oldNodeId, new Member(7, endpoint, true), TIMEOUT));
+
+    assertThat(waitForResult(admin.getStatus()).nodes())
+        .extracting(NodeReport::id)
+        .contains(7)
+        .doesNotContain(oldNodeId);
   }
 
   @Test
