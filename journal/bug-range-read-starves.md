@@ -20,7 +20,15 @@ an escalated holder was never deferred. An escalated lease now defers every comm
 went from 0 to 40 commits in 10 s.
 
 **Still open.** Those writers, whose ranges share neither start nor end, take about 9 attempts for each commit (8 before). The test has an expected failure for that.
-Granting overlapping range locks one at a time is untried.
+Granting overlapping range locks one at a time lowers it to 1.7, with 9 to 15% fewer commits. In the test's simulation, each variant harmed other transactions, so none was kept:
+
+| A range lock waits for | Result |
+|---|---|
+| Every held lock that overlaps it | A reader of two busy prefixes commits 5 times in 10 s instead of 833. |
+| Also every earlier request that overlaps it | Through that reader, writers of one prefix wait up to 2 s instead of 59 ms for bodies of 500 ms on the other. |
+| Only held locks of earlier requests, even if only where neither range contains the other | Transactions whose ranges share one key that nobody writes wait up to 6 s instead of 23 ms for such bodies, with which they never conflict. |
+
+A lock would have to know what its holder will write, and the conflicted attempt shows only what it wrote from stale reads.
 
 **Cost.** Writers of the hot row wait for the reader's body, as they do if it reads the row by key. Leases that are not wasted behave as before.
 
