@@ -9,7 +9,7 @@ import java.io.StringWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntUnaryOperator;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -36,14 +36,17 @@ final class CsvMapping {
   /** The lowest cell count of the rows seen, from {@link #namedWidth} to that of the header. */
   private int minRowWidth;
 
+  private final SplitNumberCheck splitNumberCheck;
   private boolean isFirstRow = true;
 
-  /** {@code findMinWidth} gives the lowest cell count in the file that is at least its argument. */
+  /**
+   * {@code rowScanner} passes the cells of each row to its argument, if it can read the file again.
+   */
   CsvMapping(
       CsvHeader header,
       @Nullable String keyField,
       Map<String, ColumnType> typesByName,
-      IntUnaryOperator findMinWidth) {
+      Consumer<Consumer<List<String>>> rowScanner) {
     this.header = header;
     keyColumn = header.requireColumn(keyField == null ? "key" : keyField);
     keyEncodingColumn = keyField == null ? header.findColumn("key_encoding") : -1;
@@ -56,10 +59,17 @@ final class CsvMapping {
       requireOnlyExportColumns();
     }
     namedWidth = header.names().lastIndexOf(header.listNamedColumns().getLast()) + 1;
-    minRowWidth =
-        namedWidth < types.length
-            ? Math.min(types.length, findMinWidth.applyAsInt(namedWidth))
-            : namedWidth;
+    minRowWidth = types.length;
+    splitNumberCheck = new SplitNumberCheck(header, namedWidth, keyColumn);
+    if (namedWidth < types.length) {
+      rowScanner.accept(
+          cells -> {
+            if (cells.size() >= namedWidth) {
+              minRowWidth = Math.min(minRowWidth, cells.size());
+              splitNumberCheck.addRow(cells);
+            }
+          });
+    }
   }
 
   RowParser.ParsedRow convertRow(List<String> cells) throws IOException {
@@ -134,15 +144,24 @@ final class CsvMapping {
                   header.delimiter()));
     }
     minRowWidth = width;
+    splitNumberCheck.addRow(cells);
+    int splitColumn = splitNumberCheck.findSplitColumn();
+    if (splitColumn >= 0 && width > namedWidth) {
+      throw createSplitCellFailure(cells, splitColumn);
+    }
     if (width > namedWidth && header.delimiter() == ',' && !header.isPadded()) {
       for (int column = 1; column < namedWidth; column++) {
         if (cells.get(column).startsWith(" ") && !cells.get(column).isBlank()) {
-          throw new IllegalArgumentException(
-              "'%.80s,%.80s' could be one cell, because the row has more cells than named columns; quote each cell that contains ',', and remove the delimiters after the last named column"
-                  .formatted(cells.get(column - 1), cells.get(column)));
+          throw createSplitCellFailure(cells, column - 1);
         }
       }
     }
+  }
+
+  private static IllegalArgumentException createSplitCellFailure(List<String> cells, int column) {
+    return new IllegalArgumentException(
+        "'%.80s,%.80s' could be one cell, because the row has more cells than named columns; quote each cell that contains ',', and remove the delimiters after the last named column"
+            .formatted(cells.get(column), cells.get(column + 1)));
   }
 
   private static void requireUnalteredKey(String key) {

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +23,7 @@ final class CsvRowParser implements RowParser {
   private final Map<String, ColumnType> typesByName;
   private final QuoteMode quoteMode;
   private final Consumer<String> noteOutput;
-  private final IntUnaryOperator findMinWidth;
+  private final Consumer<Consumer<List<String>>> rowScanner;
   private @Nullable Body body;
   private List<String> cells = List.of();
   private long lineNumber;
@@ -35,13 +34,13 @@ final class CsvRowParser implements RowParser {
       Map<String, ColumnType> typesByName,
       QuoteMode quoteMode,
       Consumer<String> noteOutput,
-      IntUnaryOperator findMinWidth) {
+      Consumer<Consumer<List<String>>> rowScanner) {
     this.reader = reader;
     this.keyField = keyField;
     this.typesByName = typesByName;
     this.quoteMode = quoteMode;
     this.noteOutput = noteOutput;
-    this.findMinWidth = findMinWidth;
+    this.rowScanner = rowScanner;
   }
 
   @Override
@@ -52,7 +51,7 @@ final class CsvRowParser implements RowParser {
           new Body(
               header,
               header.createRowParser(reader),
-              new CsvMapping(header, keyField, typesByName, findMinWidth),
+              new CsvMapping(header, keyField, typesByName, rowScanner),
               lineNumber);
     }
     while (body.parser().nextToken() != null) {
@@ -77,8 +76,8 @@ final class CsvRowParser implements RowParser {
     return lineNumber;
   }
 
-  int getCellCount() {
-    return cells.size();
+  List<String> getCells() {
+    return cells;
   }
 
   private CsvHeader readHeader() throws IOException {

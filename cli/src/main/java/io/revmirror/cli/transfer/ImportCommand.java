@@ -35,6 +35,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -169,12 +170,7 @@ final class ImportCommand extends Subcommand {
     RowParser parser =
         isCsv()
             ? new CsvRowParser(
-                reader,
-                keyField,
-                typesByName,
-                quoteMode,
-                getErrorOutput()::println,
-                this::findMinWidth)
+                reader, keyField, typesByName, quoteMode, getErrorOutput()::println, this::scanRows)
             : new JsonLinesParser(reader, keyField);
     long rowCount = 0;
     try {
@@ -201,30 +197,25 @@ final class ImportCommand extends Subcommand {
   }
 
   /**
-   * Reads the CSV file again, and returns the lowest cell count of a row that has at least {@code
-   * lowerBound} cells. Standard input cannot be read again. The rows after a malformed one do not
-   * count.
+   * Reads the CSV file again, and passes the cells of each row to {@code action}, up to the first
+   * malformed one. Standard input cannot be read again.
    */
-  private int findMinWidth(int lowerBound) {
-    int minWidth = Integer.MAX_VALUE;
+  private void scanRows(Consumer<List<String>> action) {
     if (file.equals(FileFormat.STANDARD_STREAM) || !Files.isRegularFile(file)) {
-      return minWidth;
+      return;
     }
     try (RowLengthLimit limit = new RowLengthLimit(decodeText(Files.newInputStream(file)))) {
       BufferedReader reader = new BufferedReader(limit);
       skipByteOrderMark(reader);
       CsvRowParser parser =
-          new CsvRowParser(reader, keyField, typesByName, quoteMode, _ -> {}, width -> width);
+          new CsvRowParser(reader, keyField, typesByName, quoteMode, _ -> {}, _ -> {});
       while (parser.nextRow()) {
         limit.startRow();
-        if (parser.getCellCount() >= lowerBound) {
-          minWidth = Math.min(minWidth, parser.getCellCount());
-        }
+        action.accept(parser.getCells());
       }
     } catch (IOException | IllegalArgumentException _) {
       // The import reports this error when it reaches that row.
     }
-    return minWidth;
   }
 
   private Reader decodeText(InputStream input) {

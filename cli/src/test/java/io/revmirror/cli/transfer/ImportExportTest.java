@@ -154,7 +154,7 @@ class ImportExportTest {
               Map.of(),
               QuoteMode.ENCLOSING,
               _ -> {},
-              width -> width);
+              _ -> {});
       assertThat(parser.nextRow()).as(content).isTrue();
       assertThat(Json.MAPPER.readValue(parser.parseRow().value(), Object.class))
           .as(content)
@@ -342,13 +342,41 @@ class ImportExportTest {
     assertThat(readRows("ragged/")).containsOnlyKeys("3", "4", "5");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"1,1,000,\n", "1,12,500,\n2,3,050,\n", "1,$1,250.50,\n2,-$2,000.00,\n"})
+  void numberThatIsSplitInEveryRowIsRefused(String rows) throws IOException {
+    assertThat(
+            importText("rows.csv", "id,price,note,\n" + rows, "--key-field=id --prefix=split/")
+                .waitForError())
+        .contains("line 2: ", "could be one cell", "0 rows saved");
+    assertThat(readRows("split/")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,age,height,,\n1,34,180,,\n2,51,165,,\n",
+        "id,code,\n1,007,\n2,008,\n",
+        "rank,id,\n1,001,\n2,002,\n",
+        "id,floor,room,\n1,1,012,\n2,2,14,\n",
+        "id,floor,room,\n1,1,012\n2,2,014\n",
+        "id,floor,room\n1,1,012\n2,2,014\n",
+        "id;floor;room;\n1;1;012;\n2;2;014;\n"
+      })
+  void adjacentNumericColumnsAreImported(String content) throws IOException {
+    String options = "--key-field=id --prefix=" + UUID.randomUUID() + "/";
+    assertThat(importText("rows.csv", content, options).waitForOutput())
+        .contains("imported 2 rows");
+  }
+
+  /** The file is also the export of a sheet with the colors "red" and the note "green". */
   @Test
   void shiftedRowWithTheWidthOfItsHeaderIsRefused() throws IOException {
-    importText("rows.csv", "id,price,note,\n1,1,000,\n", "--key-field=id --prefix=shifted/")
+    importText("rows.csv", "id,colors,note,\n1,red,green,\n", "--key-field=id --prefix=shifted/")
         .waitForOutput();
 
     Map<String, String> rows = readRows("shifted/");
-    ExpectedFailure.assertFails("000", () -> assertThat(rows).isEmpty());
+    ExpectedFailure.assertFails("green", () -> assertThat(rows).isEmpty());
   }
 
   @Test
