@@ -5,4 +5,13 @@ Found by a model that checked the fix for [revocations during a revert](bug-revo
 Beside 820 etcd inserts a second, a revert of 20,000 rows under an integer index restored 1,732 in 90 s. 0.4.0 took 10 s for all. No row was wrong.
 
 **Cause.** `RevocationDetector.getWatchedRange` validates the whole index, so inserts conflict too, and etcd writes do not wait for the retry's lease.
-The fix stays, because the old bug restored revoked grants. No remedy has been tried, and there is no test yet.
+The fix stays, because the old bug restored revoked grants.
+Updates of the indexed field of other rows slow it too. Other updates, and deletes from other entries of a string index, do not.
+
+| Remedy in the revert | Verdict, by reasoning |
+|---|---|
+| Validate only the index members next to each restored one | It misses a revocation that selects by a filter. |
+| Guard the count of members | An insert hides a removal. |
+| Commit, and undo the rows that the stream then marks | A revoked grant is visible after its barrier. |
+
+A safe remedy needs the leader. There is no test, because the slowdown depends on timing.
