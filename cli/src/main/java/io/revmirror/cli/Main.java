@@ -7,6 +7,7 @@ import io.revmirror.cli.certs.CertsCommand;
 import io.revmirror.cli.cluster.ClusterCommand;
 import io.revmirror.cli.command.CommandRunner;
 import io.revmirror.cli.command.Invocation;
+import io.revmirror.cli.command.ShutdownDelay;
 import io.revmirror.cli.command.VersionCommand;
 import io.revmirror.cli.demo.DemoCommand;
 import io.revmirror.cli.history.HistoryCommand;
@@ -17,6 +18,8 @@ import io.revmirror.cli.server.ServerCommand;
 import io.revmirror.cli.shell.ShellCommand;
 import io.revmirror.cli.transfer.TransferCommands;
 import io.revmirror.protocol.ErrorCode;
+import java.io.BufferedWriter;
+import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,12 +30,18 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    PrintWriter output = new PrintWriter(System.out, true, UTF_8);
+    PrintWriter output =
+        new PrintWriter(
+            ShutdownDelay.installHandler(
+                new BufferedWriter(new OutputStreamWriter(System.out, UTF_8)),
+                List.of(arguments).contains("--json")),
+            true);
     PrintWriter errorOutput = new PrintWriter(System.err, true, UTF_8);
-    int exitCode = runCommand(output, errorOutput, arguments);
-    if (exitCode == 0 && output.checkError()) {
-      errorOutput.println(ErrorCode.STORAGE_FAILURE + ": cannot write to standard output");
-      exitCode = 1;
+    int exitCode = 1;
+    try {
+      exitCode = runCommand(output, errorOutput, arguments);
+    } finally {
+      ShutdownDelay.removeHandler(exitCode);
     }
     System.exit(exitCode);
   }
@@ -40,9 +49,22 @@ public final class Main {
   /** Runs one command line and returns its exit code. */
   public static int runCommand(PrintWriter output, PrintWriter errorOutput, String... arguments) {
     try (Invocation invocation = new Invocation()) {
-      return new CommandRunner(invocation, selectCommandTypes(arguments), output, errorOutput)
-          .runProcessArguments(arguments);
+      int commandExitCode =
+          new CommandRunner(invocation, selectCommandTypes(arguments), output, errorOutput)
+              .runProcessArguments(arguments);
+      int exitCode = flushOutput(output, errorOutput, commandExitCode);
+      ShutdownDelay.setStopAction(() -> exitCode);
+      return exitCode;
     }
+  }
+
+  /** Returns {@code exitCode}, or 1 if the result of a successful command was not written. */
+  private static int flushOutput(PrintWriter output, PrintWriter errorOutput, int exitCode) {
+    if (output.checkError() && exitCode == 0) {
+      errorOutput.println(ErrorCode.STORAGE_FAILURE + ": cannot write to standard output");
+      return 1;
+    }
+    return exitCode;
   }
 
   /** Returns only the named command if there is one: each type adds to the start-up time. */

@@ -108,7 +108,7 @@ final class BackupCommand extends AdminCommand {
             directory,
             schedule);
     try (backup) {
-      ShutdownDelay.beginServiceDelay(getErrorOutput());
+      ShutdownDelay.beginDelay(getErrorOutput());
       getErrorOutput().println("saving the commits after revision " + backup.getSavedRevision());
       backup.getCompletion().get();
     } catch (InterruptedException | ExecutionException _) {

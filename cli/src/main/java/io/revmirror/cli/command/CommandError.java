@@ -54,6 +54,10 @@ record CommandError(ErrorCode error, String message, @Nullable String transactio
     };
   }
 
+  String toText() {
+    return error + ": " + TerminalText.escapeControlCharacters(message);
+  }
+
   private static boolean isWrapper(Throwable exception) {
     return exception instanceof CompletionException
         || exception instanceof ExecutionException

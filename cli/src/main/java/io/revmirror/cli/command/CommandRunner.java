@@ -35,13 +35,7 @@ public final class CommandRunner {
 
   /** Returns the exit code: 0 on success, 1 for a failure and 2 for invalid usage. */
   public int runCommand(String... arguments) {
-    int exitCode = ExitCode.SOFTWARE;
-    try {
-      exitCode = commandLine.execute(arguments);
-      return exitCode;
-    } finally {
-      ShutdownDelay.endDelay(exitCode);
-    }
+    return commandLine.execute(arguments);
   }
 
   /**
@@ -96,9 +90,7 @@ public final class CommandRunner {
     if (isJson) {
       commandLine.getOut().println(Json.toLine(error));
     } else {
-      commandLine
-          .getErr()
-          .println(error.error() + ": " + TerminalText.escapeControlCharacters(error.message()));
+      commandLine.getErr().println(error.toText());
     }
   }
 }

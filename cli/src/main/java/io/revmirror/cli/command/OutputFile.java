@@ -20,7 +20,7 @@ public final class OutputFile implements Closeable {
   private final Path path;
   private final Path directory;
   private final Path temporaryPath;
-  private final Thread cleanupHook = new Thread(this::deleteTemporaryFiles);
+  private final Runnable cleanupAction = this::deleteTemporaryFiles;
 
   /** Fails if {@code path} exists, or its directory does not. */
   public OutputFile(Path path) throws IOException {
@@ -34,7 +34,7 @@ public final class OutputFile implements Closeable {
     }
     temporaryPath = SnapshotFileWriter.generateTemporaryPath(path);
     disk.openForWriting(temporaryPath).close();
-    Runtime.getRuntime().addShutdownHook(cleanupHook);
+    ShutdownDelay.addCleanupAction(cleanupAction);
   }
 
   /** Returns the empty file that the caller writes or replaces. */
@@ -60,11 +60,7 @@ public final class OutputFile implements Closeable {
   @Override
   public void close() {
     deleteTemporaryFiles();
-    try {
-      Runtime.getRuntime().removeShutdownHook(cleanupHook);
-    } catch (IllegalStateException _) {
-      // The JVM is shutting down, so the hook is no longer registered.
-    }
+    ShutdownDelay.removeCleanupAction(cleanupAction);
   }
 
   /** A writer that replaces {@code temporaryPath} derives its own temporary name from it. */

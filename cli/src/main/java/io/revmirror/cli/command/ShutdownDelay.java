@@ -1,65 +1,202 @@
 package io.revmirror.cli.command;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.revmirror.protocol.ErrorCode;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.Writer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ExitCode;
 
 /**
- * Lets a command learn and print the outcomes of its commits after SIGINT or SIGTERM. The signal
- * interrupts the command's thread, and the JVM exits once {@link CommandRunner} has reported.
+ * Decides when and with which code the process exits after a signal. A command that has commits in
+ * flight is interrupted, and prints their outcomes. Any other fails with {@code CLOSED}: at once,
+ * or after a grace period if it has begun to print its result.
+ *
+ * <p>Only halting replaces the JVM's exit code of 130 or 143. That aborts other shutdown hooks, so
+ * use {@link #addCleanupAction} instead. The static methods have no effect on a thread without
+ * {@link #installHandler}.
  */
 public final class ShutdownDelay {
-  private static final ThreadLocal<ShutdownDelay> CURRENT = new ThreadLocal<>();
+  private static final int OUTPUT_TIMEOUT_SECONDS = 3;
+  private static final String MESSAGE =
+      "the command was interrupted; a change that it had begun may still take effect";
+  private static final ThreadLocal<ShutdownDelay> CURRENT =
+      ThreadLocal.withInitial(ShutdownDelay::new);
 
-  private final CompletableFuture<Integer> commandEnd = new CompletableFuture<>();
-  private final Thread hook;
+  private final Thread commandThread = Thread.currentThread();
+  private final Thread hook = new Thread(this::handleSignal, "shutdown");
+  private final CompletableFuture<Boolean> signal = new CompletableFuture<>();
 
-  private ShutdownDelay(PrintWriter errorOutput, boolean isSignalExpected) {
-    Thread commandThread = Thread.currentThread();
-    hook =
-        new Thread(
-            () -> {
-              errorOutput.println("stopping once the commits in flight have ended");
-              commandThread.interrupt();
-              int exitCode = commandEnd.join();
-              if (isSignalExpected) {
-                Runtime.getRuntime().halt(exitCode);
-              }
-            });
+  // Guarded by this. The handler exits within the lock, so that no output or commit starts then.
+  private final List<Runnable> cleanupActions = new ArrayList<>();
+  private boolean isJson;
+  private boolean hasOutput;
+  private @Nullable PrintWriter delayNoticeOutput;
+  private @Nullable IntSupplier stopAction;
+
+  private ShutdownDelay() {}
+
+  /** Handles signals for the commands of this thread, which must print to the returned writer. */
+  public static Writer installHandler(Writer output, boolean isJson) {
+    setJsonOutput(isJson);
+    ShutdownDelay delay = CURRENT.get();
+    Runtime.getRuntime().addShutdownHook(delay.hook);
+    return new Writer() {
+      @Override
+      public void write(char[] characters, int offset, int length) throws IOException {
+        synchronized (delay) {
+          delay.hasOutput = true;
+        }
+        output.write(characters, offset, length);
+      }
+
+      @Override
+      public void flush() throws IOException {
+        output.flush();
+      }
+
+      @Override
+      public void close() throws IOException {
+        output.close();
+      }
+    };
   }
 
-  /** Delays any shutdown until the command on this thread has ended. Call it once per command. */
+  /** Call it before the process exits. After a signal, it exits with {@code exitCode}. */
+  public static void removeHandler(int exitCode) {
+    ShutdownDelay delay = CURRENT.get();
+    try {
+      Runtime.getRuntime().removeShutdownHook(delay.hook);
+    } catch (IllegalStateException _) {
+      delay.haltProcess(exitCode);
+    }
+  }
+
+  /** Runs {@code action} before a signal ends the process. The command may still be running. */
+  public static void addCleanupAction(Runnable action) {
+    ShutdownDelay delay = CURRENT.get();
+    synchronized (delay) {
+      delay.cleanupActions.add(action);
+    }
+  }
+
+  static void removeCleanupAction(Runnable action) {
+    ShutdownDelay delay = CURRENT.get();
+    synchronized (delay) {
+      delay.cleanupActions.remove(action);
+    }
+  }
+
+  /** Delays any shutdown until the command on this thread has ended. A signal interrupts it. */
   public static void beginDelay(PrintWriter errorOutput) {
-    registerDelay(new ShutdownDelay(errorOutput, false));
+    ShutdownDelay delay = CURRENT.get();
+    synchronized (delay) {
+      requireNoSignal();
+      delay.delayNoticeOutput = errorOutput;
+    }
+  }
+
+  /** From now on, a signal runs {@code stopAction} and exits with the code that it returns. */
+  public static void setStopAction(IntSupplier stopAction) {
+    ShutdownDelay delay = CURRENT.get();
+    synchronized (delay) {
+      delay.stopAction = stopAction;
+      if (delay.signal.isDone()) {
+        delay.haltProcess(stopAction.getAsInt());
+      }
+    }
+  }
+
+  /** Fails with {@code CLOSED} after a signal. A command that streams calls it between rows. */
+  public static void requireNoSignal() {
+    if (CURRENT.get().signal.isDone()) {
+      throw new CommandException(ErrorCode.CLOSED, MESSAGE);
+    }
+  }
+
+  /** Waits for {@code future}, or fails with {@code CLOSED} after a signal. */
+  public static void joinUntilSignal(CompletableFuture<?> future) {
+    CompletableFuture.anyOf(future, CURRENT.get().signal).join();
+    requireNoSignal();
   }
 
   /**
-   * Like {@link #beginDelay}, for a command that a signal ends normally. The process exits with the
-   * command's code.
+   * Ends a line of a shell, and the process if a signal has arrived. Only lines print to a shell's
+   * standard output, so its own failure goes to standard error.
    */
-  public static void beginServiceDelay(PrintWriter errorOutput) {
-    registerDelay(new ShutdownDelay(errorOutput, true));
-  }
-
-  private static void registerDelay(ShutdownDelay delay) {
-    CURRENT.set(delay);
-    changeHooks(() -> Runtime.getRuntime().addShutdownHook(delay.hook));
-  }
-
-  static void endDelay(int exitCode) {
+  public static void endDelay() {
     ShutdownDelay delay = CURRENT.get();
-    if (delay != null) {
-      CURRENT.remove();
-      delay.commandEnd.complete(exitCode);
-      changeHooks(() -> Runtime.getRuntime().removeShutdownHook(delay.hook));
+    synchronized (delay) {
+      delay.isJson = false;
+      delay.hasOutput = false;
+      delay.delayNoticeOutput = null;
+      if (delay.signal.isDone()) {
+        delay.exitWithFailure();
+      }
     }
   }
 
-  /** Does not return during a shutdown, so that no further commit starts. */
-  private static void changeHooks(Runnable change) {
-    try {
-      change.run();
-    } catch (IllegalStateException _) {
-      System.exit(1); // This blocks; the signal or the hook sets the exit code.
+  static void setJsonOutput(boolean isJson) {
+    ShutdownDelay delay = CURRENT.get();
+    synchronized (delay) {
+      delay.isJson = isJson;
     }
+  }
+
+  /** Never returns: this thread or the command's halts the JVM. */
+  private void handleSignal() {
+    CompletableFuture<Boolean> gracePeriodEnd = new CompletableFuture<>();
+    synchronized (this) {
+      signal.complete(true);
+      PrintWriter noticeOutput = delayNoticeOutput;
+      if (stopAction != null) {
+        haltProcess(stopAction.getAsInt());
+      } else if (noticeOutput != null) {
+        commandThread.interrupt();
+        printWithTimeout(
+            () -> noticeOutput.println("stopping once the commits in flight have ended"));
+      } else if (hasOutput) {
+        gracePeriodEnd = gracePeriodEnd.completeOnTimeout(true, OUTPUT_TIMEOUT_SECONDS, SECONDS);
+      } else {
+        exitWithFailure();
+      }
+    }
+    gracePeriodEnd.join();
+    exitWithFailure();
+  }
+
+  private synchronized void haltProcess(int exitCode) {
+    try {
+      cleanupActions.forEach(Runnable::run);
+    } catch (RuntimeException e) {
+      printWithTimeout(() -> System.err.println(CommandError.fromException(e).toText()));
+    } finally {
+      Runtime.getRuntime().halt(exitCode);
+    }
+  }
+
+  private synchronized void exitWithFailure() {
+    CommandError error = new CommandError(ErrorCode.CLOSED, MESSAGE, null);
+    if (isJson && !hasOutput) {
+      String line = Json.toLine(error);
+      printWithTimeout(() -> System.out.println(line));
+    } else {
+      String line = error.toText();
+      printWithTimeout(() -> System.err.println(line));
+    }
+    haltProcess(ExitCode.SOFTWARE);
+  }
+
+  /** A pipe that nobody reads must not keep the process running. */
+  private static void printWithTimeout(Runnable print) {
+    CompletableFuture.runAsync(print, Thread.ofPlatform()::start)
+        .completeOnTimeout(null, OUTPUT_TIMEOUT_SECONDS, SECONDS)
+        .join();
   }
 }

@@ -16,6 +16,7 @@ public abstract class Subcommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws Exception {
+    ShutdownDelay.setJsonOutput(getInvocation().isJson());
     run();
     return ExitCode.OK;
   }

@@ -2,8 +2,10 @@ package io.revmirror.cli.data;
 
 import static java.util.stream.Collectors.joining;
 
+import io.revmirror.cli.command.ShutdownDelay;
 import io.revmirror.cli.command.Subcommand;
 import io.revmirror.cli.command.TerminalText;
+import io.revmirror.client.Client;
 import io.revmirror.client.CommitResult;
 import io.revmirror.client.ReadResult;
 import io.revmirror.client.Table;
@@ -98,7 +100,9 @@ final class IndexCommand {
 
     @Override
     CommitResult<?> commitWrites() {
-      return getClient().write(reason.createOptions(), transaction -> transaction.dropIndex(name));
+      Client client = getClient();
+      ShutdownDelay.beginDelay(getErrorOutput());
+      return client.write(reason.createOptions(), transaction -> transaction.dropIndex(name));
     }
   }
 

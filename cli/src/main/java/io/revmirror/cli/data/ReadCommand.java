@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import io.revmirror.cli.command.Json;
 import io.revmirror.cli.command.PartialResultException;
+import io.revmirror.cli.command.ShutdownDelay;
 import io.revmirror.cli.command.Subcommand;
 import io.revmirror.cli.command.TerminalText;
 import io.revmirror.client.Row;
@@ -112,6 +113,7 @@ abstract class ReadCommand extends Subcommand {
     AtomicLong rowCount = new AtomicLong();
     reader.accept(
         row -> {
+          ShutdownDelay.requireNoSignal();
           printer.accept(row);
           if (rowCount.incrementAndGet() % OUTPUT_CHECK_INTERVAL_ROWS == 0) {
             requireWritableOutput();

@@ -3,6 +3,7 @@ package io.revmirror.cli.demo;
 import io.revmirror.cli.cluster.JavaProcess;
 import io.revmirror.cli.cluster.LocalCluster;
 import io.revmirror.cli.command.Json;
+import io.revmirror.cli.command.ShutdownDelay;
 import io.revmirror.cli.demo.DemoMirror.Observation;
 import io.revmirror.protocol.Endpoint;
 import java.io.IOException;
@@ -19,7 +20,7 @@ final class DemoFleet implements AutoCloseable {
 
   DemoFleet(int nodeCount) throws IOException {
     cluster = LocalCluster.create(Files.createTempDirectory("revmirror-demo"), nodeCount);
-    Runtime.getRuntime().addShutdownHook(new Thread(this::close, "demo-cleanup"));
+    ShutdownDelay.addCleanupAction(this::close);
   }
 
   LocalCluster getCluster() {

@@ -1,6 +1,7 @@
 package io.revmirror.cli.server;
 
 import io.revmirror.cli.cluster.ClusterLayout;
+import io.revmirror.cli.command.ShutdownDelay;
 import io.revmirror.cli.monitoring.MonitoringServer;
 import io.revmirror.etcd.EtcdServer;
 import io.revmirror.protocol.Endpoint;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 
 /** Runs a node until it fails or the process is told to terminate. */
@@ -38,13 +40,14 @@ public final class ServerCommand extends NodeCommand {
 
   @Override
   protected void run() throws IOException {
+    ShutdownDelay.setStopAction(() -> ExitCode.OK);
     NodeConfig config =
         HostQuotas.configureNode(
             createNodeConfig().withClusterId(clusterId), memoryQuotaBytes, diskQuotaBytes);
     requireMemoryBacked(config.storage().markerDirectory());
     try (Environment environment = SystemEnvironment.create(getTlsConfig());
         StoreNode node = StoreNode.start(config, environment)) {
-      Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
+      ShutdownDelay.setStopAction(() -> stopNode(node));
       try (MonitoringServer _ =
               MonitoringServer.start(
                   selectEndpoint(httpEndpoint, config, ClusterLayout.HTTP_PORT_OFFSET),
@@ -59,6 +62,17 @@ public final class ServerCommand extends NodeCommand {
         startWarmUp(environment);
         node.getTermination().join();
       }
+    }
+  }
+
+  private static int stopNode(StoreNode node) {
+    try {
+      node.close();
+      node.getTermination().join();
+      return ExitCode.OK;
+    } catch (RuntimeException e) {
+      LOGGER.error("The node did not stop cleanly", e);
+      return ExitCode.SOFTWARE;
     }
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.revmirror.cli.admin.AdminCommands;
 import io.revmirror.cli.command.CommandRunner;
 import io.revmirror.cli.command.Invocation;
+import io.revmirror.cli.command.ShutdownDelay;
 import io.revmirror.cli.command.Subcommand;
 import io.revmirror.cli.command.TerminalText;
 import io.revmirror.cli.data.DataCommands;
@@ -47,6 +48,8 @@ public final class ShellCommand extends Subcommand {
       BufferedReader input = new BufferedReader(new InputStreamReader(System.in, ISO_8859_1));
       for (String line = readLine(input); line != null; line = readLine(input)) {
         runLine(runner, line.getBytes(ISO_8859_1));
+        getOutput().flush();
+        ShutdownDelay.endDelay();
       }
     }
   }

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.dataformat.csv.CsvGenerator;
 import io.revmirror.cli.command.Json;
 import io.revmirror.cli.command.OutputFile;
 import io.revmirror.cli.command.ProgressTimer;
+import io.revmirror.cli.command.ShutdownDelay;
 import io.revmirror.cli.command.Subcommand;
 import io.revmirror.cli.data.JsonRow;
 import io.revmirror.cli.history.StateOptions;
@@ -113,15 +114,19 @@ final class ExportCommand extends Subcommand {
     JsonGenerator generator = createGenerator(writer);
     ProgressTimer timer = new ProgressTimer();
     AtomicLong rowCount = new AtomicLong();
-    rowSource.accept(
-        row -> {
-          writeRow(generator, row);
-          rowCount.incrementAndGet();
-          if (timer.isReportDue()) {
-            reportProgress(rowCount.get(), totalCount);
-          }
-        });
-    generator.flush();
+    try {
+      rowSource.accept(
+          row -> {
+            ShutdownDelay.requireNoSignal();
+            writeRow(generator, row);
+            rowCount.incrementAndGet();
+            if (timer.isReportDue()) {
+              reportProgress(rowCount.get(), totalCount);
+            }
+          });
+    } finally {
+      generator.flush(); // After a failure too, so that standard output ends with a whole row.
+    }
     return new Result(rowCount.get(), revision);
   }
 

@@ -2,6 +2,7 @@ package io.revmirror.cli.transfer;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.revmirror.cli.command.Json;
+import io.revmirror.cli.command.ShutdownDelay;
 import io.revmirror.cli.command.Subcommand;
 import io.revmirror.cli.command.TerminalText;
 import io.revmirror.cli.command.UsageException;
@@ -58,13 +59,13 @@ final class WatchCommand extends Subcommand {
     ClusterSelector selector =
         new ClusterSelector(getInvocation().getEndpoints(), getInvocation().getExpectedClusterId());
     try (Environment environment = SystemEnvironment.create(getInvocation().getTlsConfig())) {
-      new BatchStream(
-              environment,
-              afterRevision,
-              revision -> getErrorOutput().println("watching after revision " + revision),
-              this::printBatch)
-          .start(selector)
-          .join();
+      ShutdownDelay.joinUntilSignal(
+          new BatchStream(
+                  environment,
+                  afterRevision,
+                  revision -> getErrorOutput().println("watching after revision " + revision),
+                  this::printBatch)
+              .start(selector));
     }
   }
 
