@@ -10,7 +10,7 @@ caught up. Beyond 14 million, each idle node wrote an unreadable 153 MB file eve
 
 **Fix.**
 - Outcomes are delta-encoded, on the heap and in table format 3: 1 to 3 bytes each, instead of 9 in a file and 24 to 48 on the heap.
-- The table counts its encoded size. From 32 MiB on, the leader limits what each session may add, so it stays below 93 MiB. The limits are in
+- The table counts its encoded size. From 32 MiB on, the leader limits what each session may add, so it stays below 94 MiB. The limits are in
   [write-path.md](../docs/write-path.md#sessions). Their cost is `OVERLOADED`, first for clients with `beforeCommit`, once 10 to 30 million outcomes were left within a day.
 - An attachment above 1 MiB is fetched in parts, so a table that 0.4.0 has filled can be sent, also in the old format before the upgrade is recorded.
 - The writer checks the trailer's limit, and a checkpoint that fails is deleted under either name.

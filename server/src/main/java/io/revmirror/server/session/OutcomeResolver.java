@@ -56,11 +56,8 @@ public final class OutcomeResolver {
       replyAfterCommit(new Resolved(outcome.isCommitted(), outcome.revision()), receiver);
     } else if (id.sequence() <= session.getWatermark()) {
       searchAfterCommit(HistorySearch.ofAcknowledged(id, session), receiver);
-    } else if (!sessions.hasRoomForFence(session)) {
-      receiver.accept(
-          new Failure(ErrorCode.OVERLOADED, "the session of " + id + " has no room for a fence"));
     } else {
-      sessions.fence(id);
+      sessions.fenceWithinLimits(session, id);
       replyAfterCommit(new Resolved(false, 0), receiver);
     }
   }

@@ -6,6 +6,7 @@ import io.revmirror.engine.batch.CommitAuthor;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.commit.CommitRequest;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.server.batch.Batcher;
@@ -29,9 +30,8 @@ public final class PendingSessions {
   public static final int WATERMARK_STEP = 32;
 
   // No outcome may expire early (P2), so the table is bounded by limiting new ones. It cannot
-  // exceed
-  // MAX_TABLE_BYTES by more than one request's retentions and MIN_OUTCOME_LIMIT outcomes in each
-  // session, which gives 93 MiB. A checkpoint's manifest may have 128 MiB.
+  // exceed MAX_TABLE_BYTES by more than one request's retentions and MIN_OUTCOME_LIMIT outcomes in
+  // each session, which gives 94 MiB. A checkpoint's manifest may have 128 MiB.
 
   /** From this size on, a session has room only for a full send window. */
   private static final long LIMITED_TABLE_BYTES = 32 << 20;
@@ -43,7 +43,7 @@ public final class PendingSessions {
 
   private static final int MIN_OUTCOME_LIMIT = 16;
 
-  /** From this size on, no outcome is newly retained, and no resolution adds a fence. */
+  /** From this size on, no outcome is newly retained, and no resolution adds one. */
   private static final long MAX_TABLE_BYTES = 64 << 20;
 
   private final SessionTable table;
@@ -106,10 +106,6 @@ public final class PendingSessions {
             .formatted(id, getOutcomeLimit(), table.getEncodedBytes() >> 20));
   }
 
-  public boolean hasRoomForFence(Session session) {
-    return !session.isFull() && table.getEncodedBytes() < MAX_TABLE_BYTES;
-  }
-
   /** Returns false if the table has no room for what {@link #acknowledge} would retain. */
   public boolean canAcknowledge(Session session, CommitRequest request) {
     return table.getEncodedBytes() < MAX_TABLE_BYTES
@@ -146,6 +142,19 @@ public final class PendingSessions {
 
   public void fence(TransactionId id) {
     recordChange(SessionChange.Type.FENCE, id);
+  }
+
+  /**
+   * Fences {@code id} for a resolution. Without room for an outcome, it also fences the session's
+   * lower sequences that have none, which takes no space. Nodes before 0.5.0 cannot apply that.
+   */
+  public void fenceWithinLimits(Session session, TransactionId id) {
+    boolean hasRoom = !session.isFull() && table.getEncodedBytes() < MAX_TABLE_BYTES;
+    if (hasRoom || !pending.getClusterVersion().isAtLeast(WireVersion.V0_5_0)) {
+      fence(id);
+    } else {
+      recordChange(SessionChange.Type.FENCE_THROUGH, id);
+    }
   }
 
   /** At or below the watermark the outcome is already discarded, and a fence could be false. */

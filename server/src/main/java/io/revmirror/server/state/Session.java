@@ -19,7 +19,7 @@ public final class Session {
   public static final int MAX_OUTCOME_COUNT = 1 << 18;
 
   /** At least the size of the fields and counts that {@link #writeTo} writes. */
-  private static final int HEADER_BYTES = 80;
+  private static final int HEADER_BYTES = 90;
 
   /**
    * How one sequence ended.
@@ -47,6 +47,9 @@ public final class Session {
   private long lastNoOpSequence;
   private long lastActiveMillis;
 
+  /** Above the watermark, each sequence up to this one is fenced unless it has an outcome. */
+  private long fencedSequence;
+
   /** The token of the only table that may modify this session. */
   private @Nullable Object owner;
 
@@ -66,7 +69,10 @@ public final class Session {
     session.watermark = reader.readVarLong();
     session.lastNoOpSequence = reader.readVarLong();
     session.lastActiveMillis = reader.readVarLong();
-    if (formatVersion == SessionTable.FORMAT_VERSION) {
+    if (formatVersion > SessionTable.FORMAT_VERSION_WITHOUT_FENCED_RANGES) {
+      session.fencedSequence = reader.readVarLong();
+    }
+    if (formatVersion > SessionTable.FORMAT_VERSION_OF_0_4_0) {
       session.outcomes.readFrom(reader);
       session.retainedOutcomes.readFrom(reader);
       session.retentionClocks.readFrom(reader);
@@ -109,6 +115,7 @@ public final class Session {
         .writeVarLong(lastCommitRevision);
     writer.writeVarLong(watermark).writeVarLong(lastNoOpSequence).writeVarLong(lastActiveMillis);
     if (formatVersion == SessionTable.FORMAT_VERSION) {
+      writer.writeVarLong(fencedSequence);
       outcomes.writeTo(writer);
       retainedOutcomes.writeTo(writer);
       retentionClocks.writeTo(writer);
@@ -138,6 +145,7 @@ public final class Session {
     copy.retentionClocks.copyFrom(retentionClocks);
     copy.lastCommitRevision = lastCommitRevision;
     copy.watermark = watermark;
+    copy.fencedSequence = fencedSequence;
     copy.lastNoOpSequence = lastNoOpSequence;
     copy.lastActiveMillis = lastActiveMillis;
     return copy;
@@ -151,6 +159,9 @@ public final class Session {
     long revision = outcomes.findValue(sequence);
     if (revision == OutcomeTable.ABSENT) {
       revision = retainedOutcomes.findValue(sequence);
+    }
+    if (revision == OutcomeTable.ABSENT && sequence > watermark && sequence <= fencedSequence) {
+      return new Outcome(sequence, 0);
     }
     return revision == OutcomeTable.ABSENT ? null : new Outcome(sequence, revision);
   }
@@ -213,6 +224,10 @@ public final class Session {
 
   void recordFence(long sequence) {
     recordOutcome(sequence, 0);
+  }
+
+  void raiseFencedSequence(long sequence) {
+    fencedSequence = Math.max(fencedSequence, sequence);
   }
 
   /** The original stays until the watermark passes it. */

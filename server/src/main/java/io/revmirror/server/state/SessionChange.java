@@ -25,7 +25,9 @@ public record SessionChange(Type type, TransactionId id, long revision) {
     /** Records that the sequence did not commit and never will. */
     FENCE,
     /** Records that the sequence succeeded without changing anything. */
-    COMMIT_NO_OP
+    COMMIT_NO_OP,
+    /** Fences every sequence up to this one that has no outcome. Needs an upgraded cluster. */
+    FENCE_THROUGH
   }
 
   static SessionChange readFrom(ByteReader reader) {

@@ -20,7 +20,8 @@ public final class SessionTable {
   /** How long an idle session or a retained outcome is kept, on the cluster clock. */
   public static final long RETENTION_MILLIS = Duration.ofHours(24).toMillis();
 
-  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = 4;
+  static final int FORMAT_VERSION_WITHOUT_FENCED_RANGES = 3;
   static final int FORMAT_VERSION_OF_0_4_0 = 2;
   static final int FORMAT_VERSION_WITHOUT_SCOPES = 1;
 
@@ -108,6 +109,8 @@ public final class SessionTable {
       case ACKNOWLEDGE -> updateSession(sessionId, session -> session.raiseWatermark(sequence));
       case RETAIN -> updateSession(sessionId, session -> session.retainOutcome(sequence));
       case FENCE -> updateSession(sessionId, session -> session.recordFence(sequence));
+      case FENCE_THROUGH ->
+          updateSession(sessionId, session -> session.raiseFencedSequence(sequence));
       case COMMIT_NO_OP ->
           updateSession(sessionId, session -> session.recordNoOp(sequence, change.revision()));
     }

@@ -7,12 +7,17 @@ import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Resolved;
+import io.revmirror.server.session.PendingSessions;
+import io.revmirror.server.state.BatchMetadata;
+import io.revmirror.server.state.SessionChange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +32,7 @@ class SessionLimitTest {
 
   private static final long REVISION_STEP = 1L << 33;
   private static final long BASE_REVISION = 1L << 52;
+  private static final Resolved NOT_COMMITTED = new Resolved(false, 0);
 
   @AutoClose private final TestLeader leader = new TestLeader(TestLeader.CONFIG);
 
@@ -62,7 +68,7 @@ class SessionLimitTest {
         .acknowledgeEarlier(unknown.getId())
         .putRow("b", "")
         .expectFailure(ErrorCode.SESSION_EXPIRED);
-    assertFailure(leader.resolveOutcome(new TransactionId(1, 1)), ErrorCode.OVERLOADED);
+    assertThat(leader.resolveOutcome(new TransactionId(1, 1))).isEqualTo(NOT_COMMITTED);
     leader.compactHistory();
     leader.restartFromCheckpoint();
 
@@ -75,6 +81,54 @@ class SessionLimitTest {
     for (int count = 0; count < 20; count++) {
       later.beginTransaction().putRow("a", "").expectCommit();
     }
+  }
+
+  @Test
+  void fullTableResolvesUnsentIdsFinallyWithoutGrowing() {
+    restartWithClosedSessions(64);
+    TestSession session = new TestSession(leader);
+    TestTransaction committed = session.beginTransaction().putRow("a", "");
+    long revision = committed.expectCommit();
+    List<TestTransaction> delayed =
+        Stream.generate(() -> session.beginTransaction().putRow("b", "")).limit(100).toList();
+    long tableBytes = leader.copyState().copySessions().getEncodedBytes();
+
+    delayed.forEach(
+        attempt -> assertThat(leader.resolveOutcome(attempt.getId())).isEqualTo(NOT_COMMITTED));
+    leader.compactHistory();
+    leader.restartFromCheckpoint();
+
+    assertThat(leader.copyState().copySessions().getEncodedBytes()).isEqualTo(tableBytes);
+    session.beginTransaction().putRow("c", "").expectCommit();
+    delayed.forEach(attempt -> attempt.expectFailure(ErrorCode.TRANSACTION_FENCED));
+    assertThat(leader.resolveOutcome(committed.getId())).isEqualTo(new Resolved(true, revision));
+  }
+
+  @Test
+  void fencedRangeDoesNotHideAnAcknowledgedCommit() {
+    restartWithClosedSessions(64);
+    TestSession session = new TestSession(leader);
+    TestTransaction committed = session.beginTransaction().putRow("a", "");
+    long revision = committed.expectCommit();
+    assertThat(leader.resolveOutcome(session.beginTransaction().getId())).isEqualTo(NOT_COMMITTED);
+
+    for (int count = 0; count < PendingSessions.WATERMARK_STEP; count++) {
+      session.beginTransaction().acknowledgeEarlier().putRow("b", "").expectCommit();
+    }
+
+    assertThat(leader.resolveOutcome(committed.getId())).isEqualTo(new Resolved(true, revision));
+  }
+
+  @Test
+  void fullTableFencesSingleIdsUntilTheClusterIsUpgraded() {
+    leader.setClusterVersion(WireVersion.V0_4_0);
+    restartWithClosedSessions(64);
+
+    assertThat(leader.resolveOutcome(new TransactionId(1, 1))).isEqualTo(NOT_COMMITTED);
+
+    assertThat(BatchMetadata.decode(leader.getLastBatch()).sessionChanges())
+        .extracting(SessionChange::type)
+        .containsExactly(SessionChange.Type.FENCE);
   }
 
   private void restartWithClosedSessions(int tableMib) {
