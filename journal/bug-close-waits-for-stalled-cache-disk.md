@@ -4,7 +4,7 @@ A model testing the client library read it from the code, and a simulation confi
 
 **Cause.** Closing waited for the load, the log and a missing snapshot without a timeout.
 
-**Fix.** It gives up after 30 s in which no task of the cache has ended. A fixed timeout would have cut off the first snapshot of a large copy. The lock is released when the disk
+**Fix.** It gives up after 30 s in which no task of the cache has ended. A fixed timeout would have cut off the first snapshot of a large copy. The lock is [released](bug-cache-lock-after-stalled-disk.md) when the disk
 recovers. `SystemEnvironment.close` then waits up to 30 s for each of the two blocked pools, as for any other thread.
 
 **Tests.** `SlowCacheDiskTest`: `closeEndsIfTheDiskStallsAndUnlocksItLater`, `connectFailsIfTheLoadStalls`, and `closeWaitsForASnapshotThatAdvances` against the opposite mistake.

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.revmirror.client.Mirror;
 import io.revmirror.client.Table;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Test;
 class SlowCacheDiskTest {
   private static final Table<String> ROWS = Table.ofStrings("");
   private static final Path CACHE_DIRECTORY = Path.of("/cache");
+  private static final Path LOCK_PATH = CACHE_DIRECTORY.resolve("mirror.lock");
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(1);
 
   @AutoClose private final SimulatedFleet fleet;
@@ -76,7 +78,7 @@ class SlowCacheDiskTest {
 
     assertThat(fleet.scheduler.getNowNanos() - startNanos).isLessThan(SECONDS.toNanos(31));
     fleet.runInterval(30);
-    machine.getDisk().acquireLock(CACHE_DIRECTORY.resolve("mirror.lock")).close();
+    machine.getDisk().acquireLock(LOCK_PATH).close();
   }
 
   @Test
@@ -91,6 +93,22 @@ class SlowCacheDiskTest {
 
     assertThat(fleet.scheduler.getNowNanos() - startNanos).isGreaterThan(SECONDS.toNanos(31));
     assertThat(machine.getDisk().listNames(CACHE_DIRECTORY)).contains("mirror.snapshot");
+  }
+
+  @Test
+  void abandonedSnapshotKeepsTheLockUntilItsLastTaskHasEnded() throws IOException {
+    restartProcess();
+    machine.getDisk().wipeFiles();
+    Mirror mirror = runTask(this::connectMirror).join();
+    machine.getProcess().setPoolPaused("revmirror-load", true);
+
+    assertThat(closeMirror(mirror)).isCompleted();
+    fleet.runInterval(1);
+
+    assertThatIOException().isThrownBy(() -> machine.getDisk().acquireLock(LOCK_PATH));
+    machine.getProcess().setPoolPaused("revmirror-load", false);
+    fleet.runInterval(1);
+    machine.getDisk().acquireLock(LOCK_PATH).close();
   }
 
   private void restartProcess() {

@@ -3,6 +3,7 @@ package io.revmirror.client.internal.cache;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.Futures;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
@@ -48,6 +49,7 @@ public final class CacheWriter {
   private final SnapshotCache cache;
   private final CacheLog log;
   private final WorkerPool logWorker;
+  private final DrainableExecutor snapshotWorkers;
 
   /** Between a half and one, so that the mirrors of a fleet write at different times. */
   private final double logLimitFactor;
@@ -70,6 +72,7 @@ public final class CacheWriter {
     this.cache = cache;
     log = new CacheLog(context.getEnvironment().getDisk(), directory);
     logWorker = context.getEnvironment().createWorkerPool("revmirror-cache", 1);
+    snapshotWorkers = new DrainableExecutor(cache.getWorkers());
     logLimitFactor = context.getEnvironment().getRandom().nextDouble(0.5, 1);
     nextFlushNanos = context.getNanoTime();
     nextSnapshotNanos = nextFlushNanos;
@@ -133,10 +136,18 @@ public final class CacheWriter {
         .whenComplete((_, _) -> logWorker.close());
   }
 
-  /** Gives up a {@link #close} that the disk blocks. The lock is released if the disk recovers. */
+  /**
+   * Stops writing without waiting for the disk, during or instead of a {@link #close}. The worker
+   * that ends last releases the lock, so the loop and the pools may be closed after this call.
+   */
   public void abandonClose() {
-    var _ = submitLogTask(log::close);
+    CompletableFuture<?> drained = snapshotWorkers.drainTasks();
+    logWorker.execute(() -> Futures.addCallback(drained, (_, _) -> cache.closeResource(log)));
     logWorker.close();
+    SnapshotWrite write = findRunningWrite();
+    if (write != null) {
+      write.view().close();
+    }
   }
 
   private CompletableFuture<Void> writeMissingSnapshot(
@@ -157,7 +168,7 @@ public final class CacheWriter {
     boolean isRequired = !isLogging;
     EngineView view = engine.openView();
     ThrottledExecutor executor =
-        new ThrottledExecutor(cache.getWorkers(), context.getLoop(), context::getNanoTime);
+        new ThrottledExecutor(snapshotWorkers, context.getLoop(), context::getNanoTime);
     CompletableFuture<?> result =
         startSegment(view.getRevision())
             .thenCompose(_ -> cache.writeView(view, clusterId, executor))

@@ -123,7 +123,7 @@ public final class SnapshotCache {
             new IOException("it belongs to cluster " + cachedClusterId + ", not " + clusterId));
   }
 
-  private void closeResource(Closeable resource) {
+  void closeResource(Closeable resource) {
     try {
       resource.close();
     } catch (IOException e) {

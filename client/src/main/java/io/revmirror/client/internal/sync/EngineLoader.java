@@ -157,7 +157,10 @@ final class EngineLoader {
     }
     CompletableFuture<?> pendingWork =
         Objects.requireNonNullElseGet(initialLoad, CompletableFuture::allOf);
-    if (cacheWriter != null) {
+    if (cacheWriter != null && context.isRestarting()) {
+      // A restart stops the loop without waiting for the disk.
+      cacheWriter.abandonClose();
+    } else if (cacheWriter != null) {
       pendingWork = CompletableFuture.allOf(pendingWork, cacheWriter.close(engine, clusterId));
       abandonIfStalled(pendingWork, CACHE_STALL_TIMEOUT_NANOS);
     }
@@ -171,11 +174,12 @@ final class EngineLoader {
           long idleNanos = context.getNanoTime() - requireNonNull(cache).getLastProgressNanos();
           if (idleNanos < CACHE_STALL_TIMEOUT_NANOS) {
             abandonIfStalled(pendingWork, CACHE_STALL_TIMEOUT_NANOS - idleNanos);
-          } else if (pendingWork.complete(null)) {
+          } else if (!pendingWork.isDone()) {
             LOGGER.warn(
                 "Closing without the cache, whose disk has been stalled for {} s",
                 NANOSECONDS.toSeconds(idleNanos));
             requireNonNull(cacheWriter).abandonClose();
+            pendingWork.complete(null);
           }
         };
     context.getLoop().schedule(delayNanos, check);
