@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +27,7 @@ public interface ClientProvider {
       long commitTimeoutNanos,
       long readTimeoutNanos,
       @Nullable Executor executor,
-      Function<UUID, AtomicLong> revisionFloors) {}
+      Function<UUID, ClusterFloor> revisionFloors) {}
 
   StoreClient startStoreClient(Settings settings);
 

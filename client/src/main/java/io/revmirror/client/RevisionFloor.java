@@ -3,7 +3,6 @@ package io.revmirror.client;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The highest revision of each cluster that a process has read or committed. No client that shares
@@ -13,9 +12,9 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class RevisionFloor {
   static final RevisionFloor PROCESS = new RevisionFloor();
 
-  private final ConcurrentMap<UUID, AtomicLong> revisions = new ConcurrentHashMap<>();
+  private final ConcurrentMap<UUID, ClusterFloor> revisions = new ConcurrentHashMap<>();
 
-  AtomicLong getClusterFloor(UUID clusterId) {
-    return revisions.computeIfAbsent(clusterId, _ -> new AtomicLong());
+  ClusterFloor getClusterFloor(UUID clusterId) {
+    return revisions.computeIfAbsent(clusterId, _ -> new ClusterFloor());
   }
 }

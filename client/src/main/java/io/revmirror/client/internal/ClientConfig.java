@@ -1,9 +1,9 @@
 package io.revmirror.client.internal;
 
+import io.revmirror.client.ClusterFloor;
 import io.revmirror.protocol.cluster.ClusterSelector;
 import java.util.UUID;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /**
@@ -18,4 +18,4 @@ public record ClientConfig(
     long commitTimeoutNanos,
     long readTimeoutNanos,
     Executor executor,
-    Function<UUID, AtomicLong> revisionFloors) {}
+    Function<UUID, ClusterFloor> revisionFloors) {}

@@ -3,6 +3,7 @@ package io.revmirror.client.internal;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.revmirror.client.ClusterFloor;
 import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.Message;
@@ -17,7 +18,6 @@ import io.revmirror.testkit.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /** Three {@link ScriptedNode}s, of which node 1 leads term 1, and one client's context. */
@@ -54,7 +54,7 @@ public final class ScriptedCluster implements AutoCloseable {
             SECONDS.toNanos(10),
             SECONDS.toNanos(3),
             process.createWorkerPool("application", 1),
-            _ -> new AtomicLong());
+            _ -> new ClusterFloor());
     context = new ClientContext(config, process, /* ownsEnvironment= */ false);
     connections = new ClusterConnections(context);
   }

@@ -10,6 +10,7 @@ import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.protocol.commit.Write;
+import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.server.state.ConflictWindow;
 import io.revmirror.server.state.RangeSet;
 import io.revmirror.server.state.RecentChange;
@@ -67,6 +68,10 @@ public final class ReadValidator {
           ErrorCode.FUTURE_REVISION,
           "the client has seen revision %d, but the store is at revision %d; it was replaced or has lost commits"
               .formatted(readRevision, pending.getRevision()));
+    }
+    if (SkippedRange.isLost(readRevision, state.getSkippedRanges())) {
+      throw new CommitException(
+          ErrorCode.FUTURE_REVISION, SkippedRange.createRefusal(readRevision).message());
     }
     RecentChange catalogChange = findCatalogChange(request);
     if (catalogChange != null) {

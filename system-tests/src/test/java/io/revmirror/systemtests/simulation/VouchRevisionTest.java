@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.revmirror.client.Client;
 import io.revmirror.client.Mirror;
+import io.revmirror.client.RevisionFloor;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
@@ -14,7 +15,13 @@ import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.View;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.internal.admin.DefaultAdminClient;
+import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.disk.SimulatedDisk;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.WireVersion;
+import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.server.service.StoreService;
 import io.revmirror.testkit.ApplicationThread;
 import io.revmirror.testkit.Machine;
@@ -151,16 +158,110 @@ class VouchRevisionTest {
                 .cacheDirectory(Path.of("/cache"))
                 .start();
     Mirror _ = starter.get();
-    putThroughNewClient("lost");
+    long lostRevision = putThroughNewClient("lost");
     fleet.runInterval(2);
     machine.killProcess();
     vouchForOldDisk();
 
     Mirror restarted = starter.get();
+    List<Message> sentMessages = new ArrayList<>();
+    machine
+        .getProcess()
+        .setSendInterceptor(
+            message -> {
+              sentMessages.add(message);
+              return message;
+            });
 
     assertThat(runTask(() -> restarted.readFresh(view -> view.get(ROWS, "key")).value()))
         .contains("saved");
     assertThat(restarted.getStatistics().digestMismatchCount()).isZero();
+    assertThat(sentMessages)
+        .as("a subscription that continues the cached copy")
+        .anyMatch(
+            message ->
+                message instanceof Subscribe subscribe && subscribe.revision() == lostRevision);
+  }
+
+  @Test
+  void lostCommitThatReturnsAfterAReadOfTheKeptHistoryRefusesTheProcess() throws IOException {
+    RevisionFloor floor = new RevisionFloor();
+    Machine writerMachine = new Machine("writer", fleet.scheduler, fleet.network);
+    SimulatedProcess writerProcess = writerMachine.startProcess();
+    Mirror writer =
+        fleet.configureBuilder(Mirror.builder(), writerProcess).revisionFloor(floor).start();
+    Mirror reader = fleet.configureBuilder(Mirror.builder(), process).revisionFloor(floor).start();
+    fleet.runInterval(1);
+    writerProcess.setSendInterceptor(
+        message -> {
+          if (message instanceof CommitRequest) {
+            fleet.network.blockLinks(
+                NODE_IDS.stream().map(fleet::getNodeMachine).toList(),
+                List.of(writerMachine),
+                MILLISECONDS.toNanos(3500));
+          }
+          return message;
+        });
+    CompletableFuture<Long> write = startTask(() -> writer.put(ROWS, "key", "lost").revision());
+    fleet.scheduler.runForMillis(300);
+    vouchForOldDisk();
+    assertThat(runTask(() -> reader.readFresh(view -> view.get(ROWS, "key")).value()))
+        .contains("saved");
+    assertThat(write).isNotDone();
+
+    long lostRevision = fleet.scheduler.runUntilDone(write);
+
+    long newRevision = putThroughNewClient("new");
+    assertLost(lostRevision, () -> reader.read(view -> view.get(ROWS, "key")));
+    assertLost(lostRevision, () -> reader.readAtLeast(newRevision, View::getRevision));
+    assertLost(lostRevision, () -> reader.put(ROWS, "key", "refused"));
+    // The refused process must not block the barriers of others.
+    assertThat(runTask(() -> catchThrowable(() -> mirror.waitForPropagation(newRevision))))
+        .isNull();
+  }
+
+  @Test
+  void skippedMinimumRevisionRefusesOnlyItsOwnRead() throws IOException {
+    long revision = runTask(() -> mirror.read(View::getRevision).revision());
+    vouchForOldDisk();
+    assertThat(readFreshValue()).contains("saved");
+
+    assertLost(revision + 1, () -> mirror.readAtLeast(revision + 1, View::getRevision));
+
+    runTask(() -> mirror.put(ROWS, "key", "new"));
+    assertThat(readFreshValue()).contains("new");
+  }
+
+  @Test
+  void leaderRefusesAWriteOfAnEarlierClientThatSawALostRevision() throws IOException {
+    StoreClient client = connectEarlierClient();
+    StoreClient unaffected = connectEarlierClient();
+    runTask(() -> unaffected.read(View::getRevision));
+    long lostRevision = runTask(() -> client.put(ROWS, "key", "lost").revision());
+    // A write on a half-open connection would end with an unknown outcome.
+    NODE_IDS.forEach(nodeId -> fleet.getNodeMachine(nodeId).killProcess());
+    vouchForOldDisk();
+    fleet.runInterval(3);
+
+    assertLost(lostRevision, () -> client.put(ROWS, "key", "refused"));
+    assertThat(readFreshValue()).contains("saved");
+    runTask(() -> unaffected.put(ROWS, "key", "new"));
+    assertThat(readFreshValue()).contains("new");
+  }
+
+  @Test
+  void earlierClientThatSawALostRevisionRefusesReads() throws IOException {
+    StoreClient client = connectEarlierClient();
+    runTask(() -> client.put(ROWS, "key", "lost"));
+    vouchForOldDisk();
+    fleet.runInterval(3);
+    List<Optional<String>> values = new ArrayList<>();
+
+    runTask(
+        () -> catchThrowable(() -> values.add(client.read(view -> view.get(ROWS, "key")).value())));
+
+    // A known issue: journal/bug-earlier-client-reads-after-lost-commit.md.
+    ExpectedFailure.assertFails("saved", () -> assertThat(values).isEmpty());
   }
 
   @Test
@@ -218,6 +319,16 @@ class VouchRevisionTest {
     return runTask(() -> fleet.configureBuilder(StoreClient.builder(), process).connect());
   }
 
+  /** Connects with the protocol of 0.4.0, in which nodes report no skipped revisions. */
+  private StoreClient connectEarlierClient() {
+    SimulatedProcess earlier =
+        new Machine("earlier", fleet.scheduler, fleet.network).startProcess();
+    earlier.setSendInterceptor(
+        message ->
+            message instanceof Hello hello ? hello.withWireVersion(WireVersion.V0_4_0) : message);
+    return runTask(() -> fleet.configureBuilder(StoreClient.builder(), earlier).connect());
+  }
+
   private long putThroughNewClient(String value) {
     long revision =
         runTask(
@@ -236,7 +347,10 @@ class VouchRevisionTest {
   }
 
   private <T> T runTask(Supplier<T> task) {
-    return fleet.scheduler.runUntilDone(
-        CompletableFuture.supplyAsync(task, action -> ApplicationThread.start(process, action)));
+    return fleet.scheduler.runUntilDone(startTask(task));
+  }
+
+  private <T> CompletableFuture<T> startTask(Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, action -> ApplicationThread.start(process, action));
   }
 }

@@ -3,6 +3,7 @@ package io.revmirror.client.internal.cluster;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.revmirror.client.ClusterFloor;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Failures;
@@ -28,7 +29,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +76,7 @@ public final class ClusterConnections {
   /** Counted in ticks, so that a pause of this process is not taken for a loss of quorum. */
   private long leaderlessTicks;
 
-  private volatile AtomicLong revisionFloor = new AtomicLong();
+  private volatile ClusterFloor revisionFloor = new ClusterFloor();
 
   /** The floor of the clusters that this client used before the current one. */
   private volatile long inheritedFloor;
@@ -131,29 +131,28 @@ public final class ClusterConnections {
 
   /** Returns the highest revision of the cluster that this process has seen. Thread-safe. */
   public long getRevisionFloor() {
-    return Math.max(revisionFloor.get(), inheritedFloor);
+    return Math.max(revisionFloor.getRevision(), inheritedFloor);
   }
 
-  /**
-   * Thread-safe. Only the first caller with a new revision writes to shared memory. A floor that a
-   * vouch has lost stays, so that the process remains refused.
-   */
+  /** See {@link ClusterFloor#raiseRevision}. Thread-safe. */
   public void raiseRevisionFloor(long revision) {
-    AtomicLong floor = revisionFloor;
-    if (revision > floor.get()) {
-      floor.updateAndGet(current -> fence.isLost(current) ? current : Math.max(current, revision));
-    }
+    revisionFloor.raiseRevision(revision);
   }
 
   /** Records a range that the stream has shown, perhaps before any leader has reported it. */
   public void recordSkippedRange(SkippedRange range) {
-    fence.addSkippedRange(range);
+    revisionFloor.addSkippedRange(range.afterRevision(), range.beforeRevision());
   }
 
-  /** Throws if a vouch is known to have lost {@code revision}. Thread-safe. */
+  /**
+   * Throws if a vouch is known to have lost {@code revision}, or the revision of a late reply.
+   * Thread-safe.
+   */
   public void requireNotLost(long revision) {
-    if (fence.isLost(revision)) {
-      Failure refusal = SkippedRange.createRefusal(revision);
+    ClusterFloor floor = revisionFloor;
+    long lostRevision = floor.isLost(revision) ? revision : floor.getLateLostRevision();
+    if (lostRevision != 0) {
+      Failure refusal = SkippedRange.createRefusal(lostRevision);
       throw Failures.fromCode(refusal.code(), refusal.message());
     }
   }
@@ -378,7 +377,7 @@ public final class ClusterConnections {
   }
 
   private void checkNewLeaders() {
-    streamClusterLinks().toList().forEach(link -> fence.checkNewLeader(link, revisionFloor.get()));
+    streamClusterLinks().toList().forEach(link -> fence.checkNewLeader(link, revisionFloor));
   }
 
   private Map<Endpoint, Welcome> getAnswers() {

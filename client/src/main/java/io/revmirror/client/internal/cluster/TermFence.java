@@ -2,15 +2,14 @@ package io.revmirror.client.internal.cluster;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.revmirror.client.ClusterFloor;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.read.DelayProbe;
 import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.protocol.rpc.RpcConnection;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +31,6 @@ final class TermFence {
   private long probedRevision;
   private int acceptedLeaderId;
   private @Nullable String regression;
-  private volatile List<SkippedRange> skippedRanges = List.of();
 
   TermFence(Runnable changeHandler) {
     this.changeHandler = changeHandler;
@@ -49,16 +47,6 @@ final class TermFence {
     acceptedTerm = previous.acceptedTerm;
     acceptedLeaderId = previous.acceptedLeaderId;
     probedRevision = previous.probedRevision;
-    skippedRanges = previous.skippedRanges;
-  }
-
-  void addSkippedRange(SkippedRange range) {
-    skippedRanges = Stream.concat(skippedRanges.stream(), Stream.of(range)).distinct().toList();
-  }
-
-  /** Returns whether a vouch is known to have skipped {@code revision}. Thread-safe. */
-  boolean isLost(long revision) {
-    return SkippedRange.isLost(revision, skippedRanges);
   }
 
   void recordProbe(long revision) {
@@ -82,13 +70,14 @@ final class TermFence {
    * Accepts a newer leader that {@code link} reports, if it has reached {@code revisionFloor} and
    * every probed revision. An operator's vouch may lose the latter, which no caller has seen.
    */
-  void checkNewLeader(NodeLink link, long revisionFloor) {
+  void checkNewLeader(NodeLink link, ClusterFloor revisionFloor) {
     Topology topology = link.getTopology();
     RpcConnection connection = link.getConnection();
     if (topology.leaderId() == 0 || topology.term() <= acceptedTerm) {
       return;
     }
-    long minRevision = Math.max(revisionFloor, followsVouch(topology) ? 0 : probedRevision);
+    long minRevision =
+        Math.max(revisionFloor.getRevision(), followsVouch(topology) ? 0 : probedRevision);
     if (minRevision == 0 && topology.term() < Topology.TERMS_PER_VOUCH) {
       acceptLeader(topology);
     } else if (pendingChecks.add(connection)) {
@@ -104,13 +93,16 @@ final class TermFence {
   }
 
   private void onRevisionRead(
-      Topology topology, DelayProbe reply, long minRevision, long revisionFloor) {
-    if (SkippedRange.isLost(revisionFloor, reply.skippedRanges())) {
+      Topology topology, DelayProbe reply, long minRevision, ClusterFloor revisionFloor) {
+    long seenRevision = revisionFloor.getRevision();
+    if (SkippedRange.isLost(seenRevision, reply.skippedRanges())) {
       regression =
-          SkippedRange.createRefusal(revisionFloor).message()
+          SkippedRange.createRefusal(seenRevision).message()
               + ", which this process has seen; restart the process";
     } else if (reply.revision() >= minRevision) {
-      skippedRanges = reply.skippedRanges();
+      for (SkippedRange range : reply.skippedRanges()) {
+        revisionFloor.addSkippedRange(range.afterRevision(), range.beforeRevision());
+      }
       acceptLeader(topology);
       changeHandler.run();
     } else {
