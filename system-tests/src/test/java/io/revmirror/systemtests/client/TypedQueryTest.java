@@ -129,7 +129,8 @@ class TypedQueryTest {
   }
 
   @Test
-  void rowWithVaryingMembersIsEditedRepairedAndDeleted(@TempDir Path directory) throws IOException {
+  void rowWithVaryingMembersRefusesAMergeButIsReplacedAndDeleted(@TempDir Path directory)
+      throws IOException {
     Table<Session> sessions = Table.ofJson("sessions/", Session.class);
     Query<Session> expired = sessions.getIndex("state").select("expired");
     try (ClientFixture fixture = new ClientFixture(directory, 1)) {
@@ -149,17 +150,21 @@ class TypedQueryTest {
                       txn.put(sessions, "a", session);
                     });
         session.user = "bob";
-        merge.run();
+        assertThatThrownBy(merge::run)
+            .hasMessageContainingAll("sessions/a", "/token", "constant initial value");
         assertThat(client.readFresh(view -> view.get(sessions, "a")).value().orElseThrow().user)
-            .isEqualTo("bob");
+            .isEqualTo("ann");
         session.token = USER;
         assertThatThrownBy(merge::run).hasMessageContainingAll("sessions/a", "/token");
 
         client.write(
             txn -> {
-              txn.replace(sessions, "a", txn.get(sessions, "a").orElseThrow());
+              assertThat(txn.get(sessions, "a")).isPresent();
+              txn.replace(sessions, "a", session);
               txn.delete(sessions, "b");
             });
+        assertThat(client.readFresh(view -> view.get(sessions, "a")).value().orElseThrow().user)
+            .isEqualTo("bob");
         assertThat(client.readFresh(view -> view.findKeys(expired)).value()).containsExactly("a");
         assertThat(client.readFresh(view -> view.get(sessions, "b")).value()).isEmpty();
       }

@@ -39,7 +39,11 @@ public record ClassDescription(
       @Nullable Function<String, @Nullable String> toUnwrappedName,
       boolean isComputed,
       boolean isOmittable,
-      String accessorName) {}
+      String accessorName) {
+    @Nullable String findUnwrappedName(String memberName) {
+      return toUnwrappedName == null ? null : toUnwrappedName.apply(memberName);
+    }
+  }
 
   /** Returns the property that the mapper reads from member {@code memberName}, or null. */
   @Nullable Property findProperty(String memberName) {

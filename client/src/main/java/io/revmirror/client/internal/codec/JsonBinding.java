@@ -26,21 +26,15 @@ public interface JsonBinding<T> {
       Object value, MemberScope scope, BiConsumer<String, @Nullable Object> sourceListener)
       throws IOException;
 
-  /**
-   * Returns whether any class encoded so far in a scope other than {@code CONFIGURED} has a member
-   * that {@link MemberScope#DECLARED} adds.
-   */
-  boolean hasSeenWriteOnlyMember();
-
   /** Encodes {@code value} with the annotations of property {@code name} of {@code owner}. */
   byte[] writeProperty(Class<?> owner, String name, Object value) throws IOException;
 
   /**
-   * Returns the mapper's view of {@code type}.
+   * Returns the mapper's view of {@code type} in {@code scope}.
    *
    * @throws IllegalArgumentException if {@code type} has conflicting accessors
    */
-  ClassDescription describeClass(Type type);
+  ClassDescription describeClass(Type type, MemberScope scope);
 
   MapperInspector createInspector();
 

@@ -35,9 +35,9 @@ public final class JsonCodec<T> implements ValueCodec<T> {
   public JsonCodec(Class<T> type, JsonBinding<T> binding) {
     this.binding = binding;
     this.encoder = new ValueEncoder(binding);
-    this.unwrittenMembers = new UnwrittenMemberCheck(binding);
     this.isTreeTable = binding.getVersion().containsClass(type);
-    this.catalog = new ClassCatalog(binding);
+    this.catalog = new ClassCatalog(binding, MemberScope.CONFIGURED);
+    this.unwrittenMembers = new UnwrittenMemberCheck(binding, catalog);
     this.queryValues = new QueryValues(type, binding, catalog);
     new AnnotationCheck(binding.getVersion(), catalog).checkClass(type);
     this.recordDecoder = RecordDecoder.tryCreate(type, binding.createInspector());
@@ -62,7 +62,6 @@ public final class JsonCodec<T> implements ValueCodec<T> {
     if (decoded == null) {
       decoded = readValue(bytes);
       verifyRow(key, bytes, decoded, indexes);
-      unwrittenMembers.recordRead(bytes, decoded);
     } else if (hasCustomGetter) {
       checkIndexKeys(key, bytes, decoded, indexes);
     }
@@ -151,8 +150,7 @@ public final class JsonCodec<T> implements ValueCodec<T> {
           Arrays.equals(encoder.encodeValue(previous, isIndexed), previousBytes)
               ? updatedBytes
               : mergeUpdate(previousBytes, previous, value, isIndexed);
-      decode(mergedBytes); // A merge must not make the row unreadable.
-      unwrittenMembers.checkMerge(value, updatedBytes, mergedBytes);
+      unwrittenMembers.checkMerge(value, updatedBytes, decode(mergedBytes), mergedBytes);
       return mergedBytes;
     } catch (IOException e) {
       throw new IOException(

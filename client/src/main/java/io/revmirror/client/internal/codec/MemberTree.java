@@ -1,22 +1,18 @@
 package io.revmirror.client.internal.codec;
 
+import io.revmirror.client.internal.codec.ClassDescription.Property;
 import io.revmirror.client.internal.codec.JsonTree.ArrayTree;
-import io.revmirror.client.internal.codec.JsonTree.ObjectTree;
 import io.revmirror.client.internal.codec.JsonTree.Scalar;
-import java.io.IOException;
-import java.lang.reflect.Field;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -24,123 +20,113 @@ import org.jspecify.annotations.Nullable;
 
 /** The encoding of a value in a wide {@link MemberScope}, with its unwritten members marked. */
 final class MemberTree {
-  /**
-   * A member that the mapper only reads, or a part of one. Instances are compared by identity.
-   * {@code name} is relative to {@code owner}, the innermost object that the mapper writes.
-   */
-  static final class Member {
-    final @Nullable Object owner;
-    final String pointer;
-    final String name;
+  static final MemberTree ABSENT = ofRow(Scalar.ABSENT);
 
-    /** For a container whose parts are separate members, only its names or size. */
-    final Object value;
-
-    /** The object that directly contains the member. */
-    private final @Nullable Object parent;
-
-    private Member(
-        @Nullable Object owner,
-        @Nullable Object parent,
-        String pointer,
-        String name,
-        Object value) {
-      this.owner = owner;
-      this.pointer = pointer;
-      this.name = name;
-      this.value = value;
-      this.parent = parent;
-    }
-
-    /** Returns whether the member belongs to a class that has no field of its name. */
-    boolean mayBeComputed() {
-      return parent != null
-          && ClassCatalog.isApplicationClass(parent.getClass())
-          && Stream.<Class<?>>iterate(parent.getClass(), Objects::nonNull, Class::getSuperclass)
-              .flatMap(type -> Stream.of(type.getDeclaredFields()))
-              .map(Field::getName)
-              .noneMatch(fieldName -> name.endsWith("/" + fieldName));
-    }
-  }
-
-  /**
-   * The value of a member in another tree.
-   *
-   * @param count how many of the indistinguishable elements of a set have it; otherwise 1
-   */
-  record Match(Object value, int count) {}
+  /** A scalar within an array element. {@code path} has no array indexes. */
+  private record Leaf(String path, JsonTree value) {}
 
   private final JsonTree tree;
-  private final boolean isSet;
-  private final @Nullable Member member;
+  private final String pointer;
+  private final @Nullable Object source;
+  private final boolean isWritten;
 
-  /** By member name or array index. */
+  /** The result of {@link ClassCatalog#findPropertyPath} for this member. */
+  private final List<Property> propertyPath;
+
+  /** By member name or array index, without computed members. */
   private final Map<String, MemberTree> children = new LinkedHashMap<>();
+
+  private boolean isIgnored;
 
   private MemberTree(
       JsonTree tree,
       JsonTree written,
       String pointer,
-      String ownerPointer,
-      Map<String, Object> sources) {
+      List<Property> propertyPath,
+      Map<String, Object> sources,
+      BiFunction<Class<?>, String, List<Property>> findPropertyPath) {
     this.tree = tree;
-    this.isSet = sources.get(pointer) instanceof Set;
-    boolean isWritten = pointer.isEmpty() || !written.equals(Scalar.ABSENT);
+    this.pointer = pointer;
+    this.source = sources.get(pointer);
+    this.isWritten = !written.equals(Scalar.ABSENT);
+    this.propertyPath = propertyPath;
     Map<String, JsonTree> writtenChildren = getChildren(written);
-    getChildren(tree)
-        .forEach(
-            (name, child) ->
-                children.put(
-                    name,
-                    new MemberTree(
-                        child,
-                        writtenChildren.getOrDefault(name, Scalar.ABSENT),
-                        ValueEncoder.appendName(pointer, name),
-                        isWritten ? pointer : ownerPointer,
-                        sources)));
-    this.member =
-        isWritten
-            ? null
-            : new Member(
-                sources.get(ownerPointer),
-                sources.get(pointer.substring(0, pointer.lastIndexOf('/'))),
-                pointer,
-                pointer.substring(ownerPointer.length()),
-                isAtomic() ? toCompleteKey() : toKey(_ -> Scalar.NULL));
-  }
-
-  /** The result has no members if the mapper cannot write {@code value} in {@code scope}. */
-  static MemberTree encodeValue(JsonBinding<?> binding, @Nullable Object value, MemberScope scope) {
-    if (value == null) {
-      return createEmpty();
-    }
-    try {
-      Map<String, Object> sources = new HashMap<>();
-      byte[] wide = binding.writeValue(value, scope, sources::put);
-      byte[] written = binding.writeValue(value, MemberScope.UNFILTERED);
-      return Arrays.equals(wide, written)
-          ? createEmpty()
-          : new MemberTree(JsonText.parseTree(wide), JsonText.parseTree(written), "", "", sources);
-    } catch (IOException | RuntimeException _) {
-      return createEmpty();
+    for (Map.Entry<String, JsonTree> entry : getChildren(tree).entrySet()) {
+      String name = entry.getKey();
+      MemberTree child =
+          new MemberTree(
+              entry.getValue(),
+              writtenChildren.getOrDefault(name, Scalar.ABSENT),
+              ValueEncoder.appendName(pointer, name),
+              source == null ? List.of() : findPropertyPath.apply(source.getClass(), name),
+              sources,
+              findPropertyPath);
+      if (!child.isComputed()) {
+        children.put(name, child);
+      }
     }
   }
 
-  List<Member> listMembers() {
-    List<Member> members = new ArrayList<>();
-    collectMembers(members);
-    return members;
+  /** {@code wide} and {@code written} encode one value, whose parts are in {@code sources}. */
+  static MemberTree ofValue(
+      JsonTree wide, JsonTree written, Map<String, Object> sources, ClassCatalog catalog) {
+    return new MemberTree(wide, written, "", List.of(), sources, catalog::findPropertyPath);
   }
 
-  /** Returns the value that {@code other} has for each member of this tree, if it has one. */
-  Map<Member, Match> matchValues(MemberTree other) {
-    Map<Member, Match> values = new HashMap<>();
-    collectValues(other, values);
-    return values;
+  static MemberTree ofRow(JsonTree row) {
+    return new MemberTree(row, row, "", List.of(), Map.of(), (_, _) -> List.of());
   }
 
-  private static MemberTree createEmpty() {
-    return new MemberTree(Scalar.NULL, Scalar.NULL, "", "", Map.of());
+  /**
+   * Excludes from {@link #findChange} each member that the mapper only reads and that is absent in
+   * {@code row}, from which this value was decoded.
+   */
+  void ignoreAbsentMembers(
+      MemberTree row, ClassCatalog configuredCatalog, ClassCatalog completeCatalog) {
+    Class<?> type = source == null ? Object.class : source.getClass();
+    Map<List<Property>, MemberTree> storedByProperty = new HashMap<>();
+    row.children.forEach(
+        (name, stored) ->
+            storedByProperty.put(completeCatalog.findPropertyPath(type, name), stored));
+    Map<MemberTree, MemberTree> pairs = pairChildren(row, true);
+    children.forEach(
+        (name, child) -> {
+          boolean isProperty = !child.propertyPath.isEmpty();
+          MemberTree stored =
+              isProperty
+                  ? storedByProperty.getOrDefault(child.propertyPath, ABSENT)
+                  : pairs.getOrDefault(child, ABSENT);
+          boolean isOnlyRead =
+              isWritten
+                  ? !child.isWritten
+                  : isProperty && configuredCatalog.findPropertyPath(type, name).isEmpty();
+          child.isIgnored = isOnlyRead && stored.tree.equals(Scalar.ABSENT);
+          child.ignoreAbsentMembers(stored, configuredCatalog, completeCatalog);
+        });
+  }
+
+  boolean hasComparedMember() {
+    return !isIgnored
+        && (!isWritten || children.values().stream().anyMatch(MemberTree::hasComparedMember));
+  }
+
+  /** Returns the JSON Pointer of an unwritten member that differs in {@code other}, or null. */
+  @Nullable String findChange(MemberTree other) {
+    if (!hasComparedMember()) {
+      return null;
+    }
+    if (!isWritten && !toShallowKey().equals(other.toShallowKey())) {
+      return pointer;
+    }
+    Map<MemberTree, MemberTree> pairs =
+        pairChildren(other, source instanceof Set || other.source instanceof Set);
+    for (MemberTree child : children.values()) {
+      String changedPointer = child.findChange(pairs.getOrDefault(child, ABSENT));
+      if (changedPointer != null) {
+        return changedPointer;
+      }
+    }
+    return null;
   }
 
   private static Map<String, JsonTree> getChildren(JsonTree tree) {
@@ -149,127 +135,92 @@ final class MemberTree {
     return children;
   }
 
-  /** Returns whether this is compared as one value: a set, or an array of scalars like a date. */
-  private boolean isAtomic() {
-    return isSet || (tree instanceof ArrayTree && !tree.containsObject());
+  /** A mapper may decode into the collection or map that a getter returns. */
+  private boolean isComputed() {
+    return propertyPath.stream().anyMatch(Property::isComputed)
+        && !(isWritten && (source instanceof Collection || source instanceof Map));
   }
 
-  private void collectMembers(List<Member> members) {
-    if (member != null) {
-      members.add(member);
+  /** Maps each child to its counterpart in {@code other}. An element may have none. */
+  private Map<MemberTree, MemberTree> pairChildren(MemberTree other, boolean isUnordered) {
+    if (tree instanceof ArrayTree) {
+      return pairElements(other, isUnordered);
     }
-    if (member == null || !isAtomic()) {
-      children.values().forEach(child -> child.collectMembers(members));
-    }
-  }
-
-  private void collectValues(MemberTree other, Map<Member, Match> values) {
-    if (member != null && other.member != null) {
-      values.put(member, new Match(other.member.value, 1));
-    }
-    if (member == null && tree instanceof ArrayTree) {
-      collectElementValues(other, values);
-      return;
-    }
-    children.forEach(
-        (name, child) -> {
-          MemberTree otherChild = other.children.get(name);
-          if (otherChild != null) {
-            child.collectValues(otherChild, values);
-          }
-        });
+    Map<MemberTree, MemberTree> pairs = new HashMap<>();
+    children.forEach((name, child) -> pairs.put(child, other.children.getOrDefault(name, ABSENT)));
+    return pairs;
   }
 
   /** A class may reorder or convert elements, so they are paired by successively weaker keys. */
-  private void collectElementValues(MemberTree other, Map<Member, Match> values) {
+  private Map<MemberTree, MemberTree> pairElements(MemberTree other, boolean isUnordered) {
+    // A converted, default or random value occurs on one side only, and identifies no element.
+    Map<Leaf, Long> sharedLeaves = countValues(streamLeaves(""));
+    sharedLeaves.entrySet().retainAll(countValues(other.streamLeaves("")).entrySet());
+    Function<MemberTree, Object> toSharedKey =
+        element -> countValues(element.streamLeaves("").filter(sharedLeaves::containsKey));
     List<Function<MemberTree, Object>> keyFunctions =
-        List.of(
-            MemberTree::toWrittenKey,
-            element -> element.listMembers().stream().map(unwritten -> unwritten.value).toList(),
-            _ -> Scalar.NULL);
-    List<MemberTree> unmatched = List.copyOf(children.values());
+        isUnordered
+            ? List.of(toSharedKey, MemberTree::toWrittenKey, _ -> Scalar.NULL)
+            : List.of(MemberTree::toWrittenKey, toSharedKey, _ -> Scalar.NULL);
+    Map<MemberTree, MemberTree> pairs = new HashMap<>();
     Set<MemberTree> candidates = new LinkedHashSet<>(other.children.values());
     for (Function<MemberTree, Object> toKey : keyFunctions) {
       Map<Object, Deque<MemberTree>> candidatesByKey =
           candidates.stream()
               .collect(Collectors.groupingBy(toKey, Collectors.toCollection(ArrayDeque::new)));
-      List<MemberTree> remaining = new ArrayList<>();
-      for (MemberTree element : unmatched) {
-        Deque<MemberTree> matches = candidatesByKey.get(toKey.apply(element));
-        MemberTree match = matches == null ? null : matches.poll();
-        if (match == null) {
-          remaining.add(element);
-        } else {
-          candidates.remove(match);
-          element.collectValues(match, values);
-        }
-      }
-      unmatched = remaining;
-    }
-    if (isSet || other.isSet) {
-      // Set elements with equal written members were paired arbitrarily.
-      for (List<MemberTree> elements :
-          children.values().stream()
-              .collect(Collectors.groupingBy(MemberTree::toWrittenKey))
-              .values()) {
-        if (elements.size() > 1) {
-          elements.stream()
-              .flatMap(element -> element.listMembers().stream())
-              .collect(Collectors.groupingBy(unwritten -> unwritten.name))
-              .values()
-              .forEach(members -> permuteValues(members, values));
+      for (MemberTree element : children.values()) {
+        Deque<MemberTree> matches =
+            pairs.containsKey(element) ? null : candidatesByKey.get(toKey.apply(element));
+        if (matches != null && !matches.isEmpty()) {
+          candidates.remove(matches.element());
+          pairs.put(element, matches.remove());
         }
       }
     }
+    return pairs;
   }
 
-  /** Permutes the {@code values} of {@code members} so that as many as possible get their own. */
-  private static void permuteValues(List<Member> members, Map<Member, Match> values) {
-    Map<Object, Integer> counts =
-        members.stream()
-            .map(values::remove)
-            .filter(Objects::nonNull)
-            .collect(Collectors.toMap(Match::value, _ -> 1, Integer::sum));
-    Map<Object, Deque<Match>> matchesByValue = new HashMap<>();
-    counts.forEach(
-        (value, count) ->
-            matchesByValue.put(
-                value, new ArrayDeque<>(Collections.nCopies(count, new Match(value, count)))));
-    Deque<Member> unmatched = new ArrayDeque<>();
-    for (Member member : members) {
-      Deque<Match> matches = matchesByValue.get(member.value);
-      if (matches == null || matches.isEmpty()) {
-        unmatched.add(member);
-      } else {
-        values.put(member, matches.remove());
-      }
+  private Stream<Leaf> streamLeaves(String path) {
+    return tree instanceof Scalar
+        ? Stream.of(new Leaf(path, tree))
+        : children.entrySet().stream()
+            .flatMap(
+                child ->
+                    child
+                        .getValue()
+                        .streamLeaves(
+                            tree instanceof ArrayTree
+                                ? path
+                                : ValueEncoder.appendName(path, child.getKey())));
+  }
+
+  /** Returns a scalar's value, or a container's kind with its map keys or array indexes. */
+  private Object toShallowKey() {
+    if (tree instanceof Scalar) {
+      return tree.isNullOrAbsent() ? Scalar.NULL : tree;
     }
-    matchesByValue.values().stream()
-        .flatMap(Deque::stream)
-        .forEach(match -> values.put(unmatched.remove(), match));
+    // The properties of a class are left out, because an encoding omits back references.
+    Set<String> keys =
+        children.entrySet().stream()
+            .filter(child -> child.getValue().propertyPath.isEmpty())
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toSet());
+    return List.of(tree.getClass(), keys);
   }
 
-  private Object toCompleteKey() {
-    return toKey(MemberTree::toCompleteKey);
-  }
-
+  /** Returns an object whose equality is that of the written members, unordered for a set. */
   private Object toWrittenKey() {
-    return member == null ? toKey(MemberTree::toWrittenKey) : Scalar.ABSENT;
+    if (!isWritten || tree instanceof Scalar) {
+      return isWritten ? tree : Scalar.ABSENT;
+    }
+    return source instanceof Set
+        ? countValues(children.values().stream().map(MemberTree::toWrittenKey))
+        : children.entrySet().stream()
+            .collect(Collectors.toMap(Map.Entry::getKey, child -> child.getValue().toWrittenKey()));
   }
 
-  /** Returns an object whose equality is that of the children's keys, unordered for a set. */
-  private Object toKey(Function<MemberTree, Object> toChildKey) {
-    if (children.isEmpty()) {
-      return tree;
-    }
-    if (tree instanceof ObjectTree) {
-      return children.entrySet().stream()
-          .collect(
-              Collectors.toMap(Map.Entry::getKey, entry -> toChildKey.apply(entry.getValue())));
-    }
-    Stream<Object> keys = children.values().stream().map(toChildKey);
-    return isSet
-        ? keys.collect(Collectors.groupingBy(Function.identity(), Collectors.counting()))
-        : keys.toList();
+  private static <V> Map<V, Long> countValues(Stream<V> values) {
+    return values.collect(
+        Collectors.groupingBy(Function.identity(), HashMap::new, Collectors.counting()));
   }
 }

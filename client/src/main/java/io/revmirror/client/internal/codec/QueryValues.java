@@ -115,8 +115,7 @@ public final class QueryValues {
         return Optional.of(new Member(owner, property));
       }
       for (Property candidate : description.properties()) {
-        String innerName =
-            candidate.toUnwrappedName() == null ? null : candidate.toUnwrappedName().apply(name);
+        String innerName = candidate.findUnwrappedName(name);
         if (innerName != null && visited.add(candidate)) {
           Optional<Member> member = findMember(candidate, innerName, visited);
           if (member.isPresent()) {

@@ -240,20 +240,26 @@ class ApplicationCodeTest {
     }
   }
 
+  private static final String REQUEST_ID = "'requestId':'" + new UUID(3, 4) + "'";
+
   @Test
-  void varyingInitialValueIsNoChange() throws IOException {
+  void varyingInitialValueIsRefusedUnlessTheRowStoresTheMember() throws IOException {
     for (String stored : List.of("{'name':'a'}", "{'name':'a','x':1}")) {
-      assertThat(updateRow(Traced.class, stored, value -> value.name = "b"))
-          .isEqualTo(stored.replace("'a'", "'b'"));
+      assertThatThrownBy(() -> updateRow(Traced.class, stored, value -> value.name = "b"))
+          .hasMessageContaining("changes member /requestId");
+      String withId = stored.replace("}", "," + REQUEST_ID + "}");
       // The value was decoded one second before the put.
-      assertThat(updateRow(Traced.class, stored, _ -> CLOCK_SECONDS.incrementAndGet()))
-          .isEqualTo(stored);
-      assertThatThrownBy(() -> updateRow(Traced.class, stored, value -> value.plan = "paid"))
+      assertThatThrownBy(
+              () -> updateRow(Traced.class, withId, _ -> CLOCK_SECONDS.incrementAndGet()))
+          .hasMessageContaining("changes member /startedAt");
+      String complete = withId.replace("}", ",'startedAt':1900000000}");
+      assertThat(updateRow(Traced.class, complete, value -> value.name = "b"))
+          .isEqualTo(complete.replace("'a'", "'b'"));
+      assertThatThrownBy(() -> updateRow(Traced.class, complete, value -> value.plan = "paid"))
           .hasMessageContaining("/plan");
+      assertThatThrownBy(() -> updateRow(Traced.class, complete, value -> value.startedAt++))
+          .hasMessageContaining("/startedAt");
     }
-    assertThatThrownBy(
-            () -> updateRow(Traced.class, "{'startedAt':1900000000}", value -> value.startedAt++))
-        .hasMessageContaining("/startedAt");
   }
 
   @Test
@@ -262,7 +268,8 @@ class ApplicationCodeTest {
             () ->
                 updateRow(Traced.class, "{'name':'a'}", value -> value.requestId = new UUID(1, 2)))
         .hasMessageContaining("changes member /requestId");
-    assertThatThrownBy(() -> updateRow(Traced.class, "{'name':'a'}", value -> value.startedAt--))
+    assertThatThrownBy(
+            () -> updateRow(Traced.class, "{" + REQUEST_ID + "}", value -> value.startedAt--))
         .hasMessageContaining("changes member /startedAt");
   }
 

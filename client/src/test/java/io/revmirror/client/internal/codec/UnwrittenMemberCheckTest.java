@@ -6,19 +6,17 @@ import static io.revmirror.client.internal.codec.TestCodecs.readRow;
 import static io.revmirror.client.internal.codec.TestCodecs.updateRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import io.revmirror.engine.ExpectedFailure;
 import java.io.IOException;
-import java.lang.ref.Reference;
-import java.lang.ref.WeakReference;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +25,6 @@ import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -45,17 +42,11 @@ class UnwrittenMemberCheckTest {
     public String name = "new";
 
     @JsonProperty(access = WRITE_ONLY)
-    public UUID token = UUID.randomUUID();
+    public UUID token = new UUID(0, 0);
 
     @JsonProperty(access = WRITE_ONLY)
     @JsonAlias("created")
-    public long createdMillis = System.currentTimeMillis();
-
-    @JsonProperty(access = WRITE_ONLY)
-    public long deadlineSeconds = System.currentTimeMillis() / 1000 + 3600;
-
-    @JsonProperty(access = WRITE_ONLY)
-    public boolean sampled = ThreadLocalRandom.current().nextBoolean();
+    public long createdMillis = 1_800_000_000_000L;
 
     @JsonProperty(access = WRITE_ONLY)
     public long limit = Long.MAX_VALUE;
@@ -79,21 +70,7 @@ class UnwrittenMemberCheckTest {
   }
 
   @Test
-  void refusesAnAssignmentOfTheCurrentTime() {
-    assertRefused(
-        createCodec(Item.class),
-        "{'name':'a'}",
-        item -> {
-          long initialMillis = item.createdMillis;
-          while (item.createdMillis == initialMillis) {
-            item.createdMillis = System.currentTimeMillis();
-          }
-        },
-        "/createdMillis");
-  }
-
-  @Test
-  void mergesIfOnlySomeElementsStoreAVaryingMember() throws IOException {
+  void mergesIfOnlySomeElementsStoreAMember() throws IOException {
     JsonCodec<Order> codec = createCodec(Order.class);
     String items =
         "[{'name':'x','createdMillis':5},{'name':'y'},{'name':'z','token':'%s'}]"
@@ -155,25 +132,143 @@ class UnwrittenMemberCheckTest {
   }
 
   @Test
-  void newObjectMayHaveGeneratedValuesButNoChangedConstant() throws IOException {
+  void newObjectMustHaveItsInitialValues() throws IOException {
     JsonCodec<Order> codec = createCodec(Order.class);
     Item item = new Item();
-    // The state of an item that was constructed a minute ago.
-    item.createdMillis -= 60_000;
-    item.deadlineSeconds -= 60;
     assertThat(updateRow(codec, "{'items':[]}", order -> order.items.add(item)))
         .isEqualTo("{'items':[{'name':'new'}]}");
     item.limit = 0;
     assertRefused(codec, "{'items':[]}", order -> order.items.add(item), "/items/0/limit");
   }
 
+  static class Request {
+    public String name = "new";
+
+    @JsonProperty(access = WRITE_ONLY)
+    public UUID token = UUID.randomUUID();
+  }
+
   @Test
   void refusesAnAssignmentToAVaryingMemberOfANewObject() {
-    Item item = new Item();
-    item.token = new UUID(1, 2);
-    Throwable failure =
-        catchThrowable(() -> mergeRow(createCodec(Item.class), "{'name':'a'}", item));
-    ExpectedFailure.assertFails("not to be null", () -> assertThat(failure).isNotNull());
+    Request request = new Request();
+    request.token = new UUID(1, 2);
+    assertThatThrownBy(() -> mergeRow(createCodec(Request.class), "{'name':'a'}", request))
+        .hasMessageContaining("changes member /token,");
+  }
+
+  static final class IgnoredTokenRequest {
+    public String name;
+
+    @JsonIgnore
+    @JsonProperty(access = WRITE_ONLY)
+    public UUID token = UUID.randomUUID();
+  }
+
+  @Test
+  void refusalOfARandomInitialValueNamesTheRemedies() throws IOException {
+    String stored = "{'name':'a'}";
+    assertThatThrownBy(
+            () -> updateRow(createCodec(Request.class), stored, value -> value.name = "b"))
+        .hasMessageContainingAll(
+            "member /token,",
+            "constant initial value",
+            "@JsonIgnore",
+            "let the mapper write it",
+            "Transaction.replace");
+    assertThat(updateRow(createCodec(IgnoredTokenRequest.class), stored, value -> value.name = "b"))
+        .isEqualTo("{'name':'b'}");
+  }
+
+  static final class Entry {
+    public String name = "new";
+
+    @SuppressWarnings("UnusedVariable") // The codec reads it by reflection.
+    private long stamp = ThreadLocalRandom.current().nextLong();
+
+    @JsonAlias("version")
+    public void setStamp(long value) {
+      stamp = value;
+    }
+  }
+
+  static final class Cache {
+    public String name;
+    public List<Entry> entries;
+    public Set<Entry> entrySet;
+
+    @JsonAlias("head")
+    public Entry first;
+
+    @JsonUnwrapped(prefix = "min_")
+    public Entry minimum;
+
+    @JsonUnwrapped(prefix = "max_")
+    public Entry maximum;
+
+    private Entry fallback;
+
+    public void setFallback(Entry value) {
+      fallback = value;
+    }
+
+    public void setEntries(List<Entry> value) {
+      entries = value;
+      entries.sort(Comparator.comparing(entry -> entry.name));
+    }
+  }
+
+  @Test
+  void setterOnlyMemberIsComparedOnlyWhereTheRowStoresIt() throws IOException {
+    JsonCodec<Cache> codec = createCodec(Cache.class);
+    String entries = "[{'name':'y'},{'name':'x','stamp':5},{'name':'y','stamp':6},{}]";
+    String stored = "{'name':'a','entries':%s,'entrySet':%s}".formatted(entries, entries);
+    for (int iteration = 0; iteration < 50; iteration++) {
+      assertThat(updateRow(codec, stored, cache -> cache.name = "b"))
+          .isEqualTo(stored.replace("'a'", "'b'"));
+    }
+    // The setter sorts the entries: new, x, y, y.
+    assertThat(updateRow(codec, stored, cache -> cache.entries.get(2).setStamp(7)))
+        .isEqualTo(stored);
+    assertRefused(codec, stored, cache -> cache.entries.get(1).setStamp(7), "/entries/1/stamp");
+    assertRefused(codec, stored, cache -> cache.entries.get(3).setStamp(7), "/entries/3/stamp");
+  }
+
+  @Test
+  void findsASetterOnlyMemberUnderAliasesAndPrefixes() throws IOException {
+    JsonCodec<Cache> codec = createCodec(Cache.class);
+    String stored = "{'head':{'version':1},'min_stamp':2,'fallback':{'name':'x'}}";
+    assertThat(updateRow(codec, stored, cache -> cache.maximum.setStamp(7))).isEqualTo(stored);
+    assertThat(updateRow(codec, stored, cache -> cache.fallback.setStamp(7))).isEqualTo(stored);
+    assertRefused(codec, stored, cache -> cache.first.setStamp(7), "/first/stamp");
+    assertRefused(codec, stored, cache -> cache.minimum.setStamp(7), "/min_stamp");
+    assertRefused(codec, stored, cache -> cache.fallback.name = "y", "/fallback/name");
+  }
+
+  static final class Document {
+    public String name;
+
+    @SuppressWarnings("UnusedVariable") // The codec reads it by reflection.
+    private boolean dirty;
+
+    public void setDirty(boolean value) {
+      dirty = value;
+    }
+
+    public Request getRequest() {
+      return new Request();
+    }
+  }
+
+  @Test
+  void refusesAChangeOfAMemberStoredWithItsInitialValue() {
+    assertRefused(
+        createCodec(Document.class), "{'dirty':false}", value -> value.setDirty(true), "/dirty");
+  }
+
+  @Test
+  void objectThatAGetterComputesIsNoChange() throws IOException {
+    assertThat(updateRow(createCodec(Document.class), "{'name':'a'}", value -> value.name = "b"))
+        .isEqualTo("{'name':'b'}");
   }
 
   static final class Page {
@@ -190,11 +285,11 @@ class UnwrittenMemberCheckTest {
   }
 
   @Test
-  void initialValueDerivedFromAChangedMemberIsNoChange() throws IOException {
+  void derivedMemberMustEqualThatOfTheMergedRow() throws IOException {
     JsonCodec<Page> codec = createCodec(Page.class);
-    assertThat(updateRow(codec, "{'title':'a'}", page -> page.title = "b"))
-        .isEqualTo("{'title':'b'}");
+    assertRefused(codec, "{'title':'a'}", page -> page.title = "b", "/slug");
     assertRefused(codec, "{'title':'a'}", page -> page.slug = "b", "/slug");
+    assertThat(mergeRow(codec, "{'title':'a'}", new Page("b"))).isEqualTo("{'title':'b'}");
   }
 
   static final class Timer {
@@ -215,8 +310,10 @@ class UnwrittenMemberCheckTest {
   @Test
   void newResultOfATimeDependentGetterIsNoChange() throws IOException {
     JsonCodec<Job> codec = createCodec(Job.class);
-    assertThat(updateRow(codec, "{'name':'a'}", job -> job.name = "b")).isEqualTo("{'name':'b'}");
-    assertRefused(codec, "{'name':'a'}", job -> job.timer.startNanos--, "/timer/startNanos");
+    String stored = "{'name':'a','timer':{'startNanos':5}}";
+    assertThat(updateRow(codec, stored, job -> job.name = "b"))
+        .isEqualTo(stored.replace("'a'", "'b'"));
+    assertRefused(codec, stored, job -> job.timer.startNanos--, "/timer/startNanos");
   }
 
   @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
@@ -254,21 +351,6 @@ class UnwrittenMemberCheckTest {
     assertRefused(codec, stored, message -> message.header.token = null, "/token");
     assertRefused(codec, stored, message -> message.context.token = null, "/context/token");
     assertRefused(codec, stored, message -> message.labels.clear(), "/labels");
-  }
-
-  @Test
-  @Timeout(60)
-  void snapshotDoesNotRetainTheDecodedValue() throws Exception {
-    JsonCodec<Item> codec = createCodec(Item.class);
-    WeakReference<Item> reference = new WeakReference<>(readRow(codec, "{}"));
-    try {
-      while (!reference.refersTo(null)) {
-        System.gc();
-        Thread.sleep(1);
-      }
-    } finally {
-      Reference.reachabilityFence(codec);
-    }
   }
 
   private <T> JsonCodec<T> createCodec(Class<T> type) {

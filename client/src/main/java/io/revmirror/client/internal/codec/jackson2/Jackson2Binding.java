@@ -35,7 +35,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +45,6 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
   private final ObjectReader reader;
   private final ObjectWriter writer;
   private final Map<MemberScope, ObjectWriter> widerWriters = new ConcurrentHashMap<>();
-  private final AtomicBoolean hasSeenWriteOnlyMember = new AtomicBoolean();
 
   /** Binds {@code type} with the default mapper. */
   public Jackson2Binding(Class<T> type) {
@@ -97,11 +95,6 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
   }
 
   @Override
-  public boolean hasSeenWriteOnlyMember() {
-    return hasSeenWriteOnlyMember.get();
-  }
-
-  @Override
   public byte[] writeProperty(Class<?> owner, String name, Object value) throws IOException {
     SerializerProvider provider = mapper.getSerializerProviderInstance();
     ByteArrayOutputStream output = new ByteArrayOutputStream();
@@ -115,8 +108,7 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
     return scope == MemberScope.CONFIGURED
         ? writer
         : widerWriters.computeIfAbsent(
-            scope,
-            _ -> Jackson2ScopeIntrospector.createWriter(mapper, scope, hasSeenWriteOnlyMember));
+            scope, _ -> Jackson2ScopeIntrospector.createWriter(mapper, scope));
   }
 
   @SuppressWarnings("unchecked") // The innermost serializer of the property accepts argument.
@@ -161,8 +153,8 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
   }
 
   @Override
-  public ClassDescription describeClass(Type type) {
-    SerializationConfig config = writer.getConfig();
+  public ClassDescription describeClass(Type type, MemberScope scope) {
+    SerializationConfig config = getWriter(scope).getConfig();
     BeanDescription bean = config.introspect(mapper.constructType(type));
     List<Class<?>> relatedClasses = new ArrayList<>();
     config

@@ -18,7 +18,6 @@ import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
 import com.fasterxml.jackson.databind.introspect.AnnotationIntrospectorPair;
 import com.fasterxml.jackson.databind.ser.DefaultSerializerProvider;
 import io.revmirror.client.internal.codec.MemberScope;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a Jackson 2 mapper write every member of a {@link MemberScope}. */
@@ -26,30 +25,21 @@ final class Jackson2ScopeIntrospector extends AnnotationIntrospectorPair {
   private static final long serialVersionUID = 1;
 
   private final MemberScope scope;
-  private final AtomicBoolean hasSeenWriteOnlyMember;
 
-  private Jackson2ScopeIntrospector(
-      AnnotationIntrospector configured, MemberScope scope, AtomicBoolean hasSeenWriteOnlyMember) {
+  private Jackson2ScopeIntrospector(AnnotationIntrospector configured, MemberScope scope) {
     super(configured, nopInstance());
     this.scope = scope;
-    this.hasSeenWriteOnlyMember = hasSeenWriteOnlyMember;
   }
 
-  /**
-   * Returns a writer with the other settings of {@code mapper}, which it leaves unchanged. The
-   * writer sets {@code hasSeenWriteOnlyMember} when it finds {@code WRITE_ONLY} or {@code
-   * allowSetters}.
-   */
-  static ObjectWriter createWriter(
-      ObjectMapper mapper, MemberScope scope, AtomicBoolean hasSeenWriteOnlyMember) {
+  /** Returns a writer with the other settings of {@code mapper}, which it leaves unchanged. */
+  static ObjectWriter createWriter(ObjectMapper mapper, MemberScope scope) {
     // Unlike ObjectMapper.copy, this works for any subclass of the mapper.
     SerializationConfig config = mapper.getSerializationConfig();
     ObjectMapper wider =
         new ObjectMapper()
             .setConfig(
                 config.with(
-                    new Jackson2ScopeIntrospector(
-                        config.getAnnotationIntrospector(), scope, hasSeenWriteOnlyMember)))
+                    new Jackson2ScopeIntrospector(config.getAnnotationIntrospector(), scope)))
             .setSerializerFactory(
                 scope.hasUnwrittenMembers()
                     ? mapper
@@ -76,21 +66,14 @@ final class Jackson2ScopeIntrospector extends AnnotationIntrospectorPair {
     boolean isMutator =
         element instanceof AnnotatedParameter
             || (element instanceof AnnotatedMethod method && method.getParameterCount() == 1);
-    Access configured = super.findPropertyAccess(element);
-    if (configured == Access.WRITE_ONLY) {
-      hasSeenWriteOnlyMember.set(true);
-    }
-    return scope.widenAccess(configured, isMutator);
+    return scope.widenAccess(super.findPropertyAccess(element), isMutator);
   }
 
   @Override
   public JsonIgnoreProperties.@Nullable Value findPropertyIgnoralByName(
       MapperConfig<?> config, Annotated element) {
-    JsonIgnoreProperties.Value configured = super.findPropertyIgnoralByName(config, element);
-    if (configured != null && configured.getAllowSetters()) {
-      hasSeenWriteOnlyMember.set(true);
-    }
-    return scope.widenIgnoral(configured, element instanceof AnnotatedClass);
+    return scope.widenIgnoral(
+        super.findPropertyIgnoralByName(config, element), element instanceof AnnotatedClass);
   }
 
   @Override

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -53,7 +52,6 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
   private final ObjectReader reader;
   private final ObjectWriter writer;
   private final Map<MemberScope, ObjectWriter> widerWriters = new ConcurrentHashMap<>();
-  private final AtomicBoolean hasSeenWriteOnlyMember = new AtomicBoolean();
 
   /** Takes {@code objectMapper} as an {@code Object}, so that callers link without Jackson 3. */
   public Jackson3Binding(Class<T> type, Object objectMapper) {
@@ -101,11 +99,6 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
   }
 
   @Override
-  public boolean hasSeenWriteOnlyMember() {
-    return hasSeenWriteOnlyMember.get();
-  }
-
-  @Override
   public byte[] writeProperty(Class<?> owner, String name, Object value) throws IOException {
     PropertyValue propertyValue = new PropertyValue(owner, name, value);
     return callMapper(
@@ -126,8 +119,7 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
     return scope == MemberScope.CONFIGURED
         ? writer
         : widerWriters.computeIfAbsent(
-            scope,
-            _ -> Jackson3ScopeIntrospector.createWriter(mapper, scope, hasSeenWriteOnlyMember));
+            scope, _ -> Jackson3ScopeIntrospector.createWriter(mapper, scope));
   }
 
   @SuppressWarnings("unchecked") // The innermost serializer of the property accepts argument.
@@ -170,8 +162,8 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
   }
 
   @Override
-  public ClassDescription describeClass(Type type) {
-    SerializationConfig config = writer.getConfig();
+  public ClassDescription describeClass(Type type, MemberScope scope) {
+    SerializationConfig config = getWriter(scope).getConfig();
     ClassIntrospector introspector = config.classIntrospectorInstance();
     JavaType javaType = mapper.constructType(type);
     BeanDescription bean =

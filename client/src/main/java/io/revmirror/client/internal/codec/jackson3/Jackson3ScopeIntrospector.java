@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty.Access;
 import io.revmirror.client.internal.codec.MemberScope;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.AnnotationIntrospector;
 import tools.jackson.databind.ObjectMapper;
@@ -25,22 +24,14 @@ final class Jackson3ScopeIntrospector extends AnnotationIntrospectorPair {
   private static final long serialVersionUID = 1;
 
   private final MemberScope scope;
-  private final AtomicBoolean hasSeenWriteOnlyMember;
 
-  private Jackson3ScopeIntrospector(
-      AnnotationIntrospector configured, MemberScope scope, AtomicBoolean hasSeenWriteOnlyMember) {
+  private Jackson3ScopeIntrospector(AnnotationIntrospector configured, MemberScope scope) {
     super(configured, nopInstance());
     this.scope = scope;
-    this.hasSeenWriteOnlyMember = hasSeenWriteOnlyMember;
   }
 
-  /**
-   * Returns a writer with the other settings of {@code mapper}, which it leaves unchanged. The
-   * writer sets {@code hasSeenWriteOnlyMember} when it finds {@code WRITE_ONLY} or {@code
-   * allowSetters}.
-   */
-  static ObjectWriter createWriter(
-      ObjectMapper mapper, MemberScope scope, AtomicBoolean hasSeenWriteOnlyMember) {
+  /** Returns a writer with the other settings of {@code mapper}, which it leaves unchanged. */
+  static ObjectWriter createWriter(ObjectMapper mapper, MemberScope scope) {
     AnnotationIntrospector introspector = mapper.serializationConfig().getAnnotationIntrospector();
     SimpleModule module = new SimpleModule(Jackson3BackReferenceFilter.class.getName());
     if (scope.hasUnwrittenMembers()) {
@@ -49,8 +40,7 @@ final class Jackson3ScopeIntrospector extends AnnotationIntrospectorPair {
     return mapper
         .rebuild()
         .addModule(module)
-        .annotationIntrospector(
-            new Jackson3ScopeIntrospector(introspector, scope, hasSeenWriteOnlyMember))
+        .annotationIntrospector(new Jackson3ScopeIntrospector(introspector, scope))
         .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
         .build()
         .writer();
@@ -66,21 +56,14 @@ final class Jackson3ScopeIntrospector extends AnnotationIntrospectorPair {
     boolean isMutator =
         element instanceof AnnotatedParameter
             || (element instanceof AnnotatedMethod method && method.getParameterCount() == 1);
-    Access configured = super.findPropertyAccess(config, element);
-    if (configured == Access.WRITE_ONLY) {
-      hasSeenWriteOnlyMember.set(true);
-    }
-    return scope.widenAccess(configured, isMutator);
+    return scope.widenAccess(super.findPropertyAccess(config, element), isMutator);
   }
 
   @Override
   public JsonIgnoreProperties.@Nullable Value findPropertyIgnoralByName(
       MapperConfig<?> config, Annotated element) {
-    JsonIgnoreProperties.Value configured = super.findPropertyIgnoralByName(config, element);
-    if (configured != null && configured.getAllowSetters()) {
-      hasSeenWriteOnlyMember.set(true);
-    }
-    return scope.widenIgnoral(configured, element instanceof AnnotatedClass);
+    return scope.widenIgnoral(
+        super.findPropertyIgnoralByName(config, element), element instanceof AnnotatedClass);
   }
 
   @Override
