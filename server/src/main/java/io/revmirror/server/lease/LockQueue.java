@@ -1,7 +1,9 @@
 package io.revmirror.server.lease;
 
 import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.Keys;
 import io.revmirror.server.scheduler.Operation;
+import io.revmirror.server.state.RangeSet;
 import io.revmirror.server.validation.SortedReads;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -174,6 +176,15 @@ final class LockQueue {
   /** Returns the reads of the holder of {@link LockRanges#ALL_READS}, or null if it has none. */
   @Nullable SortedReads findLockedReads() {
     return lockedRange == null ? null : lockRequests.element().waiter().allReads;
+  }
+
+  /** Returns the row keys that the holder has locked, or null if there are none. */
+  @Nullable RangeSet findLockedRowKeys() {
+    if (lockedRange != null && start.space() == Keys.ROW_SPACE) {
+      return new RangeSet(List.of(lockedRange));
+    }
+    SortedReads reads = start.space() == LockRanges.ALL_READS.space() ? findLockedReads() : null;
+    return reads == null ? null : reads.rangesBySpace().get(Keys.ROW_SPACE);
   }
 
   /** Returns whether the holder's lease is current, and cannot last {@code maxWaitNanos}. */

@@ -3,6 +3,7 @@ package io.revmirror.server.lease;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.commit.ReadRange;
+import io.revmirror.server.state.RangeSet;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.SortedReads;
 import java.util.Collection;
@@ -110,6 +111,9 @@ final class LockTable {
         && deferral.test(largeHolder)) {
       return true;
     }
+    if (changes.hasRangeDeletion() && tryDeferRangeDeletion(changes, deferral)) {
+      return true;
+    }
     return !queues.isEmpty()
         && changes.changesPosition(
             (space, position) -> tryDeferAt(new SpaceKey(space, position), deferral));
@@ -119,6 +123,17 @@ final class LockTable {
     for (LockQueue queue : queues.values()) {
       queue.drainDeferredWrites().forEach(write -> write.refuse(refusal));
     }
+  }
+
+  /** A range deletion conflicts with every read in its range, also where it finds no row. */
+  private boolean tryDeferRangeDeletion(ChangeSet changes, Predicate<LockQueue> deferral) {
+    for (LockQueue queue : queues.values()) {
+      RangeSet keys = queue.findLockedRowKeys();
+      if (keys != null && changes.findRangeDeletion(keys) != null && deferral.test(queue)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

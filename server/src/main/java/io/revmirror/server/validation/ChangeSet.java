@@ -59,8 +59,12 @@ public record ChangeSet(
     return false;
   }
 
+  public boolean hasRangeDeletion() {
+    return !rowChanges.isEmpty() && rowChanges.getLast().absentRange() != null;
+  }
+
   /** Returns the change of one of {@code keys} by a range deletion. Those are the last changes. */
-  @Nullable RecentChange findRangeDeletion(RangeSet keys) {
+  public @Nullable RecentChange findRangeDeletion(RangeSet keys) {
     for (RowChange change : rowChanges.reversed()) {
       KeyRange range = change.absentRange();
       if (range == null) {

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Retries whose reads overlap without being equal, in simulated steps of a millisecond. */
 class OverlappingLeaseTest {
@@ -130,6 +131,31 @@ class OverlappingLeaseTest {
       assertThat(writer.commitCount).isGreaterThan(100);
       assertThat(writer.attemptCount).isLessThanOrEqualTo(2 * (writer.commitCount + 8));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 100})
+  void readerCommitsBesideDeletionsOfAnEmptyPrefix(int readKeyCount) {
+    Write deletion = new Write.DeleteAbsentKeys(KeyRange.ofPrefix(Keys.fromString("d/5/")));
+    Workers deleters = new Workers(2, 0, txn -> txn.addWrite(deletion));
+    Workers reader =
+        new Workers(
+            1,
+            20,
+            txn -> {
+              if (readKeyCount == 0) {
+                txn.readRange(Keys.ROW_SPACE, ROWS);
+              }
+              for (int keyIndex = 0; keyIndex < readKeyCount; keyIndex++) {
+                txn.readKey("d/5/" + keyIndex);
+              }
+              txn.putRow("total", "");
+            });
+    runUntil(2000);
+
+    assertThat(reader.commitCount).isGreaterThan(10);
+    assertThat(reader.attemptCount).isLessThanOrEqualTo(3 * (reader.commitCount + 1));
+    assertThat(deleters.commitCount).isGreaterThan(100);
   }
 
   @Test
