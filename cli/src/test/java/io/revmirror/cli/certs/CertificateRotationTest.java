@@ -8,16 +8,20 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.revmirror.client.Mirror;
 import io.revmirror.client.MirrorState;
+import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
 import io.revmirror.client.View;
 import io.revmirror.client.admin.AdminClient;
+import io.revmirror.client.internal.history.BatchStream;
 import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcListener;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.runtime.SystemEnvironment;
+import io.revmirror.protocol.security.CertificateIdentity;
 import io.revmirror.protocol.security.CertificateStatus;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.PemDecoder;
@@ -41,12 +45,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
+import org.bouncycastle.asn1.ASN1Encodable;
+import org.bouncycastle.asn1.ASN1ObjectIdentifier;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.sec.ECPrivateKey;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
@@ -231,6 +241,39 @@ class CertificateRotationTest {
   }
 
   @Test
+  void clientAppliesACertificateWithTheSameNameAndExpiry() throws Exception {
+    TlsConfig files = issueCertificate("app", Role.WRITER);
+    try (EmbeddedCluster cluster = startCluster(issueCertificate("node", Role.NODE));
+        Mirror mirror = Mirror.builder().endpoints(cluster.getEndpoints()).tls(files).connect()) {
+      mirror.put(TABLE, "key", "value");
+
+      replaceRights(files, Role.READER);
+
+      waitForRefusal(() -> mirror.put(TABLE, "key", "value"), "PERMISSION_DENIED");
+    }
+  }
+
+  @Test
+  void clientCommitsAfterItsKeyPrefixesHaveChanged() throws Exception {
+    TlsConfig files = issueCertificate("app", Role.WRITER);
+    replaceRights(files, Role.WRITER, "rows/");
+    Table<String> addedTable = Table.ofStrings("added/");
+    try (EmbeddedCluster cluster = startCluster(issueCertificate("node", Role.NODE));
+        StoreClient client =
+            StoreClient.builder().endpoints(cluster.getEndpoints()).tls(files).connect()) {
+      client.put(TABLE, "key", "before");
+
+      replaceRights(files, Role.WRITER, "rows/", "added/");
+
+      waitUntil(() -> catchThrowable(() -> client.put(addedTable, "key", "value")) == null);
+      long sessionId = client.put(TABLE, "key", "after").transactionId().sessionId();
+      assertThatThrownBy(() -> client.put(Table.ofStrings("other/"), "key", "value"))
+          .hasMessageContaining("outside the key prefixes");
+      assertThat(client.put(TABLE, "key", "last").transactionId().sessionId()).isEqualTo(sessionId);
+    }
+  }
+
+  @Test
   void revocationEndsConnectionsAndSurvivesCompactionAndRestart() throws Exception {
     TlsConfig writer = issueCertificate("app", Role.WRITER);
     try (EmbeddedCluster cluster = startCluster(issueCertificate("node", Role.NODE));
@@ -259,12 +302,7 @@ class CertificateRotationTest {
   @Test
   void identityOfAStoppedMemberIsNotRevokedAfterTheOthersRestart() throws Exception {
     Map<Integer, NodeConfig> configsById = new HashMap<>();
-    try (EmbeddedCluster cluster =
-            EmbeddedCluster.start(
-                directory.resolve("store"),
-                3,
-                issueCertificate("node", Role.NODE),
-                config -> configsById.computeIfAbsent(config.nodeId(), _ -> config));
+    try (EmbeddedCluster cluster = startThreeNodes(configsById);
         AdminClient admin =
             AdminClient.create(cluster.getEndpoints(), issueCertificate("admin", Role.ADMIN))) {
       cluster.stopNode(3);
@@ -283,6 +321,66 @@ class CertificateRotationTest {
           .hasMessageContaining("belongs to a member");
       admin.removeMember(3, TIMEOUT).join();
       admin.revokeIdentity("node-3", TIMEOUT).join();
+    }
+  }
+
+  @Test
+  void administrationContinuesBesideANodeWithAnUntrustedCertificate() throws Exception {
+    Map<Integer, NodeConfig> configsById = new HashMap<>();
+    try (EmbeddedCluster cluster = startThreeNodes(configsById);
+        AdminClient admin =
+            AdminClient.create(cluster.getEndpoints(), issueCertificate("admin", Role.ADMIN))) {
+      cluster.stopNode(3);
+      try (Environment environment = SystemEnvironment.create(issueUntrustedNodeCertificate());
+          StoreNode _ = StoreNode.start(configsById.get(3), environment)) {
+        waitUntil(
+            () ->
+                admin
+                    .getStatus()
+                    .join()
+                    .nodes()
+                    .getLast()
+                    .detail()
+                    .contains("certificate_unknown"));
+        admin.revokeIdentity("app", TIMEOUT).join();
+        admin.removeMember(3, TIMEOUT).join();
+      }
+    }
+  }
+
+  @Test
+  void streamOutlastsAnOutageBesideANodeWithAnUntrustedCertificate() throws Exception {
+    Map<Integer, NodeConfig> configsById = new HashMap<>();
+    TlsConfig files = issueCertificate("app", Role.WRITER);
+    try (EmbeddedCluster cluster = startThreeNodes(configsById);
+        Mirror mirror = Mirror.builder().endpoints(cluster.getEndpoints()).tls(files).connect();
+        Environment streamEnvironment = SystemEnvironment.create(files)) {
+      CompletableFuture<Long> start = new CompletableFuture<>();
+      AtomicLong revision = new AtomicLong();
+      try (BatchStream stream =
+          new BatchStream(
+              streamEnvironment,
+              0,
+              start::complete,
+              batch -> {
+                revision.set(batch.getRevision());
+                return true;
+              })) {
+        var end = stream.start(new ClusterSelector(cluster.getEndpoints(), null));
+        waitUntil(start::isDone);
+        cluster.stopNode(3);
+        try (Environment environment = SystemEnvironment.create(issueUntrustedNodeCertificate());
+            StoreNode _ = StoreNode.start(configsById.get(3), environment)) {
+          List.of(1, 2).forEach(cluster::stopNode);
+          waitForRefusal(() -> mirror.readFresh(View::getRevision), "NO_QUORUM");
+          cluster.startNode(1);
+          cluster.startNode(2);
+
+          waitUntil(() -> catchThrowable(() -> mirror.put(TABLE, "key", "value")) == null);
+          waitUntil(() -> end.isDone() || revision.get() > start.join());
+          assertThat(end).isNotDone();
+        }
+      }
     }
   }
 
@@ -345,6 +443,20 @@ class CertificateRotationTest {
     return EmbeddedCluster.start(directory.resolve("store"), 1, tls, UnaryOperator.identity());
   }
 
+  private EmbeddedCluster startThreeNodes(Map<Integer, NodeConfig> configsById) throws Exception {
+    return EmbeddedCluster.start(
+        directory.resolve("store"),
+        3,
+        issueCertificate("node", Role.NODE),
+        config -> configsById.computeIfAbsent(config.nodeId(), _ -> config));
+  }
+
+  private TlsConfig issueUntrustedNodeCertificate() throws Exception {
+    return CertificateAuthority.create(directory.resolve("untrusted"))
+        .issueCertificate(
+            new Identity("node", Role.NODE, List.of()), List.of("127.0.0.1"), VALIDITY);
+  }
+
   private PrivateKey readKey(Object key) throws IOException {
     return PemDecoder.readPrivateKey(
         Files.writeString(directory.resolve("key.pem"), PemFiles.encodeObject(key)));
@@ -365,15 +477,29 @@ class CertificateRotationTest {
   }
 
   private void restrictPurpose(TlsConfig files, KeyPurposeId purpose) throws Exception {
+    replaceExtension(files, Extension.extendedKeyUsage, new ExtendedKeyUsage(purpose));
+  }
+
+  /** Keeps the certificate's name, key and expiry. */
+  private void replaceRights(TlsConfig files, Role role, String... keyPrefixes) throws Exception {
+    GeneralName[] names =
+        CertificateIdentity.toUriNames(new Identity("app", role, List.of(keyPrefixes))).stream()
+            .map(uri -> new GeneralName(GeneralName.uniformResourceIdentifier, uri))
+            .toArray(GeneralName[]::new);
+    replaceExtension(files, Extension.subjectAlternativeName, new GeneralNames(names));
+  }
+
+  private void replaceExtension(TlsConfig files, ASN1ObjectIdentifier oid, ASN1Encodable value)
+      throws Exception {
     X509CertificateHolder template =
         new X509CertificateHolder(
             PemDecoder.readCertificates(files.certificateFile()).getFirst().getEncoded());
     PrivateKey issuerKey = PemDecoder.readPrivateKey(directory.resolve("authority/key.pem"));
-    X509CertificateHolder restricted =
+    X509CertificateHolder replaced =
         new X509v3CertificateBuilder(template)
-            .replaceExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purpose))
+            .replaceExtension(oid, false, value)
             .build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKey));
-    Files.writeString(files.certificateFile(), PemFiles.encodeObject(restricted));
+    Files.writeString(files.certificateFile(), PemFiles.encodeObject(replaced));
   }
 
   private TlsConfig issueCertificate(String name, Role role) throws Exception {

@@ -32,7 +32,7 @@ public final class Failures {
     return fromCode(ErrorCode.CLOSED, "the client is closed");
   }
 
-  /** Returns whether every node would give this client the same answer to any request. */
+  /** Returns whether the node would give this client the same answer to any request. */
   public static boolean isAccessDenied(ErrorCode code) {
     return code == ErrorCode.UNAUTHENTICATED
         || code == ErrorCode.PERMISSION_DENIED

@@ -224,7 +224,10 @@ public final class TlsReloader {
 
   private CertificateStatus createStatus(String warning) {
     return new CertificateStatus(
-        CertificateIdentity.getNames(installed.chain().getFirst()), installed.getExpiry(), warning);
+        installed.chain(),
+        CertificateIdentity.getNames(installed.chain().getFirst()),
+        installed.getExpiry(),
+        warning);
   }
 
   private static void logWarning(String warning) {

@@ -24,6 +24,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,15 +63,22 @@ final class StatusQuery {
 
   private CompletableFuture<ClusterStatus> queryCluster(boolean acceptsRemainder) {
     Map<Endpoint, CompletableFuture<NodeReport>> queries = new ConcurrentHashMap<>();
+    List<RevmirrorException> denials = new CopyOnWriteArrayList<>();
     Function<Endpoint, CompletableFuture<NodeReport>> queryOnce =
-        endpoint -> queries.computeIfAbsent(endpoint, this::queryNode);
+        endpoint -> queries.computeIfAbsent(endpoint, _ -> queryNode(endpoint, denials::add));
     CompletableFuture<Map<Endpoint, Welcome>> answers =
         selector.collectAnswers(queryOnce.andThen(query -> query.thenApply(StatusQuery::toAnswer)));
     return NodeCaller.collectResults(selector.endpoints().stream().map(queryOnce).toList())
         .thenCompose(
             reports ->
                 answers.thenCompose(
-                    collected -> queryMembers(reports, collected, acceptsRemainder)))
+                    collected -> {
+                      // A minority may fail because of its own certificates.
+                      if (collected.isEmpty() && 2 * denials.size() > queries.size()) {
+                        throw denials.getFirst();
+                      }
+                      return queryMembers(reports, collected, acceptsRemainder);
+                    }))
         .thenApply(ClusterStatus::new);
   }
 
@@ -160,7 +169,7 @@ final class StatusQuery {
                     .filter(report -> report.endpoint().equals(member.endpoint()))
                     .findFirst())
         .map(CompletableFuture::completedFuture)
-        .orElseGet(() -> queryNode(member.endpoint()))
+        .orElseGet(() -> queryNode(member.endpoint(), _ -> {}))
         .thenApply(report -> attributeReport(clusterId, member, report));
   }
 
@@ -179,7 +188,8 @@ final class StatusQuery {
         member.id(), report.endpoint(), report.role(), report.detail(), status);
   }
 
-  private CompletableFuture<NodeReport> queryNode(Endpoint endpoint) {
+  private CompletableFuture<NodeReport> queryNode(
+      Endpoint endpoint, Consumer<RevmirrorException> onDenial) {
     return caller
         .callNode(endpoint, new StatusRequest(), NodeStatus.class, TIMEOUT_NANOS)
         .<NodeReport>thenApply(
@@ -189,8 +199,11 @@ final class StatusQuery {
         .exceptionally(
             exception -> {
               if (!(Futures.unwrapFailure(exception) instanceof RevmirrorException failure)
-                  || Failures.isAccessDenied(failure.getCode())) {
+                  || failure.getCode() == ErrorCode.PERMISSION_DENIED) {
                 throw new CompletionException(Futures.unwrapFailure(exception));
+              }
+              if (Failures.isAccessDenied(failure.getCode())) {
+                onDenial.accept(failure);
               }
               NodeRole role =
                   failure.getCode() == ErrorCode.NOT_READY

@@ -154,7 +154,9 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
     }
     boolean isStreamed =
         streamedOutcomes.tryExpectCommit(
-            transactionId, payload.writes(), committed -> onCommitReply(session, committed));
+            transactionId,
+            payload.writes(),
+            committed -> onCommitReply(leader, session, committed));
     CommitRequest request =
         session.createRequest(
             transactionId, payload, minRevision, grantToken, isStreamed, admission);
@@ -164,11 +166,11 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
         leader,
         request,
         Message.class,
-        reply -> onCommitReply(session, reply),
-        failure -> onCommitFailure(session, failure));
+        reply -> onCommitReply(leader, session, reply),
+        failure -> onCommitFailure(leader, session, failure));
   }
 
-  private void onCommitReply(ClientSession session, Message reply) {
+  private void onCommitReply(RpcConnection leader, ClientSession session, Message reply) {
     CommitRequest request = requireNonNull(sentRequest);
     if (reply instanceof Committed committed) {
       session.onCommitted(request);
@@ -179,13 +181,14 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
       finishAttempt(new AttemptResult.Conflicted(request.transactionId(), conflict));
     } else if (reply instanceof Failure failure) {
       onCommitFailure(
+          leader,
           session,
           new RpcException(failure.code(), RpcException.Delivery.ANSWERED, failure.message()));
     }
   }
 
   /** Ends the attempt, or leaves it for the next {@link #advance()} to resend or resolve. */
-  private void onCommitFailure(ClientSession session, RpcException failure) {
+  private void onCommitFailure(RpcConnection leader, ClientSession session, RpcException failure) {
     mayCommit = isAmbiguous(failure);
     if (mayCommit) {
       return;
@@ -194,10 +197,16 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
     if (isLeaderFailure(failure)) {
       return;
     }
-    if (failure.getCode() == ErrorCode.SESSION_EXPIRED) {
+    // A session belongs to the rights of the certificate that opened it, which may have changed.
+    ErrorCode code =
+        failure.getCode() == ErrorCode.PERMISSION_DENIED
+                && !sessionOpener.isOpenedOn(session, leader)
+            ? ErrorCode.SESSION_EXPIRED
+            : failure.getCode();
+    if (code == ErrorCode.SESSION_EXPIRED) {
       session.markExpired();
     }
-    switch (failure.getCode()) {
+    switch (code) {
       case REQUEST_EXPIRED -> advance();
       case SESSION_EXPIRED, REVISION_TOO_OLD ->
           finishAttempt(new AttemptResult.Aborted(Failures.fromRpc(failure)));

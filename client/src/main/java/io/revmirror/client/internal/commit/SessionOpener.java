@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class SessionOpener {
   private final Runnable completionHandler;
   private @Nullable ClientSession session;
+  private @Nullable RpcConnection sessionConnection;
   private @Nullable RpcConnection pendingLeader;
   private @Nullable RpcException failure;
 
@@ -36,6 +37,11 @@ final class SessionOpener {
       openSession(leader);
     }
     return null;
+  }
+
+  /** Returns whether {@code candidate} is the current session, opened on {@code connection}. */
+  boolean isOpenedOn(ClientSession candidate, RpcConnection connection) {
+    return candidate.equals(session) && connection.equals(sessionConnection);
   }
 
   void onDeferred(TransactionId transactionId) {
@@ -62,6 +68,7 @@ final class SessionOpener {
         (reply, error) -> {
           if (leader.equals(pendingLeader)) {
             pendingLeader = null;
+            sessionConnection = leader;
             failure = error == null ? null : RpcException.from(error);
             session =
                 reply == null

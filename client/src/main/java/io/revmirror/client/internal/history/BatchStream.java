@@ -332,22 +332,24 @@ public final class BatchStream implements RpcListener, AutoCloseable {
 
   private void requireRetryable(List<RpcException> errors) {
     RpcException error =
-        errors.stream().filter(BatchStream::isPermanent).findFirst().orElse(errors.getLast());
-    if (isPermanent(error)
-        || 2
-                * errors.stream()
-                    .filter(cause -> cause.getCode() == ErrorCode.CLUSTER_MISMATCH)
-                    .count()
-            > errors.size()
+        errors.stream()
+            .filter(cause -> isPermanent(cause, errors))
+            .findFirst()
+            .orElse(errors.getLast());
+    if (isPermanent(error, errors)
         || !hasStarted
         || environment.nanoTime() - lastReplyNanos > UNAVAILABLE_TIMEOUT_NANOS) {
       throw Failures.fromCode(error.getCode(), String.valueOf(error.getMessage()));
     }
   }
 
-  private static boolean isPermanent(RpcException error) {
+  /** A minority of the endpoints may be foreign, or have an invalid certificate. */
+  private static boolean isPermanent(RpcException error, List<RpcException> errors) {
     return switch (error.getCode()) {
-      case COMPACTED, HISTORY_MISMATCH, PERMISSION_DENIED, UNAUTHENTICATED -> true;
+      case COMPACTED, HISTORY_MISMATCH, PERMISSION_DENIED -> true;
+      case CLUSTER_MISMATCH, UNAUTHENTICATED ->
+          2 * errors.stream().filter(cause -> cause.getCode() == error.getCode()).count()
+              > errors.size();
       default -> false;
     };
   }
