@@ -165,6 +165,7 @@ public final class CommitPipeline {
             procedure,
             pending,
             batcher,
+            leases,
             config.maxCommitBytes());
     scheduler.enqueue(clientId, call);
     return call.getFuture();

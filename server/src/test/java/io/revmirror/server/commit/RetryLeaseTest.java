@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.admin.HotEntryStatus;
@@ -145,6 +146,30 @@ class RetryLeaseTest {
   }
 
   @Test
+  void procedureWaitsOnlyForAnEscalatedLease() {
+    var conflict = submitEscalatedConflict();
+    var insert = submitInsertProcedure();
+    assertThat(insert).isNotDone();
+
+    var retry = submitRetry(conflict);
+    leader.commitAll();
+
+    assertThat(retry).isCompletedWithValue(new Committed(insert.resultNow().revision() - 1));
+  }
+
+  @Test
+  void deferredProcedureCommitsWhenTheLeaseExpires() {
+    assertThat(submitEscalatedConflict()).isDone();
+    var insert = submitInsertProcedure();
+    assertThat(insert).isNotDone();
+
+    leader.advanceTime(Duration.ofMillis(500));
+    leader.commitAll();
+
+    assertThat(insert).isCompleted();
+  }
+
+  @Test
   void grantDoesNotSkipValidation() {
     Conflict conflict = (Conflict) submitConflicts(1).getFirst().resultNow();
     addDevice(session.beginTransactionAt(staleRevision).readEntry(byOwner, "acme"))
@@ -269,5 +294,25 @@ class RetryLeaseTest {
     leader.commitAll();
     assertThat(blindWrite.resultNow()).isInstanceOf(Committed.class);
     return retry;
+  }
+
+  private CompletableFuture<Message> submitEscalatedConflict() {
+    var conflict = submitConflicts(1).getFirst();
+    assertThat(submitInsertProcedure()).isCompleted();
+    var retry = submitRetry(conflict);
+    leader.commitAll();
+    return retry;
+  }
+
+  private CompletableFuture<ProcedureResult<Boolean>> submitInsertProcedure() {
+    byte[] key = Keys.fromString("d/procedure" + deviceCount++);
+    Procedure<Boolean> insert =
+        draft -> {
+          draft.putRow(key, Keys.fromString("{\"owner\":\"acme\"}"));
+          return true;
+        };
+    var result = leader.getPipeline().submitProcedure(0, 0, insert);
+    leader.commitAll();
+    return result;
   }
 }
