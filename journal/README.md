@@ -147,7 +147,9 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-bulk-job-on-own-executor](bug-bulk-job-on-own-executor.md): `deletePrefix` and `BulkWriter` timed out when they were called on the last free thread of the client's executor.
 - [bug-busy-threads-starve-mirror](bug-busy-threads-starve-mirror.md): Open: application threads that never read can leave a mirror too little processor time, and it then refuses every read.
 - [bug-cache-load-counted-as-no-progress](bug-cache-load-counted-as-no-progress.md): `connect()` failed on every start if loading the cache directory took longer than `connectTimeout`.
+- [bug-cache-lock-after-stalled-disk](bug-cache-lock-after-stalled-disk.md): After a disk stall, a mirror released the lock of its cache directory while it still wrote there, or never.
 - [bug-cache-of-lost-history](bug-cache-of-lost-history.md): Not reproduced: a mirror might serve or keep a cache whose commits a vouch has lost.
+- [bug-changed-client-certificate](bug-changed-client-certificate.md): A running client could not commit after its certificate got other rights, and ignored a new certificate with the same name and expiry.
 - [bug-checkpoint-directory-sync-leak](bug-checkpoint-directory-sync-leak.md): A failed directory sync after a checkpoint's rename left a file that no retention deleted
 - [bug-close-waits-for-stalled-cache-disk](bug-close-waits-for-stalled-cache-disk.md): `Mirror.close()`, and a failing `connect()`, never returned while the disk of the cache directory was stalled.
 - [bug-closed-instead-of-timeout](bug-closed-instead-of-timeout.md): A transaction's future could fail with `CLOSED` on an open client when it was cancelled or timed out.
@@ -158,6 +160,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-distant-etcd-client](bug-distant-etcd-client.md): An etcd client could not write if its round trip exceeded 1 s or half its timeout, and hung if it had no deadline.
 - [bug-distant-mirror-starves](bug-distant-mirror-starves.md): Open: a mirror 100 to 200 ms away fails many of its transactions on hot keys.
 - [bug-download-starves-at-disk-quota](bug-download-starves-at-disk-quota.md): At the disk quota, a download that was slower than one checkpoint never finished
+- [bug-earlier-client-reads-after-lost-commit](bug-earlier-client-reads-after-lost-commit.md): Open: a client before 0.5.0 that has seen a commit that a `vouch` loses continues to read the kept history.
 - [bug-embedded-cluster-port-race](bug-embedded-cluster-port-race.md): `EmbeddedCluster` could lose a node's port to another socket, which failed tests now and then.
 - [bug-empty-array-hides-row](bug-empty-array-hides-row.md): An index that starts with a key segment omitted rows whose shared array is empty.
 - [bug-empty-flush-revision](bug-empty-flush-revision.md): `BulkWriter.flush()` without writes returned 0, which `waitForPropagation` rejects.
@@ -170,6 +173,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-foreign-half-of-endpoints](bug-foreign-half-of-endpoints.md): A client used a foreign cluster if half of its endpoints were foreign and the others were down.
 - [bug-format-with-restored-id](bug-format-with-restored-id.md): `format` accepted the id of a restored cluster, which could then start empty.
 - [bug-former-hosts-form-a-cluster](bug-former-hosts-form-a-cluster.md): Open: former hosts can form a second cluster after half of the voters moved at once, as can rolled-back disks with an old `members`.
+- [bug-full-session-table-blocks-resolution](bug-full-session-table-blocks-resolution.md): An id without an outcome could not be resolved while the session table or its session was full.
 - [bug-health-checks-ignore-stalled-disk](bug-health-checks-ignore-stalled-disk.md): `safe-to-stop` and `ready` counted a follower whose disk synced nothing, and the approved stop ended all commits.
 - [bug-held-history-counts-against-quota](bug-held-history-counts-against-quota.md): History that a slow reader held counted against the disk quota, so writes were refused early
 - [bug-id-before-empty-commit-expires](bug-id-before-empty-commit-expires.md): An acknowledged id resolved to `OUTCOME_EXPIRED` although the history was whole, if it or a later commit of its session had changed nothing.
@@ -186,14 +190,17 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-late-etcd-write](bug-late-etcd-write.md): An etcd write could commit after its timeout, and undo a delete that followed that timeout.
 - [bug-late-write-of-busy-connection](bug-late-write-of-busy-connection.md): An etcd write of a client that keeps writing committed after its timeout and undid a later delete.
 - [bug-list-indexes-not-validated](bug-list-indexes-not-validated.md): A transaction that listed the indexes, or caught a query's failure, committed although the indexes had changed.
+- [bug-lost-commit-returned-after-vouch](bug-lost-commit-returned-after-vouch.md): A write whose reply arrived after a `vouch` had lost it returned as saved, and later reads of the process lacked it without an error.
 - [bug-lost-probe-keeps-mirror-stale](bug-lost-probe-keeps-mirror-stale.md): After a vouch, a probe of a lost revision kept a mirror `STALE`, or made it report a digest mismatch and reload.
 - [bug-lost-revision-looked-confirmed](bug-lost-revision-looked-confirmed.md): After a `vouch` skipped the lost revisions, a process that had seen one continued, and a barrier or `readAtLeast` for one succeeded.
 - [bug-many-unknown-outcomes-expire](bug-many-unknown-outcomes-expire.md): A client's oldest unknown outcomes expired early once it had more than 262,144.
 - [bug-merge-alters-ignored-data](bug-merge-alters-ignored-data.md): A merge moved skipped array elements to the end, and gave a replacement object the read-only member of its predecessor.
 - [bug-no-headroom-at-default-disk-quota](bug-no-headroom-at-default-disk-quota.md): At the default disk quota there was no headroom, so the documented revocation was refused
 - [bug-old-node-blocks-following-a-restore](bug-old-node-blocks-following-a-restore.md): Open: a running client does not follow a restore while one node of the old cluster answers.
+- [bug-one-invalid-node-certificate](bug-one-invalid-node-certificate.md): One node with an expired certificate made every administrative command fail, `identity revoke` and `backup` included.
 - [bug-overlapping-backups](bug-overlapping-backups.md): `backup FILE` reported success for a file that could not be restored, if a second backup to FILE overlapped.
 - [bug-pinned-snapshot-stale](bug-pinned-snapshot-stale.md): A `StoreClient` pinned a snapshot that could be more than 2 s stale if the node's reply was delayed.
+- [bug-prefix-deletion-ignores-leases](bug-prefix-deletion-ignores-leases.md): Repeated deletions of an empty prefix kept the readers of an enclosing range from committing.
 - [bug-quota-of-stopped-voter-forgotten](bug-quota-of-stopped-voter-forgotten.md): The memory quota of a voter that was down was forgotten once the others had restarted
 - [bug-range-read-starves](bug-range-read-starves.md): A transaction that read a range or an index entry never committed while one row in it was hot.
 - [bug-read-burst-not-retryable](bug-read-burst-not-retryable.md): A burst of reads on a `StoreClient` failed with the non-retryable `LIMIT_EXCEEDED`.
@@ -203,7 +210,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-reverse-scan-retry-storm](bug-reverse-scan-retry-storm.md): Transactions that read with `reverse().limit(1)` and appended caused a retry storm.
 - [bug-revert-after-unrelated-delete](bug-revert-after-unrelated-delete.md): After a job deleted a whole table, one delete in the next table made `revert` skip every row.
 - [bug-revert-after-untraced-revocation](bug-revert-after-untraced-revocation.md): `revert --yes` restored a grant that had been revoked through an index query, through etcd, or by a 0.3.0 application.
-- [bug-revert-slow-beside-etcd-writers](bug-revert-slow-beside-etcd-writers.md): Open: steady etcd inserts slow a revert of deleted rows 25 to 100 times.
+- [bug-revert-slow-beside-etcd-writers](bug-revert-slow-beside-etcd-writers.md): Steady etcd inserts slowed a revert of deleted rows 25 to 100 times.
 - [bug-revert-with-damaged-snapshot](bug-revert-with-damaged-snapshot.md): `revert` failed on a damaged snapshot for which an earlier one could substitute.
 - [bug-revert-with-truncated-segment](bug-revert-with-truncated-segment.md): With a truncated segment, `revert` left a job's rows and counted them as needing no change.
 - [bug-revert-with-unreadable-file](bug-revert-with-unreadable-file.md): `revert`, `export` and `restore` failed on an unreadable backup file that the request did not need.
@@ -215,6 +222,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-scan-conflicts-with-prefix-deletion](bug-scan-conflicts-with-prefix-deletion.md): A transaction that scanned from the first key conflicted with every prefix deletion.
 - [bug-session-outcomes-unbounded](bug-session-outcomes-unbounded.md): The outcomes of closed clients grew until no node could download a checkpoint, and then until every checkpoint failed and filled the disk.
 - [bug-simulation-depends-on-cores](bug-simulation-depends-on-cores.md): A simulation seed's events depended on the number of cores, and seed 4301448 failed on six.
+- [bug-skipped-minimum-revision](bug-skipped-minimum-revision.md): Not reproduced: `readAtLeast` for the revision after the last one before a lossless `vouch` makes the process refuse other calls.
 - [bug-slow-clock-during-backup-outage](bug-slow-clock-during-backup-outage.md): `--time` selected a later state if the leader's clock was slow while the backup was stopped.
 - [bug-stale-transaction-results](bug-stale-transaction-results.md): On a lagging mirror, `getRevision()` in a writing body, an exception of `beforeCommit` and an `UnavailableException` of the body were stale.
 - [bug-status-page-on-starting-node](bug-status-page-on-starting-node.md): A node that had not joined yet showed the status of the whole cluster to a revoked identity.
@@ -227,7 +235,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-typed-put-reads-back-initial-value](bug-typed-put-reads-back-initial-value.md): A typed put of false, null or an empty list read back as the field's initial value, if the mapper omitted it.
 - [bug-typed-row-missed-by-query](bug-typed-row-missed-by-query.md): A typed row decoded to a value whose query missed it, so a revocation by index left the row.
 - [bug-typed-unchecked-members](bug-typed-unchecked-members.md): A typed read returned a value that its query missed, and a merge dropped a change, for members that the index check did not see.
-- [bug-typed-varying-members](bug-typed-varying-members.md): Open: the typed checks misjudge members that look as if they vary with the time.
+- [bug-typed-varying-members](bug-typed-varying-members.md): Open: the typed checks misjudged varying members, and still accept two wrong cases that they cannot tell from valid ones.
 - [bug-untrue-command-results](bug-untrue-command-results.md): Some commands printed untrue messages or exit codes.
 - [bug-upgrade-reinstates-identity](bug-upgrade-reinstates-identity.md): The upgrade reinstated a revoked certificate that has several common names.
 - [bug-watch-across-failover](bug-watch-across-failover.md): A leader crash ended `etcdctl watch` instead of letting it resume.
