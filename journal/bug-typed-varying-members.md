@@ -1,4 +1,4 @@
-# Open: the typed checks misjudged varying members, and still accept two wrong cases that they cannot tell from valid ones.
+# Open: the typed checks misjudged varying members, and still accept wrong cases that they cannot tell from valid ones.
 
 **Found** by models that checked the [fixes of the typed checks](bug-typed-checks-refused-valid-use.md), with Jackson 2 and 3.
 
@@ -26,8 +26,9 @@ valid one, which works in 0.4.0. Only the application's bytecode or intent diffe
 |---|---|---|
 | Another writer stored a wrong value of an indexed getter-only member, so a query misses the row | `isExpired()` was false at the write | The getter's result differs from the stored one, and no longer changes. |
 | `setEmail` converts its argument into a field `address`, without a getter, so a query for that value misses the row | `setEmail` keeps only a derived value, such as a lookup key or a hash, and queries use the stored text | A private field of another name depends on the member and differs from it. |
+| A merge drops a change of that member, or of any write-only member beside one that the mapper cannot encode | The write-only member refers to a detached entity, and nothing has changed | It has no encoding to compare. |
 
 **Attempts.** Refusing the first case [made valid rows unreadable](bug-typed-checks-refused-valid-use.md). A merge cannot refresh the member either:
 it writes only changed members, and another version of the class may store a field under that name.
 
-**Tests**, as expected failures: `ApplicationCodeTest.refusesAnOutdatedComputedMember` and `refusesAChangedMemberWhoseFieldHasAnUnrelatedName`.
+**Tests**, as expected failures: `ApplicationCodeTest.refusesAnOutdatedComputedMember` and `refusesAChangedMemberWhoseFieldHasAnUnrelatedName`, and the last two of `UnwrittenMemberCheckTest`.

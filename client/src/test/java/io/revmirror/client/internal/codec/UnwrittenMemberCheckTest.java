@@ -6,6 +6,7 @@ import static io.revmirror.client.internal.codec.TestCodecs.readRow;
 import static io.revmirror.client.internal.codec.TestCodecs.updateRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonCreator;
@@ -14,6 +15,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.revmirror.engine.ExpectedFailure;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
@@ -351,6 +353,47 @@ class UnwrittenMemberCheckTest {
     assertRefused(codec, stored, message -> message.header.token = null, "/token");
     assertRefused(codec, stored, message -> message.context.token = null, "/context/token");
     assertRefused(codec, stored, message -> message.labels.clear(), "/labels");
+  }
+
+  static final class Account {
+    public String name;
+    private String address;
+
+    public void setEmail(String email) {
+      address = email;
+    }
+  }
+
+  @Test
+  void refusesAChangeOfAMemberWhoseFieldHasAnUnrelatedName() {
+    JsonCodec<Account> codec = createCodec(Account.class);
+    Throwable failure =
+        catchThrowable(
+            () ->
+                updateRow(
+                    codec,
+                    "{'name':'a','email':'x'}",
+                    account -> account.setEmail(account.address + "y")));
+    ExpectedFailure.assertFails("not to be null", () -> assertThat(failure).isNotNull());
+  }
+
+  static class DetachedOwner {
+    public String getName() {
+      throw new IllegalStateException("the owner is not loaded");
+    }
+  }
+
+  static final class OwnedItem extends Item {
+    @JsonProperty(access = WRITE_ONLY)
+    public DetachedOwner owner = new DetachedOwner();
+  }
+
+  @Test
+  void refusesAChangeBesideAMemberThatCannotBeEncoded() {
+    JsonCodec<OwnedItem> codec = createCodec(OwnedItem.class);
+    Throwable failure =
+        catchThrowable(() -> updateRow(codec, "{'name':'a'}", item -> item.limit = 1));
+    ExpectedFailure.assertFails("not to be null", () -> assertThat(failure).isNotNull());
   }
 
   private <T> JsonCodec<T> createCodec(Class<T> type) {
