@@ -150,8 +150,10 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-cache-lock-after-stalled-disk](bug-cache-lock-after-stalled-disk.md): After a disk stall, a mirror released the lock of its cache directory while it still wrote there, or never.
 - [bug-cache-of-lost-history](bug-cache-of-lost-history.md): Not reproduced: a mirror might serve or keep a cache whose commits a vouch has lost.
 - [bug-changed-client-certificate](bug-changed-client-certificate.md): A running client could not commit after its certificate got other rights, and ignored a new certificate with the same name and expiry.
+- [bug-checker-version-after-delete](bug-checker-version-after-delete.md): Not reproduced: a checker of recorded histories reported wrong row versions in every run.
 - [bug-checkpoint-directory-sync-leak](bug-checkpoint-directory-sync-leak.md): A failed directory sync after a checkpoint's rename left a file that no retention deleted
 - [bug-close-waits-for-stalled-cache-disk](bug-close-waits-for-stalled-cache-disk.md): `Mirror.close()`, and a failing `connect()`, never returned while the disk of the cache directory was stalled.
+- [bug-close-while-dialing-leaks](bug-close-while-dialing-leaks.md): Closing a client that was still connecting leaked direct memory.
 - [bug-closed-instead-of-timeout](bug-closed-instead-of-timeout.md): A transaction's future could fail with `CLOSED` on an open client when it was cancelled or timed out.
 - [bug-compaction-confirmed-before-applied](bug-compaction-confirmed-before-applied.md): A follower could confirm an etcd `Compact` and then still start a watcher below it, which fits the one failure of `EtcdDifferentialTest`.
 - [bug-compressed-etcd-requests](bug-compressed-etcd-requests.md): Compressed etcd requests were charged at their size on the wire, so one connection could exhaust a node's heap.

@@ -2,6 +2,7 @@ package io.revmirror.protocol.runtime;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.revmirror.engine.codec.ByteWriter;
@@ -38,6 +39,7 @@ final class OutboundQueue {
 
   private long unsentBytes;
   private boolean isFlushScheduled;
+  private boolean hasDrained;
   private boolean closed;
   private volatile boolean writable = true;
   private volatile WireVersion wireVersion = WireVersion.CURRENT;
@@ -68,6 +70,7 @@ final class OutboundQueue {
   /** Transfers the ownership of all queued buffers to the caller. */
   synchronized List<ByteBuf> drainBuffers() {
     isFlushScheduled = false;
+    hasDrained = true;
     List<ByteBuf> drained = buffers;
     buffers = new ArrayList<>();
     return drained;
@@ -143,7 +146,11 @@ final class OutboundQueue {
     while (offset < length) {
       if (buffers.isEmpty() || buffers.getLast().maxWritableBytes() == 0) {
         int capacity = Math.clamp((long) length - offset, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
-        buffers.add(ByteBufAllocator.DEFAULT.directBuffer(capacity, MAX_BUFFER_BYTES));
+        // Nothing releases the buffers of a connection whose loop stops while it dials.
+        buffers.add(
+            hasDrained
+                ? ByteBufAllocator.DEFAULT.directBuffer(capacity, MAX_BUFFER_BYTES)
+                : Unpooled.buffer(capacity, MAX_BUFFER_BYTES));
       }
       int count = Math.min(length - offset, buffers.getLast().maxWritableBytes());
       buffers.getLast().writeBytes(source, offset, count);
