@@ -1,8 +1,10 @@
 package io.revmirror.client;
 
 import io.revmirror.protocol.read.SkippedRange;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -11,7 +13,16 @@ import java.util.stream.Stream;
  * applications, and changes without notice.
  */
 public final class ClusterFloor {
+  private record Position(long revision, long term) {}
+
   private final AtomicLong highestRevision = new AtomicLong();
+
+  /** A term in which {@code highestRevision} was already committed. It is written first. */
+  private final AtomicLong commitTerm = new AtomicLong();
+
+  /** The floors from before each skip that a stream showed, which has no {@code Tail}. */
+  private final List<Position> positionsBeforeSkips = new ArrayList<>();
+
   private volatile List<SkippedRange> skippedRanges = List.of();
   private volatile long lateLostRevision;
 
@@ -20,13 +31,15 @@ public final class ClusterFloor {
   }
 
   /**
-   * Records a revision that the process has seen. Only the first caller with a new revision writes
-   * to shared memory. A floor that a vouch has lost stays, so that the process remains refused.
+   * Records a revision that the process has seen in {@code term}. Only the first caller with a new
+   * revision writes to shared memory. A floor that a vouch has lost stays, so that the process
+   * remains refused.
    */
-  public void raiseRevision(long revision) {
-    if (isLost(revision)) {
+  public void raiseRevision(long revision, long term) {
+    if (SkippedRange.isLost(revision, term, skippedRanges)) {
       lateLostRevision = revision;
     } else if (revision > highestRevision.get()) {
+      commitTerm.accumulateAndGet(term, Math::max);
       highestRevision.updateAndGet(
           current -> isLost(current) ? current : Math.max(current, revision));
     }
@@ -45,19 +58,55 @@ public final class ClusterFloor {
     return SkippedRange.isLost(revision, skippedRanges);
   }
 
-  /**
-   * Replaces the ranges that overlap the new one, because their vouches were lost themselves. Both
-   * bounds are excluded.
-   */
+  /** Returns whether a vouch is known to have made {@code revision} ambiguous. */
+  public boolean isAmbiguous(long revision) {
+    return SkippedRange.isAmbiguous(revision, skippedRanges);
+  }
+
+  /** Records a range that a stream has shown. Both bounds are excluded. */
   public synchronized void addSkippedRange(long afterRevision, long beforeRevision) {
+    if (skippedRanges.stream().noneMatch(known -> known.beforeRevision() == beforeRevision)) {
+      replaceRanges(new SkippedRange(afterRevision, beforeRevision));
+      positionsBeforeSkips.add(getPosition());
+    }
+  }
+
+  /** Returns a revision that the process has seen and {@code isLostInTerm} accepts, or 0. */
+  public synchronized long findLostRevision(BiPredicate<Long, Long> isLostInTerm) {
+    for (Position seen :
+        Stream.concat(positionsBeforeSkips.stream(), Stream.of(getPosition())).toList()) {
+      if (isLostInTerm.test(seen.revision(), seen.term())) {
+        return seen.revision();
+      }
+    }
+    return 0;
+  }
+
+  /** Records a range that a leader has reported, with the fields of its tail. */
+  public synchronized void addReportedRange(
+      long afterRevision,
+      long beforeRevision,
+      long committedRevision,
+      long lastLogTerm,
+      long vouchTerm,
+      boolean hasIntactMajority) {
+    SkippedRange.Tail tail =
+        new SkippedRange.Tail(committedRevision, lastLogTerm, vouchTerm, hasIntactMajority);
+    replaceRanges(new SkippedRange(afterRevision, beforeRevision, tail));
+  }
+
+  private Position getPosition() {
+    return new Position(highestRevision.get(), commitTerm.get());
+  }
+
+  /** Replaces the ranges that overlap {@code range}, because their vouches were lost themselves. */
+  private void replaceRanges(SkippedRange range) {
     Stream<SkippedRange> disjointRanges =
         skippedRanges.stream()
             .filter(
                 known ->
-                    known.beforeRevision() <= afterRevision
-                        || known.afterRevision() >= beforeRevision);
-    skippedRanges =
-        Stream.concat(disjointRanges, Stream.of(new SkippedRange(afterRevision, beforeRevision)))
-            .toList();
+                    known.beforeRevision() <= range.afterRevision()
+                        || known.afterRevision() >= range.beforeRevision());
+    skippedRanges = Stream.concat(disjointRanges, Stream.of(range)).toList();
   }
 }

@@ -3,6 +3,7 @@ package io.revmirror.raft;
 import io.revmirror.raft.message.VoteKind;
 import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
+import io.revmirror.raft.model.VouchedLog;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -24,7 +25,7 @@ final class ColdStartRule {
   private List<Integer> absentIds = List.of();
   private boolean vouched;
   private long vouchTimeMillis;
-  private long minRevision;
+  private VouchedLog vouchedLog = VouchedLog.NONE;
   private IntPredicate runsCurrentVersion = _ -> false;
 
   ColdStartRule(int nodeId) {
@@ -58,7 +59,7 @@ final class ColdStartRule {
   void vouch(
       List<Integer> newAbsentIds,
       long currentTimeMillis,
-      long newMinRevision,
+      VouchedLog newVouchedLog,
       Membership membership) {
     if (newAbsentIds.contains(nodeId)
         || (membership.hasVoters() && !membership.hasMajority(id -> !newAbsentIds.contains(id)))) {
@@ -73,7 +74,7 @@ final class ColdStartRule {
     absentIds = List.copyOf(newAbsentIds);
     vouched = true;
     vouchTimeMillis = currentTimeMillis;
-    minRevision = newMinRevision;
+    vouchedLog = newVouchedLog;
   }
 
   void setVersionCheck(IntPredicate newRunsCurrentVersion) {
@@ -93,7 +94,11 @@ final class ColdStartRule {
     boolean canUpgrade =
         incarnationsById.keySet().stream()
             .allMatch(id -> id == nodeId || runsCurrentVersion.test(id));
-    return (canUpgrade ? admitting.withUpgraded(true) : admitting).withMinRevision(minRevision);
+    boolean hasIntactMajority =
+        membership.hasMajority(
+            id -> votes.hasGrant(id) && !votes.hasGrantWithLostData(id, membership));
+    return (canUpgrade ? admitting.withUpgraded(true) : admitting)
+        .withVouchedLog(hasIntactMajority ? vouchedLog : vouchedLog.withoutIntactMajority());
   }
 
   /**

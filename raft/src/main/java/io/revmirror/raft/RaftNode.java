@@ -15,6 +15,7 @@ import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
 import io.revmirror.raft.model.RecoveredState;
 import io.revmirror.raft.model.SnapshotMetadata;
+import io.revmirror.raft.model.VouchedLog;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -351,12 +352,16 @@ public final class RaftNode {
    * number of damaged disks. If the statement is false, committed entries are lost. Call it on
    * every remaining node; it lasts until this node finds a leader, restarts or withdraws it.
    *
-   * @param minRevision the {@link Membership#minRevision} if this node wins that cold start
+   * @param vouchedLog the {@link Membership#vouchedLog} if this node wins that cold start
    * @throws RefusedException if a leader is active, or no majority of voters would remain
    */
-  public void vouch(List<Integer> absentIds, long currentTimeMillis, long minRevision) {
+  public void vouch(List<Integer> absentIds, long currentTimeMillis, VouchedLog vouchedLog) {
     requireNoActiveLeader();
-    context.coldStart().vouch(absentIds, currentTimeMillis, minRevision, getMembership());
+    context.coldStart().vouch(absentIds, currentTimeMillis, vouchedLog, getMembership());
+  }
+
+  public long getLastLogTerm() {
+    return log.getLastPosition().term();
   }
 
   public void withdrawVouch() {

@@ -3,6 +3,7 @@ package io.revmirror.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.raft.model.DiskState;
+import io.revmirror.raft.model.VouchedLog;
 import io.revmirror.raft.simulation.Cluster;
 import io.revmirror.raft.simulation.DiskImage;
 import java.util.List;
@@ -83,7 +84,7 @@ class AbandonedHistoryTest {
     for (int id : List.of(1, 2)) {
       cluster.getNode(id).replaceDisk(id == 1 ? oldDisk : new DiskImage());
       cluster.getNode(id).start();
-      cluster.getRaft(id).vouch(List.of(3), 0, 0);
+      cluster.getRaft(id).vouch(List.of(3), 0, VouchedLog.NONE);
     }
     cluster.waitForLeader();
   }

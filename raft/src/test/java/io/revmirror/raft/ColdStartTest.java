@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.revmirror.raft.message.VoteRequest;
 import io.revmirror.raft.message.VoteResponse;
+import io.revmirror.raft.model.VouchedLog;
 import io.revmirror.raft.simulation.Cluster;
 import io.revmirror.raft.simulation.DiskImage;
 import io.revmirror.raft.simulation.SimulatedNetwork;
@@ -36,12 +37,12 @@ class ColdStartTest {
     rebootOnly(1, 2);
     assertNoLeader();
     assertThat(cluster.getRaft(1).getStatus().unreachableIds()).containsExactly(3);
-    assertThatThrownBy(() -> cluster.getRaft(1).vouch(List.of(2, 3), 0, 0))
+    assertThatThrownBy(() -> cluster.getRaft(1).vouch(List.of(2, 3), 0, VouchedLog.NONE))
         .hasMessageContaining("majority");
-    cluster.getRaft(1).vouch(List.of(3), 0, 0);
-    cluster.getRaft(2).vouch(List.of(3), 0, 0);
+    cluster.getRaft(1).vouch(List.of(3), 0, VouchedLog.NONE);
+    cluster.getRaft(2).vouch(List.of(3), 0, VouchedLog.NONE);
     assertThat(cluster.commitCommand()).isGreaterThan(index);
-    assertThatThrownBy(() -> cluster.getRaft(1).vouch(List.of(3), 0, 0))
+    assertThatThrownBy(() -> cluster.getRaft(1).vouch(List.of(3), 0, VouchedLog.NONE))
         .hasMessageContaining("no cold start");
   }
 
@@ -53,7 +54,7 @@ class ColdStartTest {
     cluster.getNode(2).replaceDisk(new DiskImage());
     rebootOnly(1, 2, 3);
     assertNoLeader();
-    cluster.getNodes().forEach(node -> node.getRaft().vouch(List.of(), 0, 0));
+    cluster.getNodes().forEach(node -> node.getRaft().vouch(List.of(), 0, VouchedLog.NONE));
     assertThat(cluster.commitCommand()).isGreaterThan(index);
   }
 
@@ -74,7 +75,7 @@ class ColdStartTest {
   void emptyDisksNeverFormACluster() {
     cluster.getNodes().forEach(node -> node.replaceDisk(new DiskImage()));
     rebootOnly(1, 2, 3);
-    cluster.getNodes().forEach(node -> node.getRaft().vouch(List.of(), 0, 0));
+    cluster.getNodes().forEach(node -> node.getRaft().vouch(List.of(), 0, VouchedLog.NONE));
     assertNoLeader();
   }
 

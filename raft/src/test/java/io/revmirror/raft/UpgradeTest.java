@@ -3,6 +3,7 @@ package io.revmirror.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.raft.model.Membership;
+import io.revmirror.raft.model.VouchedLog;
 import io.revmirror.raft.simulation.Cluster;
 import io.revmirror.raft.simulation.SimulatedNode;
 import java.util.List;
@@ -22,7 +23,7 @@ class UpgradeTest {
     for (int id : List.of(1, 2)) {
       previous.getNode(id).start();
       previous.getRaft(id).upgradeCluster(peerId -> isCurrent && peerId != 3);
-      previous.getRaft(id).vouch(List.of(3), 0, 1000);
+      previous.getRaft(id).vouch(List.of(3), 0, VouchedLog.NONE.withMinRevision(1000));
     }
 
     Membership membership = previous.waitForLeader().getRaft().getMembership();

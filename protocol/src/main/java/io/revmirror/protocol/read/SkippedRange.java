@@ -5,14 +5,39 @@ import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The revisions that a vouch skipped, both bounds excluded. The store has no commit with such a
  * revision, so any commit that had one is lost.
  */
-public record SkippedRange(long afterRevision, long beforeRevision) {
+public record SkippedRange(long afterRevision, long beforeRevision, Tail tail) {
+  /**
+   * The commits before a range that the vouch committed without knowing whether they had been. A
+   * lost leader may have given their revisions to other commits.
+   *
+   * @param committedRevision the revision that precedes them
+   * @param lastLogTerm the last term of the vouched log, which agrees with every commit up to it
+   * @param vouchTerm a term above all lost ones, and not above that of the vouch
+   * @param hasIntactMajority whether a majority of undamaged disks rules out such a leader
+   */
+  public record Tail(
+      long committedRevision, long lastLogTerm, long vouchTerm, boolean hasIntactMajority) {}
+
+  /** Creates a range with an empty tail. */
+  public SkippedRange(long afterRevision, long beforeRevision) {
+    this(afterRevision, beforeRevision, new Tail(afterRevision, 0, 0, true));
+  }
+
   public static SkippedRange readFrom(ByteReader reader) {
-    return new SkippedRange(reader.readVarLong(), reader.readVarLong());
+    return new SkippedRange(
+        reader.readVarLong(),
+        reader.readVarLong(),
+        new Tail(
+            reader.readVarLong(),
+            reader.readVarLong(),
+            reader.readVarLong(),
+            reader.readBoolean()));
   }
 
   public static boolean isLost(long revision, List<SkippedRange> ranges) {
@@ -25,6 +50,35 @@ public record SkippedRange(long afterRevision, long beforeRevision) {
     return false;
   }
 
+  /** Returns whether the commit that had {@code revision} in {@code term} may be lost. */
+  public static boolean isLost(long revision, long term, List<SkippedRange> ranges) {
+    Tail tail = findTail(revision, ranges);
+    return tail == null
+        ? isLost(revision, ranges)
+        : term > tail.lastLogTerm && term < tail.vouchTerm;
+  }
+
+  /** Returns whether {@code revision}, without its term, may name a kept or a lost commit. */
+  public static boolean isAmbiguous(long revision, List<SkippedRange> ranges) {
+    Tail tail = findTail(revision, ranges);
+    return tail != null && !tail.hasIntactMajority;
+  }
+
+  private static @Nullable Tail findTail(long revision, List<SkippedRange> ranges) {
+    for (int index = 0; index < ranges.size(); index++) {
+      SkippedRange range = ranges.get(index);
+      if (revision > range.tail.committedRevision && revision <= range.afterRevision) {
+        return range.tail;
+      }
+    }
+    return null;
+  }
+
+  /** Returns why an operation on the ambiguous {@code revision} is refused. */
+  public static String describeAmbiguity(long revision) {
+    return "a vouch may have lost another commit of revision " + revision;
+  }
+
   /** Returns the refusal of an operation that depends on {@code lostRevision}. */
   public static Failure createRefusal(long lostRevision) {
     return new Failure(
@@ -32,6 +86,12 @@ public record SkippedRange(long afterRevision, long beforeRevision) {
   }
 
   public void writeTo(ByteWriter writer) {
-    writer.writeVarLong(afterRevision).writeVarLong(beforeRevision);
+    writer
+        .writeVarLong(afterRevision)
+        .writeVarLong(beforeRevision)
+        .writeVarLong(tail.committedRevision)
+        .writeVarLong(tail.lastLogTerm)
+        .writeVarLong(tail.vouchTerm)
+        .writeBoolean(tail.hasIntactMajority);
   }
 }

@@ -31,8 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param revokedNames the identities that nodes refuse, sorted
  * @param identityNamesById the name in the certificate with which each member last connected to a
  *     leader. Only an upgraded membership stores it.
- * @param minRevision the revision that the state machine must reach before it accepts commits,
- *     because a vouch may have lost lower ones. Only an upgraded membership stores it.
+ * @param vouchedLog the log of the last vouch. Only an upgraded membership stores it.
  */
 public record Membership(
     List<Member> members,
@@ -42,7 +41,7 @@ public record Membership(
     int formatVersion,
     List<String> revokedNames,
     Map<Integer, String> identityNamesById,
-    long minRevision) {
+    VouchedLog vouchedLog) {
   /** The format of 0.5.0. */
   public static final int FORMAT_VERSION = 5;
 
@@ -75,7 +74,14 @@ public record Membership(
 
   public static Membership of(List<Member> members) {
     return new Membership(
-        members, Member.NONE, List.of(), Map.of(), FORMAT_VERSION, List.of(), Map.of(), 0);
+        members,
+        Member.NONE,
+        List.of(),
+        Map.of(),
+        FORMAT_VERSION,
+        List.of(),
+        Map.of(),
+        VouchedLog.NONE);
   }
 
   public @Nullable Member findMember(int id) {
@@ -144,7 +150,7 @@ public record Membership(
         formatVersion,
         revokedNames,
         identityNamesById,
-        minRevision);
+        vouchedLog);
   }
 
   public Membership withoutMember(int id) {
@@ -156,7 +162,7 @@ public record Membership(
         formatVersion,
         revokedNames,
         identityNamesById,
-        minRevision);
+        vouchedLog);
   }
 
   /** Returns the membership that records the removal of {@link #leavingId} as committed. */
@@ -171,7 +177,7 @@ public record Membership(
         formatVersion,
         revokedNames,
         identityNamesById,
-        minRevision);
+        vouchedLog);
   }
 
   /** Returns a membership in which {@code incarnation} supersedes any other of node {@code id}. */
@@ -190,7 +196,7 @@ public record Membership(
         formatVersion,
         revokedNames,
         identityNamesById,
-        minRevision);
+        vouchedLog);
   }
 
   /** Returns whether every member has run the current version. */
@@ -212,7 +218,7 @@ public record Membership(
         newFormatVersion,
         revokedNames,
         identityNamesById,
-        minRevision);
+        vouchedLog);
   }
 
   public Membership withRevokedNames(List<String> newRevokedNames) {
@@ -224,7 +230,7 @@ public record Membership(
         formatVersion,
         newRevokedNames,
         identityNamesById,
-        minRevision);
+        vouchedLog);
   }
 
   public Membership withIdentityNames(Map<Integer, String> newNamesById) {
@@ -236,11 +242,15 @@ public record Membership(
         formatVersion,
         revokedNames,
         newNamesById,
-        minRevision);
+        vouchedLog);
   }
 
-  /** Returns a membership whose {@link #minRevision} is at least {@code revision}. */
-  public Membership withMinRevision(long revision) {
+  /** See {@link VouchedLog#minRevision}. */
+  public long minRevision() {
+    return vouchedLog.minRevision();
+  }
+
+  public Membership withVouchedLog(VouchedLog newVouchedLog) {
     return new Membership(
         members,
         leavingId,
@@ -249,7 +259,7 @@ public record Membership(
         formatVersion,
         revokedNames,
         identityNamesById,
-        Math.max(minRevision, revision));
+        newVouchedLog);
   }
 
   private List<Member> getMembersExcept(int id) {
@@ -265,7 +275,8 @@ public record Membership(
         identityNamesById.values().stream().mapToInt(name -> 8 + 3 * name.length()).sum();
     ByteBuffer buffer =
         ByteBuffer.allocate(
-            33
+            25
+                + VouchedLog.MAX_ENCODED_BYTES
                 + maxIdentityBytes
                 + maxNameBytes
                 + maxMemberBytes
@@ -285,7 +296,7 @@ public record Membership(
     if (isUpgraded()) {
       buffer.putInt(identityNamesById.size());
       identityNamesById.forEach((id, name) -> writeString(buffer.putInt(id), name));
-      buffer.putLong(minRevision);
+      vouchedLog.writeTo(buffer);
     }
     return Arrays.copyOf(buffer.array(), buffer.position());
   }
@@ -320,7 +331,7 @@ public record Membership(
           Math.max(version, FORMAT_VERSION_OF_0_3_0),
           version > FORMAT_VERSION_WITHOUT_NAMES ? readNames(buffer) : List.of(),
           version == FORMAT_VERSION ? readIdentityNames(buffer) : Map.of(),
-          version == FORMAT_VERSION ? buffer.getLong() : 0);
+          version == FORMAT_VERSION ? VouchedLog.readFrom(buffer) : VouchedLog.NONE);
     } catch (BufferUnderflowException e) {
       throw new IllegalArgumentException(
           "membership of " + bytes.length + " bytes is truncated", e);

@@ -19,13 +19,15 @@ class MembershipTest {
           Membership.FORMAT_VERSION,
           List.of(),
           Map.of(),
-          0);
+          VouchedLog.NONE);
 
   @Test
   void decodesWhatItEncodes() {
     assertThat(Membership.decode(membership.encode())).isEqualTo(membership);
     Membership extended =
-        membership.withIdentityNames(Map.of(1, "nöde-1")).withMinRevision(1L << 50);
+        membership
+            .withIdentityNames(Map.of(1, "nöde-1"))
+            .withVouchedLog(new VouchedLog(1L << 50, 7, 3, false));
     assertThat(Membership.decode(extended.encode())).isEqualTo(extended);
     Membership revoking = membership.withRevokedNames(List.of("writer", "jöb"));
     assertThat(Membership.decode(revoking.withoutMember(4).encode()).revokedNames())

@@ -3,6 +3,7 @@ package io.revmirror.raft.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.raft.model.LogPosition;
+import io.revmirror.raft.model.VouchedLog;
 import java.time.Instant;
 import java.util.List;
 
@@ -62,7 +63,8 @@ final class RepeatedVouchRun {
     for (SimulatedNode node : running) {
       node.replaceDisk(node.getId() == 1 ? disk : new DiskImage());
       node.start();
-      node.getRaft().vouch(absent.stream().map(SimulatedNode::getId).toList(), timeMillis, 0);
+      node.getRaft()
+          .vouch(absent.stream().map(SimulatedNode::getId).toList(), timeMillis, VouchedLog.NONE);
     }
     cluster.waitForConvergence();
   }

@@ -10,6 +10,7 @@ import io.revmirror.protocol.admin.VouchRequest;
 import io.revmirror.protocol.runtime.Cancellable;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.raft.RefusedException;
+import io.revmirror.raft.model.VouchedLog;
 import io.revmirror.server.consensus.FailureReplies;
 import io.revmirror.server.consensus.NodeContext;
 import io.revmirror.server.consensus.RaftDriver;
@@ -65,11 +66,7 @@ final class VouchOperation {
       return new Failure(ErrorCode.TIMEOUT, "the vouch timed out before it took effect");
     }
     try {
-      raft.vouch(
-          absentIds,
-          timeMillis,
-          RevisionClock.drawRevisionAfter(
-              getLastRevision(), timeMillis, context.environment().getRandom()));
+      raft.vouch(absentIds, timeMillis, describeLog(timeMillis));
     } catch (RefusedException e) {
       return FailureReplies.fromException(e);
     }
@@ -85,11 +82,33 @@ final class VouchOperation {
     return new Success();
   }
 
+  private VouchedLog describeLog(long timeMillis) {
+    VouchedLog previous = raft.getMembership().vouchedLog();
+    long lastRevision = getLastRevision();
+    long minRevision =
+        RevisionClock.drawRevisionAfter(
+            Math.max(previous.minRevision(), lastRevision),
+            timeMillis,
+            context.environment().getRandom());
+    if (lastRevision < previous.minRevision()) {
+      // That vouch was interrupted before its skip. Its term and commit index prove nothing.
+      return previous.withMinRevision(minRevision);
+    }
+    NodeStorage storage = driver.getStorage();
+    long committedRevision =
+        Math.max(
+            storage.getFeed().getRevision(),
+            storage.getCommitHint().getCommittedRevision(storage.getLogIndex()));
+    return new VouchedLog(
+        minRevision,
+        Math.max(previous.minRevision(), committedRevision),
+        raft.getLastLogTerm(),
+        /* hasIntactMajority= */ true);
+  }
+
   /** Returns the revision that this node reaches once its whole log is committed. */
   private long getLastRevision() {
     NodeStorage storage = driver.getStorage();
-    return Math.max(
-        raft.getMembership().minRevision(),
-        Math.max(storage.getFeed().getRevision(), storage.getLogIndex().getLastRevision()));
+    return Math.max(storage.getFeed().getRevision(), storage.getLogIndex().getLastRevision());
   }
 }

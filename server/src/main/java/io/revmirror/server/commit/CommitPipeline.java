@@ -103,7 +103,7 @@ public final class CommitPipeline {
     this.commitHandler =
         new CommitHandler(
             state, pending, sessions, batcher, leases, hotEntries, config, environment::nanoTime);
-    this.resolver = new OutcomeResolver(pending, sessions, batcher, history, coreLoop);
+    this.resolver = new OutcomeResolver(state, pending, sessions, batcher, history, coreLoop);
   }
 
   /**

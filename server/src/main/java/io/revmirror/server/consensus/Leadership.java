@@ -4,9 +4,12 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.commit.MirrorProgress;
+import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.protocol.runtime.WorkerPool;
 import io.revmirror.raft.RaftNode;
+import io.revmirror.raft.model.VouchedLog;
 import io.revmirror.server.commit.CommitPipeline;
 import io.revmirror.server.commit.Requester;
 import io.revmirror.server.lease.ReplyReceiver;
@@ -135,9 +138,9 @@ public final class Leadership {
       replica.requestPublication();
       return;
     }
-    long minRevision = raft.getMembership().minRevision();
-    if (replica.getState().getEngine().getRevision() < minRevision) {
-      proposeSkip(minRevision);
+    long revision = replica.getState().getEngine().getRevision();
+    if (revision < raft.getMembership().minRevision()) {
+      proposeSkip(revision, raft.getMembership().vouchedLog());
       return;
     }
     pipelineTerm = raft.getTerm();
@@ -153,11 +156,16 @@ public final class Leadership {
   }
 
   /** Skips the revisions that a vouch may have lost, before any other commit can take one. */
-  private void proposeSkip(long revision) {
+  private void proposeSkip(long lastRevision, VouchedLog log) {
     if (skipTerm != raft.getTerm()) {
       skipTerm = raft.getTerm();
       long timeMillis = context.environment().currentTimeMillis();
-      raft.propose(replica.getState().createSkippingBatch(revision, timeMillis).getBytes());
+      long vouchTerm = skipTerm - skipTerm % Topology.TERMS_PER_VOUCH;
+      SkippedRange.Tail tail =
+          new SkippedRange.Tail(
+              log.committedRevision(), log.lastTerm(), vouchTerm, log.hasIntactMajority());
+      SkippedRange range = new SkippedRange(lastRevision, log.minRevision(), tail);
+      raft.propose(replica.getState().createSkippingBatch(range, timeMillis).getBytes());
       drainScheduler.run();
     }
   }

@@ -8,6 +8,7 @@ import io.revmirror.protocol.runtime.WorkerPool;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.raft.model.EntryType;
 import io.revmirror.raft.model.LogEntry;
+import io.revmirror.raft.model.LogPosition;
 import io.revmirror.raft.model.SnapshotMetadata;
 import io.revmirror.server.snapshot.LoadedCheckpoint;
 import io.revmirror.server.state.BatchMark;
@@ -119,6 +120,10 @@ public final class Replica {
       } else {
         engineWriter.addEntry(null);
       }
+    }
+    if (!entries.isEmpty()) {
+      LogPosition position = new LogPosition(appliedIndex, entries.getLast().term());
+      storage.getCommitHint().recordApplied(position, storage.getFeed().getRevision());
     }
     releaseWaiters();
   }

@@ -171,6 +171,13 @@ public final class DataDirectory implements Closeable {
     sync();
   }
 
+  /** Overwrites a state file of a fixed size without a sync. A power loss may undo or damage it. */
+  public void overwriteState(String name, ByteWriter payload) throws IOException {
+    try (DiskFile file = disk.openForWriting(path.resolve(name))) {
+      file.write(0, new StateRecord(identity, payload.toByteArray()).encode());
+    }
+  }
+
   /** Writes and syncs one byte. The sync of an unchanged file need not reach the device. */
   public void writeProbeFile() throws IOException {
     try (DiskFile file = disk.openForWriting(path.resolve(PROBE_FILE))) {

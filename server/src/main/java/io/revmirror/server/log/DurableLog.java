@@ -97,8 +97,11 @@ public final class DurableLog implements Closeable {
     }
   }
 
-  /** Recreates the marker if it was deleted, so that the next start does not pass for a reboot. */
-  public void checkMarker() {
+  /**
+   * Recreates the marker if it was deleted, so that the next start does not pass for a reboot. The
+   * writer then runs {@code nextTask}, unless the log is closed.
+   */
+  public void checkMarker(Runnable nextTask) {
     writerThread.execute(
         () -> {
           try {
@@ -107,6 +110,9 @@ public final class DurableLog implements Closeable {
             }
           } catch (IOException e) {
             LOGGER.warn("Could not recreate the marker: {}", e.toString());
+          }
+          if (!closed) {
+            nextTask.run();
           }
         });
   }

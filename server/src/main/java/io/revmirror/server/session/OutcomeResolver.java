@@ -5,9 +5,11 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.Resolved;
+import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.server.batch.BatchWaiter;
 import io.revmirror.server.batch.Batcher;
 import io.revmirror.server.batch.DeferredReply;
+import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.state.Session;
 import io.revmirror.server.stream.History;
 import io.revmirror.server.validation.PendingState;
@@ -21,6 +23,7 @@ import java.util.function.Consumer;
 public final class OutcomeResolver {
   private static final int MAX_CONCURRENT_SEARCHES = 16;
 
+  private final ReplicatedState state;
   private final PendingState pending;
   private final PendingSessions sessions;
   private final Batcher batcher;
@@ -29,11 +32,13 @@ public final class OutcomeResolver {
   private int searchCount;
 
   public OutcomeResolver(
+      ReplicatedState state,
       PendingState pending,
       PendingSessions sessions,
       Batcher batcher,
       History history,
       Executor coreLoop) {
+    this.state = state;
     this.pending = pending;
     this.sessions = sessions;
     this.batcher = batcher;
@@ -42,6 +47,21 @@ public final class OutcomeResolver {
   }
 
   public void resolveOutcome(TransactionId id, Consumer<Message> receiver) {
+    findOutcome(id, reply -> receiver.accept(refuseIfAmbiguous(id, reply)));
+  }
+
+  /** A lost leader may have given the opposite answer, which was final. */
+  private Message refuseIfAmbiguous(TransactionId id, Message reply) {
+    return reply instanceof Resolved resolved
+            && SkippedRange.isAmbiguous(resolved.revision(), state.getSkippedRanges())
+        ? new Failure(
+            ErrorCode.OUTCOME_EXPIRED,
+            "a vouch has applied %s at revision %d, but it may have been reported as not committed before"
+                .formatted(id, resolved.revision()))
+        : reply;
+  }
+
+  private void findOutcome(TransactionId id, Consumer<Message> receiver) {
     if (id.sequence() < 1) {
       receiver.accept(new Failure(ErrorCode.INVALID_REQUEST, id + " has a sequence below 1"));
       return;

@@ -4,7 +4,9 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.OriginSection;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.protocol.read.SkippedRange;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a change batch that only store nodes read. The batch's format version covers it.
@@ -12,10 +14,20 @@ import java.util.List;
  * @param clockMillis the cluster clock: the monotonic time that all leaders so far have measured.
  *     It never runs ahead of real time, whatever a wall clock does.
  * @param compactRevision a new {@link ReplicatedState#getCompactRevision}, or 0
+ * @param skippedRange the revisions that the batch skips, if any
  */
 public record BatchMetadata(
-    long clockMillis, BatchMark mark, long compactRevision, List<SessionChange> sessionChanges) {
+    long clockMillis,
+    BatchMark mark,
+    long compactRevision,
+    List<SessionChange> sessionChanges,
+    @Nullable SkippedRange skippedRange) {
   private static final BatchMark[] MARKS = BatchMark.values();
+
+  public BatchMetadata(
+      long clockMillis, BatchMark mark, long compactRevision, List<SessionChange> sessionChanges) {
+    this(clockMillis, mark, compactRevision, sessionChanges, null);
+  }
 
   public static BatchMetadata decode(ChangeBatch batch) {
     ByteReader reader = OriginSection.skipSection(batch);
@@ -24,19 +36,24 @@ public record BatchMetadata(
             reader.readVarLong(),
             reader.readEnum(MARKS),
             reader.readVarLong(),
-            reader.readList(SessionChange::readFrom));
+            reader.readList(SessionChange::readFrom),
+            batch.skipsRevisions() ? SkippedRange.readFrom(reader) : null);
     reader.requireEnd();
     return metadata;
   }
 
   /** Returns the whole metadata of a batch, which starts with {@code originSection}. */
   public byte[] encode(byte[] originSection) {
-    return new ByteWriter(originSection.length + 64)
-        .writeRaw(originSection)
-        .writeVarLong(clockMillis)
-        .writeEnum(mark)
-        .writeVarLong(compactRevision)
-        .writeList(sessionChanges, SessionChange::writeTo)
-        .toByteArray();
+    ByteWriter writer =
+        new ByteWriter(originSection.length + 64)
+            .writeRaw(originSection)
+            .writeVarLong(clockMillis)
+            .writeEnum(mark)
+            .writeVarLong(compactRevision)
+            .writeList(sessionChanges, SessionChange::writeTo);
+    if (skippedRange != null) {
+      skippedRange.writeTo(writer);
+    }
+    return writer.toByteArray();
   }
 }

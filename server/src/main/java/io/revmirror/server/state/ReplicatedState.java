@@ -61,10 +61,10 @@ public final class ReplicatedState {
   /** Applies {@code batch} to all but the engine, and returns the work that it asks for. */
   public BatchMark apply(ChangeBatch batch) {
     BatchMetadata metadata = BatchMetadata.decode(batch);
-    if (batch.skipsRevisions()) {
+    SkippedRange range = metadata.skippedRange();
+    if (range != null) {
       // A read at a skipped revision saw lost commits, so it must not pass validation.
       window = new ConflictWindow(conflictWindowBytes, batch.getRevision());
-      SkippedRange range = new SkippedRange(batch.getBaseRevision(), batch.getFirstRevision());
       skippedRanges = Stream.concat(skippedRanges.stream(), Stream.of(range)).toList();
     }
     catalog = window.recordBatch(batch, catalog);
@@ -87,14 +87,15 @@ public final class ReplicatedState {
   }
 
   /**
-   * Returns an empty commit that takes the published state to {@code revision}. It compacts the
+   * Returns an empty commit that takes the published state across {@code range}. It compacts the
    * etcd history, because a watcher may have seen lost commits.
    */
-  public ChangeBatch createSkippingBatch(long revision, long timeMillis) {
+  public ChangeBatch createSkippingBatch(SkippedRange range, long timeMillis) {
+    long revision = range.beforeRevision();
     OriginSection origins = new OriginSection();
     origins.addCommit(CommitAuthor.STORE);
     BatchMetadata metadata =
-        new BatchMetadata(sessions.getClockMillis(), BatchMark.NONE, revision, List.of());
+        new BatchMetadata(sessions.getClockMillis(), BatchMark.NONE, revision, List.of(), range);
     try (EngineView view = engine.openView()) {
       return new ChangeBatchBuilder(view.getRevision(), view.getHistoryHash())
           .skipToRevision(revision)

@@ -64,6 +64,7 @@ public final class NodeStorage {
   private final SnapshotService snapshotService;
   private final Retention retention;
   private final SyncProbe syncProbe;
+  private final CommitHint commitHint;
   private @Nullable SnapshotDownload<LoadedCheckpoint> download;
   private boolean isDamaged;
   private @Nullable CompletableFuture<Void> closeResult;
@@ -80,6 +81,7 @@ public final class NodeStorage {
     this.listener = listener;
     this.threads = threads;
     directory = files.directory();
+    commitHint = files.commitHint();
     checkpoints = files.checkpoints();
     isDamaged = files.raftState().hardState().damaged();
     background =
@@ -257,6 +259,10 @@ public final class NodeStorage {
     return log.getIndex();
   }
 
+  public CommitHint getCommitHint() {
+    return commitHint;
+  }
+
   public SyncProbe getSyncProbe() {
     return syncProbe;
   }
@@ -355,7 +361,7 @@ public final class NodeStorage {
             } else if (checkpointWriter.isIdleFor(MIN_CHECKPOINT_GAP_NANOS)) {
               retention.requestCheckpointIfDue(listener::onCheckpointNeeded);
             }
-            log.checkMarker();
+            log.checkMarker(commitHint::saveIfChanged);
           }
         });
   }

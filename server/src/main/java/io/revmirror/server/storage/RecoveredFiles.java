@@ -22,7 +22,8 @@ record RecoveredFiles(
     LogRecovery log,
     MarkerFile markerFile,
     RecoveredState raftState,
-    CompactionPoint compactionPoint) {
+    CompactionPoint compactionPoint,
+    CommitHint commitHint) {
   /** Loads the checkpoint, then scans the log. On failure the directory is closed. */
   static CompletableFuture<RecoveredFiles> recoverFiles(
       StorageConfig config, DataDirectory directory, Executor workers) {
@@ -69,7 +70,8 @@ record RecoveredFiles(
           log,
           markerFile,
           raftState,
-          CompactionPoint.readFile(directory));
+          CompactionPoint.readFile(directory),
+          new CommitHint(directory));
     } catch (IOException e) {
       checkpoint.engine().close();
       throw e;

@@ -14,11 +14,13 @@ import org.junit.jupiter.api.Test;
 class RevisionSkipTest {
   private static final long WINDOW_BYTES = 1 << 20;
   private static final long NEW_REVISION = 1000;
+  private static final SkippedRange RANGE =
+      new SkippedRange(1, NEW_REVISION, new SkippedRange.Tail(0, 2, 3, false));
 
   @AutoClose private final Engine engine = OffHeapEngine.createEmpty(1, 0);
   private final ReplicatedState state = new ReplicatedState(engine, new byte[0], WINDOW_BYTES);
   private final ChangeBatch batch =
-      ChangeBatch.decode(state.createSkippingBatch(NEW_REVISION, 0).getBytes());
+      ChangeBatch.decode(state.createSkippingBatch(RANGE, 0).getBytes());
 
   @Test
   void checkpointKeepsTheSkippedRange() {
@@ -26,7 +28,7 @@ class RevisionSkipTest {
     byte[] attachment = state.captureAttachment(/* isClusterUpgraded= */ true).get();
 
     assertThat(new ReplicatedState(engine, attachment, WINDOW_BYTES).getSkippedRanges())
-        .containsExactly(new SkippedRange(1, NEW_REVISION));
+        .containsExactly(RANGE);
   }
 
   @Test

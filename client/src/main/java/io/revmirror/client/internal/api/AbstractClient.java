@@ -221,7 +221,7 @@ abstract class AbstractClient implements Client {
   private <T extends @Nullable Object> ReadResult<T> runReader(
       long requestedRevision, long minRevision, Function<View, T> reader) {
     try (SourceView view = getBackend().openView(minRevision)) {
-      getBackend().requireNotLost(requestedRevision);
+      getBackend().requireUnambiguous(requestedRevision);
       T value;
       try {
         value = reader.apply(new DefaultView(view));
@@ -231,7 +231,7 @@ abstract class AbstractClient implements Client {
       }
       long revision = view.getRevision();
       // A store client may have learned of a vouch only while it opened the view.
-      getBackend().requireNotLost(requestedRevision);
+      getBackend().requireUnambiguous(requestedRevision);
       view.checkStaleness();
       return new ReadResult<>(value, revision);
     }

@@ -136,7 +136,7 @@ public final class ClusterConnections {
 
   /** See {@link ClusterFloor#raiseRevision}. Thread-safe. */
   public void raiseRevisionFloor(long revision) {
-    revisionFloor.raiseRevision(revision);
+    revisionFloor.raiseRevision(revision, fence.getCommitTerm());
   }
 
   /** Records a range that the stream has shown, perhaps before any leader has reported it. */
@@ -154,6 +154,14 @@ public final class ClusterConnections {
     if (lostRevision != 0) {
       Failure refusal = SkippedRange.createRefusal(lostRevision);
       throw Failures.fromCode(refusal.code(), refusal.message());
+    }
+  }
+
+  /** Like {@link #requireNotLost}, for a caller's revision, whose term is unknown. Thread-safe. */
+  public void requireUnambiguous(long revision) {
+    requireNotLost(revision);
+    if (revisionFloor.isAmbiguous(revision)) {
+      throw Failures.fromCode(ErrorCode.HISTORY_MISMATCH, SkippedRange.describeAmbiguity(revision));
     }
   }
 

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Their term may be lower or higher than that of the real leader. A lower term is never
  * admitted, nor a second leader of the accepted term. A higher term is accepted once a quorum read
  * in it has reached the revisions that the process has seen, as it does under every real leader.
- * After a vouch, that read also tells which revisions were skipped; the process must have seen
- * none.
+ * After a vouch, that read also tells which revisions were skipped or replaced; the process must
+ * have seen none.
  */
 final class TermFence {
   private static final long CHECK_TIMEOUT_NANOS = SECONDS.toNanos(2);
@@ -28,6 +28,7 @@ final class TermFence {
   private final Runnable changeHandler;
   private final Set<RpcConnection> pendingChecks = new HashSet<>();
   private long acceptedTerm;
+  private volatile long commitTerm;
   private long probedRevision;
   private int acceptedLeaderId;
   private @Nullable String regression;
@@ -45,6 +46,7 @@ final class TermFence {
 
   void inheritState(TermFence previous) {
     acceptedTerm = previous.acceptedTerm;
+    commitTerm = previous.commitTerm;
     acceptedLeaderId = previous.acceptedLeaderId;
     probedRevision = previous.probedRevision;
   }
@@ -61,6 +63,14 @@ final class TermFence {
     return acceptedTerm;
   }
 
+  /**
+   * Returns a term in which every revision that the client has received was committed. It may be
+   * above the accepted term, because a stream continues during the check of a leader. Thread-safe.
+   */
+  long getCommitTerm() {
+    return commitTerm;
+  }
+
   /** Describes a newer leader that lacks a revision that the process has seen, or returns null. */
   @Nullable String findRegression() {
     return regression;
@@ -75,6 +85,9 @@ final class TermFence {
     RpcConnection connection = link.getConnection();
     if (topology.leaderId() == 0 || topology.term() <= acceptedTerm) {
       return;
+    }
+    if (!followsVouch(topology)) {
+      commitTerm = Math.max(commitTerm, topology.term());
     }
     long minRevision =
         Math.max(revisionFloor.getRevision(), followsVouch(topology) ? 0 : probedRevision);
@@ -94,14 +107,23 @@ final class TermFence {
 
   private void onRevisionRead(
       Topology topology, DelayProbe reply, long minRevision, ClusterFloor revisionFloor) {
-    long seenRevision = revisionFloor.getRevision();
-    if (SkippedRange.isLost(seenRevision, reply.skippedRanges())) {
+    long lostRevision =
+        revisionFloor.findLostRevision(
+            (revision, term) -> SkippedRange.isLost(revision, term, reply.skippedRanges()));
+    if (lostRevision != 0) {
       regression =
-          SkippedRange.createRefusal(seenRevision).message()
+          SkippedRange.createRefusal(lostRevision).message()
               + ", which this process has seen; restart the process";
     } else if (reply.revision() >= minRevision) {
       for (SkippedRange range : reply.skippedRanges()) {
-        revisionFloor.addSkippedRange(range.afterRevision(), range.beforeRevision());
+        SkippedRange.Tail tail = range.tail();
+        revisionFloor.addReportedRange(
+            range.afterRevision(),
+            range.beforeRevision(),
+            tail.committedRevision(),
+            tail.lastLogTerm(),
+            tail.vouchTerm(),
+            tail.hasIntactMajority());
       }
       acceptLeader(topology);
       changeHandler.run();
@@ -121,6 +143,7 @@ final class TermFence {
       probedRevision = 0;
     }
     acceptedTerm = topology.term();
+    commitTerm = Math.max(commitTerm, acceptedTerm);
     acceptedLeaderId = topology.leaderId();
     regression = null;
   }

@@ -14,6 +14,9 @@ public interface ReadBackend {
   /** Throws if a vouch is known to have lost {@code revision}. */
   void requireNotLost(long revision);
 
+  /** Throws if the caller's {@code revision} is lost, or may also be that of a lost commit. */
+  void requireUnambiguous(long revision);
+
   /** Returns whether the backend serves views, but none at {@code revision} yet. */
   boolean isBehind(long revision);
 

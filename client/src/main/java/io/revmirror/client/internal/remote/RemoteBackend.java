@@ -39,6 +39,11 @@ public final class RemoteBackend implements ReadBackend {
   }
 
   @Override
+  public void requireUnambiguous(long revision) {
+    cluster.requireUnambiguous(revision);
+  }
+
+  @Override
   public boolean isBehind(long revision) {
     return false;
   }

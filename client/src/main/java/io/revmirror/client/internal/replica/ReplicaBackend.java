@@ -72,6 +72,11 @@ public final class ReplicaBackend implements ReadBackend {
   }
 
   @Override
+  public void requireUnambiguous(long revision) {
+    cluster.requireUnambiguous(revision);
+  }
+
+  @Override
   public boolean isBehind(long revision) {
     return waiters.isBehind(revision);
   }

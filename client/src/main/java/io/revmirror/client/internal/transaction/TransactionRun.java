@@ -162,7 +162,7 @@ final class TransactionRun<T extends @Nullable Object> {
       return;
     }
     try {
-      runner.backend.requireNotLost(minRevision);
+      runner.backend.requireUnambiguous(minRevision);
       runner.backend.requireNotLost(minViewRevision);
     } catch (RevmirrorException e) {
       failTransaction(e);
@@ -236,6 +236,8 @@ final class TransactionRun<T extends @Nullable Object> {
     }
     if (buffer.isReadOnly()) {
       long revision = buffer.getRevision();
+      // A store client may have learned of a vouch only while it opened the view.
+      runner.backend.requireUnambiguous(minRevision);
       buffer.checkStaleness();
       return () -> {
         slots.releaseSlots();
@@ -243,6 +245,7 @@ final class TransactionRun<T extends @Nullable Object> {
         result.complete(new CommitResult<>(value, revision, TransactionId.NONE, attemptCount));
       };
     }
+    runner.backend.requireUnambiguous(minRevision);
     submissionNanos = runner.context.getNanoTime();
     bodyNanos = submissionNanos - bodyStartNanos;
     RetryTiming timing =

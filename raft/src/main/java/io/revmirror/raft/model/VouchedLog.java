@@ -1,0 +1,44 @@
+package io.revmirror.raft.model;
+
+import java.nio.ByteBuffer;
+
+/**
+ * What the winner of a vouch knew about its log. It commits all of it, although a lost leader of a
+ * term above {@code lastTerm} may have replaced the commits after {@code committedRevision}.
+ *
+ * @param minRevision the revision that the state machine must reach before it accepts commits,
+ *     because the vouch may have lost lower ones
+ * @param committedRevision the highest revision that was known to be committed
+ * @param lastTerm the term of the last entry
+ * @param hasIntactMajority whether a majority voted with undamaged disks, so that no commit was
+ *     replaced unless one of those disks was rolled back
+ */
+public record VouchedLog(
+    long minRevision, long committedRevision, long lastTerm, boolean hasIntactMajority) {
+  /** The value in a cluster that was never vouched for. */
+  public static final VouchedLog NONE = new VouchedLog(0, 0, 0, true);
+
+  static final int MAX_ENCODED_BYTES = 3 * Long.BYTES + 1;
+
+  static VouchedLog readFrom(ByteBuffer buffer) {
+    long minRevision = buffer.getLong();
+    return minRevision == 0
+        ? NONE
+        : new VouchedLog(minRevision, buffer.getLong(), buffer.getLong(), buffer.get() != 0);
+  }
+
+  void writeTo(ByteBuffer buffer) {
+    buffer.putLong(minRevision);
+    if (minRevision != 0) {
+      buffer.putLong(committedRevision).putLong(lastTerm).put((byte) (hasIntactMajority ? 1 : 0));
+    }
+  }
+
+  public VouchedLog withMinRevision(long newMinRevision) {
+    return new VouchedLog(newMinRevision, committedRevision, lastTerm, hasIntactMajority);
+  }
+
+  public VouchedLog withoutIntactMajority() {
+    return new VouchedLog(minRevision, committedRevision, lastTerm, false);
+  }
+}
