@@ -240,6 +240,8 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-typed-varying-members](bug-typed-varying-members.md): Open: the typed checks misjudged varying members, and still accept wrong cases that they cannot tell from valid ones.
 - [bug-untrue-command-results](bug-untrue-command-results.md): Some commands printed untrue messages or exit codes.
 - [bug-upgrade-reinstates-identity](bug-upgrade-reinstates-identity.md): The upgrade reinstated a revoked certificate that has several common names.
+- [bug-vouch-applies-abandoned-write](bug-vouch-applies-abandoned-write.md): Open: a `vouch` that loses commits can apply a write that was resolved as "not committed", and with a rolled-back disk it confirms that write's revision.
+- [bug-vouch-commits-abandoned-tail](bug-vouch-commits-abandoned-tail.md): A `vouch` committed a former leader's abandoned entries at the revisions of lost commits, which then counted as kept.
 - [bug-watch-across-failover](bug-watch-across-failover.md): A leader crash ended `etcdctl watch` instead of letting it resume.
 - [bug-weakened-tests](bug-weakened-tests.md): Three tests had become weaker than the checks that they replaced.
 - [bug-window-exceeds-timeout](bug-window-exceeds-timeout.md): A client whose send window held more than the system completed in a few seconds committed almost nothing, and got `OUTCOME_UNKNOWN` and `NO_QUORUM`.
