@@ -158,6 +158,14 @@ class AccessControlTest {
   }
 
   @Test
+  void certificateStatusShowsWhetherIndexesMayBeHidden() {
+    try (Environment billing = SystemEnvironment.create(billingTls)) {
+      assertThat(billing.getCertificateStatus().orElseThrow().hasKeyPrefixes()).isTrue();
+    }
+    assertThat(environment.getCertificateStatus().orElseThrow().hasKeyPrefixes()).isFalse();
+  }
+
+  @Test
   void commitsRecordTheirOriginOnEveryInterface() throws IOException {
     List<CommitOrigin> origins = new CopyOnWriteArrayList<>();
     TransactionOptions options = TransactionOptions.DEFAULT.withReason("ticket é");

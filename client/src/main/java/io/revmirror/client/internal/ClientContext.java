@@ -226,7 +226,8 @@ public final class ClientContext {
     return continueOnExecutor(config.executor(), future, timeoutNanos, continuation);
   }
 
-  private <T extends @Nullable Object, R extends @Nullable Object>
+  /** Runs {@code continuation} on {@code executor} instead of the application's. */
+  public <T extends @Nullable Object, R extends @Nullable Object>
       CompletableFuture<R> continueOnExecutor(
           Executor executor,
           CompletableFuture<T> future,

@@ -143,6 +143,15 @@ public final class CertificateIdentity {
     }
   }
 
+  /** Returns true also for a certificate without a valid identity, which has no access. */
+  static boolean hasKeyPrefixes(X509Certificate certificate) {
+    try {
+      return !fromCertificate(certificate).canReadAll();
+    } catch (CertificateException _) {
+      return true;
+    }
+  }
+
   private static List<String> getUriNames(X509Certificate certificate) throws CertificateException {
     return Stream.ofNullable(certificate.getSubjectAlternativeNames())
         .flatMap(Collection::stream)

@@ -18,6 +18,11 @@ public record CertificateStatus(
     return identityNames.getFirst();
   }
 
+  /** Returns whether its identity is limited to key prefixes. */
+  public boolean hasKeyPrefixes() {
+    return CertificateIdentity.hasKeyPrefixes(chain.getFirst());
+  }
+
   public CertificateStatus withoutWarning() {
     return new CertificateStatus(chain, identityNames, expiry, "");
   }

@@ -14,6 +14,7 @@ import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.systemtests.client.ClientFixture.ClientKind;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -31,6 +32,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class BulkWriterTest {
   private static ClientFixture fixture;
@@ -132,6 +135,30 @@ class BulkWriterTest {
         .isEqualTo(5000);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void retriedCommitKeepsItsOrderUnderAUniqueIndex(ClientKind kind) {
+    Table<String> table = Table.ofStrings(kind + "/");
+    fixture.createIndex(
+        IndexSpec.of(kind.name(), kind + "/", IndexField.ofJson("/email")).asUnique());
+    try (BulkWriter writer = fixture.connectClient(kind).openBulkWriter()) {
+      writer.put(table, "initial", "{}");
+      writer.flush();
+      // A change after the writer's last commit makes its next attempt on that key conflict.
+      client.put(table, "deleted", createUser("freed", 0));
+      writer.delete(table, "deleted");
+      writer.put(table, "first", createUser("duplicate", 32 << 10));
+      writer.put(table, "successor", createUser("freed", 0));
+      writer.put(table, "second", createUser("duplicate", 0));
+
+      assertFailsWith(ErrorCode.UNIQUE_VIOLATION, writer::flush);
+      assertThat(writer.getSavedCount()).isEqualTo(4);
+    }
+    assertThat(client.read(view -> view.find(table.selectAll())).value())
+        .map(Row::key)
+        .containsExactly("first", "initial", "successor");
+  }
+
   @Test
   void savedCountIsTheIndexOfTheRejectedWrite() {
     try (BulkWriter writer = client.openBulkWriter()) {
@@ -149,5 +176,9 @@ class BulkWriterTest {
     }
     assertThat(client.read(view -> view.count(DEVICES.selectAll().atMost("1234"))).value())
         .isEqualTo(1234);
+  }
+
+  private static String createUser(String email, int paddingBytes) {
+    return "{\"email\":\"%s\",\"padding\":\"%s\"}".formatted(email, "x".repeat(paddingBytes));
   }
 }

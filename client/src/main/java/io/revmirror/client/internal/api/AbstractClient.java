@@ -18,6 +18,7 @@ import io.revmirror.client.internal.propagation.PropagationBarriers;
 import io.revmirror.client.internal.read.ReadBackend;
 import io.revmirror.client.internal.read.SourceView;
 import io.revmirror.client.internal.read.StalenessBound;
+import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.security.CertificateStatus;
@@ -164,7 +165,8 @@ abstract class AbstractClient implements Client {
 
   @Override
   public final BulkWriter openBulkWriter(TransactionOptions options) {
-    return new DefaultBulkWriter(this, this::startJobTransaction, createBackoff(), options);
+    return new DefaultBulkWriter(
+        this, this::startJobTransaction, createBackoff(), createUniqueIndexCoverage(), options);
   }
 
   @Override
@@ -206,6 +208,29 @@ abstract class AbstractClient implements Client {
 
   private OverloadBackoff createBackoff() {
     return new OverloadBackoff(delayNanos -> getContext().startDelay(delayNanos));
+  }
+
+  private UniqueIndexCoverage createUniqueIndexCoverage() {
+    return new UniqueIndexCoverage(
+        this::readFreshCatalog,
+        () ->
+            getContext()
+                .getEnvironment()
+                .getCertificateStatus()
+                .filter(CertificateStatus::hasKeyPrefixes)
+                .isPresent(),
+        () -> getContext().getNanoTime());
+  }
+
+  private CompletableFuture<IndexCatalog> readFreshCatalog() {
+    long floor = getBackend().getRevisionFloor();
+    return getContext()
+        .continueOnExecutor(
+            getContext().getJobExecutor(),
+            getBackend().waitUntilFresh(),
+            getContext().getConfig().readTimeoutNanos(),
+            _ ->
+                runReader(0, floor, view -> ((DefaultView) view).getSource().getCatalog()).value());
   }
 
   private long waitForRevisionFloor(long minRevision) {

@@ -64,6 +64,10 @@ final class BulkCommit {
     writes.forEach(write -> action.accept(ByteBuffer.wrap(write.key())));
   }
 
+  List<byte[]> listKeys() {
+    return writes.stream().map(RowWrite::key).toList();
+  }
+
   void start() {
     completion = commitWrites(writes);
   }

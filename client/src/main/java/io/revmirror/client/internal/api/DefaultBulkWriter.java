@@ -35,6 +35,7 @@ final class DefaultBulkWriter extends BulkWriter {
   private final Client client;
   private final JobTransactions transactions;
   private final OverloadBackoff backoff;
+  private final UniqueIndexCoverage uniqueIndexes;
   private final TransactionOptions options;
   private final Deque<BulkCommit> commitsInFlight = new ArrayDeque<>();
   private final Set<ByteBuffer> keysInFlight = new HashSet<>();
@@ -51,10 +52,12 @@ final class DefaultBulkWriter extends BulkWriter {
       Client client,
       JobTransactions transactions,
       OverloadBackoff backoff,
+      UniqueIndexCoverage uniqueIndexes,
       TransactionOptions options) {
     this.client = client;
     this.transactions = transactions;
     this.backoff = backoff;
+    this.uniqueIndexes = uniqueIndexes;
     this.options = options;
     this.openCommit = new BulkCommit(transactions, backoff, options, revision);
   }
@@ -87,6 +90,7 @@ final class DefaultBulkWriter extends BulkWriter {
     while (!commitsInFlight.isEmpty()) {
       waitForOldestCommit();
     }
+    uniqueIndexes.invalidateCatalog();
     return Math.max(revision.get(), Engine.INITIAL_REVISION);
   }
 
@@ -144,6 +148,10 @@ final class DefaultBulkWriter extends BulkWriter {
     while (commitsInFlight.size() >= MAX_COMMITS_IN_FLIGHT
         || commitsInFlight.stream().mapToLong(BulkCommit::getByteCount).sum() >= MAX_BYTES_IN_FLIGHT
         || (!commitsInFlight.isEmpty() && commitsInFlight.getFirst().isDone())) {
+      waitForOldestCommit();
+    }
+    // Rows of different keys depend on each other through the entries of a unique index.
+    while (!commitsInFlight.isEmpty() && uniqueIndexes.mayCoverKeys(openCommit.listKeys())) {
       waitForOldestCommit();
     }
     openCommit.start();

@@ -32,7 +32,12 @@ class BulkBackoffTest {
     OverloadBackoff backoff =
         new OverloadBackoff(nanos -> CompletableFuture.completedFuture(delaysNanos.add(nanos)));
     try (BulkWriter writer =
-        new DefaultBulkWriter(client, client::transactAsync, backoff, TransactionOptions.DEFAULT)) {
+        new DefaultBulkWriter(
+            client,
+            client::transactAsync,
+            backoff,
+            new UniqueIndexCoverage(CompletableFuture::new, () -> false, () -> 0),
+            TransactionOptions.DEFAULT)) {
       writer.put(new byte[] {1}, new byte[] {2});
       assertThatThrownBy(writer::flush)
           .isInstanceOfSatisfying(
