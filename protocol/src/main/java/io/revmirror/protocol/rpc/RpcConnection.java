@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.Success;
 import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.Welcome;
@@ -40,6 +41,7 @@ public final class RpcConnection {
   private final Map<Long, PendingCall<?>> pendingCalls = new LinkedHashMap<>();
   private long lastRequestId = Connection.PUSH_REQUEST_ID;
   private long maxAnsweredRequestId;
+  private long uploadProgressCount;
   private volatile @Nullable Welcome welcome;
   private volatile boolean closed;
 
@@ -118,7 +120,8 @@ public final class RpcConnection {
 
   /**
    * Like {@link #call(Message, Class, long)}, but the timeout restarts if earlier requests were
-   * answered during it and no later one was. The request is then still queued, and not lost.
+   * answered or the other side reported upload progress during it, and no later request was
+   * answered. The request is then still queued or in transit, and not lost.
    */
   public <T extends Message> CompletableFuture<T> callWithIdleTimeout(
       Message request, Class<T> replyType, long timeoutNanos) {
@@ -178,6 +181,11 @@ public final class RpcConnection {
   /** See {@link Connection#isWritable()}. */
   public boolean isWritable() {
     return connection.isWritable();
+  }
+
+  /** See {@link Connection#isReceivingMessage(long)}. */
+  public boolean isReceivingMessage(long maxIdleNanos) {
+    return connection.isReceivingMessage(maxIdleNanos);
   }
 
   /** See {@link Connection#setReadEnabled(boolean)}. */
@@ -243,10 +251,13 @@ public final class RpcConnection {
 
   private Cancellable startTimer(long requestId, long timeoutNanos, boolean isIdleTimeout) {
     long initialAnsweredId = maxAnsweredRequestId;
+    long initialProgressCount = uploadProgressCount;
     return loop.schedule(
         timeoutNanos,
         () -> {
-          if (isIdleTimeout && hasReplyAfter(initialAnsweredId) && !hasReplyAfter(requestId)) {
+          boolean hasProgressed =
+              hasReplyAfter(initialAnsweredId) || uploadProgressCount > initialProgressCount;
+          if (isIdleTimeout && hasProgressed && !hasReplyAfter(requestId)) {
             pendingCalls.computeIfPresent(
                 requestId, (_, call) -> call.withTimer(startTimer(requestId, timeoutNanos, true)));
           } else {
@@ -291,6 +302,8 @@ public final class RpcConnection {
         if (call != null) {
           call.completeWith(message);
         }
+      } else if (message instanceof Success) {
+        uploadProgressCount++;
       } else if (welcome != null) {
         listener.onPush(RpcConnection.this, message);
       }

@@ -40,6 +40,14 @@ public interface Connection {
    */
   boolean isWritable();
 
+  /**
+   * Returns whether a message is partly received, and its latest bytes arrived within {@code
+   * maxIdleNanos}. It is always false on a transport that delivers messages whole.
+   */
+  default boolean isReceivingMessage(long maxIdleNanos) {
+    return false;
+  }
+
   /** Stops or resumes reading the socket. Messages that were already read are still delivered. */
   void setReadEnabled(boolean enabled);
 

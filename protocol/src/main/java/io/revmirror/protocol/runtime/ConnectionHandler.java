@@ -13,6 +13,9 @@ public interface ConnectionHandler {
 
   void onMessage(Connection connection, long requestId, Message message);
 
+  /** Called about once a second while the bytes of one incomplete message keep arriving. */
+  default void onPartialMessage(Connection connection) {}
+
   /** Called when {@link Connection#isWritable()} has become true again. */
   default void onWritable(Connection connection) {}
 

@@ -63,6 +63,10 @@ final class FrameAssembler {
     return FrameCodec.readBody(reader);
   }
 
+  boolean hasPartialBody() {
+    return body != null;
+  }
+
   /** Charges later frames to {@code newBudget}. */
   void setBudget(Semaphore newBudget) {
     budget = newBudget;

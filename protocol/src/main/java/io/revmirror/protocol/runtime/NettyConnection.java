@@ -48,6 +48,7 @@ import org.slf4j.LoggerFactory;
 final class NettyConnection implements Connection {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyConnection.class);
   private static final long HELLO_TIMEOUT_SECONDS = 30;
+  private static final long PARTIAL_MESSAGE_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   /** By default the kernel keeps the connection of a machine that lost power for two hours. */
   private static final int KEEPALIVE_IDLE_SECONDS = 60;
@@ -66,6 +67,9 @@ final class NettyConnection implements Connection {
   private volatile boolean closing;
   private volatile boolean readEnabled = true;
   private volatile boolean receivedFrame;
+  private volatile boolean hasPartialFrame;
+  private volatile long partialReadNanos;
+  private long partialNotificationNanos;
   private @Nullable ConnectionHandler handler;
   private Cancellable dial = () -> {};
 
@@ -189,6 +193,11 @@ final class NettyConnection implements Connection {
   @Override
   public boolean isWritable() {
     return outbound.isWritable();
+  }
+
+  @Override
+  public boolean isReceivingMessage(long maxIdleNanos) {
+    return hasPartialFrame && System.nanoTime() - partialReadNanos <= maxIdleNanos;
   }
 
   @Override
@@ -350,6 +359,17 @@ final class NettyConnection implements Connection {
     }
   }
 
+  private void recordPartialRead(long nowNanos) {
+    partialReadNanos = nowNanos;
+    if (!hasPartialFrame) {
+      hasPartialFrame = true;
+      partialNotificationNanos = nowNanos;
+    } else if (!moving && nowNanos - partialNotificationNanos >= PARTIAL_MESSAGE_INTERVAL_NANOS) {
+      partialNotificationNanos = nowNanos;
+      callHandler(current -> current.onPartialMessage(this));
+    }
+  }
+
   private void deliverFrame(Frame frame) {
     callHandler(current -> current.onMessage(this, frame.requestId(), frame.message()));
   }
@@ -412,17 +432,24 @@ final class NettyConnection implements Connection {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf input) throws IOException {
-      backlog.recordInput(System.nanoTime());
+      long nowNanos = System.nanoTime();
+      backlog.recordInput(nowNanos);
       Frame frame;
       while (!closing && (frame = assembler.readFrame(input)) != null) {
         if (!receivedFrame) {
           receivedFrame = true;
+        }
+        if (hasPartialFrame) {
+          hasPartialFrame = false;
         }
         if (moving) {
           deferredFrames.add(frame);
         } else {
           deliverFrame(frame);
         }
+      }
+      if (assembler.hasPartialBody()) {
+        recordPartialRead(nowNanos);
       }
       if (moving || !readEnabled) {
         // Ends the current read loop. updateChannel resumes reading.

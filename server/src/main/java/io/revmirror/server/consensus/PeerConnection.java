@@ -148,6 +148,10 @@ final class PeerConnection implements ConnectionHandler {
   }
 
   void tick() {
+    // Heartbeats queue behind a large entry, whose transfer would restart on a new connection.
+    if (isEstablished && requireNonNull(connection).isReceivingMessage(RaftDriver.TICK_NANOS)) {
+      silentTicks = 0;
+    }
     if (++silentTicks > SILENCE_TIMEOUT_TICKS) {
       close();
     } else if (isEstablished) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.Success;
 import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.Welcome;
@@ -101,6 +102,14 @@ public final class ConnectionAcceptor {
           connection.send(requestId, refusal);
           connection.close();
         }
+      }
+    }
+
+    /** Only the receiver can tell a slow upload from a half-open connection. */
+    @Override
+    public void onPartialMessage(Connection connection) {
+      if (client != null) {
+        connection.send(Connection.PUSH_REQUEST_ID, new Success());
       }
     }
 

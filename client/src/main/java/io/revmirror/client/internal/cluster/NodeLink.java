@@ -92,6 +92,11 @@ public final class NodeLink implements RpcListener {
     return requireNonNull(connection);
   }
 
+  /** See {@link RpcConnection#isReceivingMessage(long)}. */
+  public boolean isReceivingMessage(long maxIdleNanos) {
+    return connection != null && connection.isReceivingMessage(maxIdleNanos);
+  }
+
   public Endpoint getEndpoint() {
     return endpoint;
   }

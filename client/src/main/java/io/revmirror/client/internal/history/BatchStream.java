@@ -3,6 +3,7 @@ package io.revmirror.client.internal.history;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.internal.Failures;
+import io.revmirror.client.internal.TransferTimeout;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
@@ -53,11 +54,13 @@ public final class BatchStream implements RpcListener, AutoCloseable {
   private static final long CALL_TIMEOUT_NANOS = SECONDS.toNanos(3);
   private static final long UNAVAILABLE_TIMEOUT_NANOS = SECONDS.toNanos(30);
   private static final long PROBE_INTERVAL_MILLIS = 250;
+  private static final long MAX_TRANSFER_IDLE_NANOS = SECONDS.toNanos(2);
 
   private final Environment environment;
   private final EventLoop loop;
   private final LongConsumer onStart;
   private final Predicate<ChangeBatch> consumer;
+  private final TransferTimeout transferTimeout = new TransferTimeout();
   private final CompletableFuture<@Nullable Void> completion = new CompletableFuture<>();
   private @Nullable UUID clusterId;
   private volatile long leaderTerm;
@@ -175,6 +178,7 @@ public final class BatchStream implements RpcListener, AutoCloseable {
       return;
     }
     if (message instanceof BatchFrame(ChangeBatch batch)) {
+      transferTimeout.onBatch();
       try {
         if (historyHash.isPresent()) {
           ArchiveWriter.requireSuccessor(batch, revision, historyHash.getAsLong());
@@ -269,11 +273,30 @@ public final class BatchStream implements RpcListener, AutoCloseable {
         if (failure != null) {
           throw new RpcException(failure.code(), RpcException.Delivery.ANSWERED, failure.message());
         }
-        sendProbe(connection);
+        requireProgress(connection);
         Thread.sleep(PROBE_INTERVAL_MILLIS);
       }
     } finally {
+      if (connection.isReceivingMessage(Long.MAX_VALUE)) {
+        transferTimeout.onTransferAborted(environment.nanoTime());
+      }
       connection.close();
+    }
+  }
+
+  /** Sends a probe, and tolerates its timeout if the reply is queued behind a large batch. */
+  private void requireProgress(RpcConnection connection) {
+    try {
+      sendProbe(connection);
+    } catch (CompletionException e) {
+      if (RpcException.from(e).getCode() != ErrorCode.TIMEOUT
+          || !connection.isReceivingMessage(MAX_TRANSFER_IDLE_NANOS)) {
+        throw e;
+      }
+      lastReplyNanos = environment.nanoTime();
+      if (!transferTimeout.isRunning(lastReplyNanos)) {
+        throw e;
+      }
     }
   }
 

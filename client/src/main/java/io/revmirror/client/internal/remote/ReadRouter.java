@@ -1,6 +1,7 @@
 package io.revmirror.client.internal.remote;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.internal.ClientContext;
@@ -28,6 +29,9 @@ final class ReadRouter {
   /** How long one node may take to open a view before the next is asked as well. */
   private static final long HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(300);
 
+  /** How long the client's own link counts as slow after the last slow transfer. */
+  private static final long SLOW_LINK_NANOS = SECONDS.toNanos(30);
+
   /**
    * The first reply on a view, when its request was sent, and the connection that holds the view.
    */
@@ -39,10 +43,12 @@ final class ReadRouter {
   private final Set<CompletableFuture<?>> pendingReplies = new LinkedHashSet<>();
   private final long seed;
   private final DelayMonitor delayMonitor;
+  private long slowLinkEndNanos;
 
   ReadRouter(ClientContext context, ClusterConnections cluster) {
     this.context = context;
     this.cluster = cluster;
+    slowLinkEndNanos = context.getNanoTime();
     seed = context.getEnvironment().getRandom().nextLong();
     delayMonitor =
         new DelayMonitor(
@@ -142,13 +148,27 @@ final class ReadRouter {
       delayMonitor.recordRead(context.getNanoTime() - startNanos);
       if (context.hasPassed(deadlineNanos)) {
         future.completeExceptionally(createTimeoutFailure());
-      } else if (pendingLinks.isEmpty() || context.hasPassed(hedgeNanos)) {
+      } else if (pendingLinks.isEmpty() || (context.hasPassed(hedgeNanos) && !detectSlowLink())) {
         pendingLinks.forEach(NodeLink::markSuspected);
         cluster.rankNodes(seed).stream()
             .filter(link -> !pendingLinks.contains(link))
             .findFirst()
             .ifPresent(this::sendRequest);
       }
+    }
+
+    /**
+     * Returns whether a reply is arriving over a slow link of this client, which a further copy
+     * would have to share. One slow transfer may be the node's fault, so it takes two at first.
+     */
+    private boolean detectSlowLink() {
+      long transferCount =
+          pendingLinks.stream().filter(link -> link.isReceivingMessage(HEDGE_DELAY_NANOS)).count();
+      if (transferCount < (context.hasPassed(slowLinkEndNanos) ? 2 : 1)) {
+        return false;
+      }
+      slowLinkEndNanos = context.getNanoTime() + SLOW_LINK_NANOS;
+      return true;
     }
 
     private RevmirrorException createTimeoutFailure() {

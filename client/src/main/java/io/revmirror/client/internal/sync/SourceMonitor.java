@@ -29,6 +29,12 @@ final class SourceMonitor {
     silentTicks = 0;
   }
 
+  /** Discounts the silence and the lag so far, which the size of one batch explains. */
+  void onPartialBatch() {
+    silentTicks = 0;
+    lagTicks = 0;
+  }
+
   long getStreamedRevision() {
     return streamedRevision;
   }

@@ -7,6 +7,7 @@ import io.revmirror.client.MirrorState;
 import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.TransferTimeout;
 import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.client.internal.cluster.DelayMonitor;
 import io.revmirror.client.internal.cluster.NodeLink;
@@ -82,6 +83,7 @@ final class StreamFollower implements RpcListener {
   private final BatchBurst burst;
   private final long seed;
   private final DelayMonitor delayMonitor;
+  private final TransferTimeout transferTimeout = new TransferTimeout();
   private final List<NodeLink> dialedLinks = new ArrayList<>();
 
   /** The nodes dialed since the stream last worked. */
@@ -231,6 +233,7 @@ final class StreamFollower implements RpcListener {
       return;
     }
     source.monitor().onBatch(batch.getRevision());
+    transferTimeout.onBatch();
     resetTriedNodes();
     burst.addBatch(batch);
   }
@@ -243,6 +246,10 @@ final class StreamFollower implements RpcListener {
       }
       if (context.isLoopStarved()) {
         source.monitor().resetLag();
+      }
+      if (transferTimeout.isRunning(context.getNanoTime())
+          && source.connection().isReceivingMessage(ClientContext.TICK_NANOS)) {
+        source.monitor().onPartialBatch();
       }
       if (source.monitor().countTick(isServing)) {
         abandonSource(source, "it is silent or lagging");
@@ -344,6 +351,9 @@ final class StreamFollower implements RpcListener {
   private void abandonSource(Source failed, String cause) {
     LOGGER.debug("Leaving the stream of node {}: {}", sourceNodeId, cause);
     failed.link().markSuspected();
+    if (failed.connection().isReceivingMessage(Long.MAX_VALUE)) {
+      transferTimeout.onTransferAborted(context.getNanoTime());
+    }
     disconnect();
   }
 }

@@ -46,7 +46,7 @@ public final class ProxyNetwork implements Closeable {
   private final Set<Pipe> pipes = ConcurrentHashMap.newKeySet();
 
   /** Returns a port through which {@code client} reaches {@code server} at {@code serverPort}. */
-  int addProxy(String client, String server, int serverPort) {
+  public int addProxy(String client, String server, int serverPort) {
     return addProxy(client, server, serverPort, new InetSocketAddress(loopback, 0));
   }
 

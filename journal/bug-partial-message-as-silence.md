@@ -1,0 +1,15 @@
+# A partly received message counted as silence, so one large commit kept mirrors on a slow link `STALE` for good.
+
+A model testing scale found it with 2 MB at 5 Mbit/s. Each timeout for a silent node discarded the partial message, and the next attempt
+began it again. `watch`, the continuous backup, commit uploads and links between nodes shared the mistake, and a `StoreClient` asked every node for a copy of a large reply.
+
+**Fix.** `Connection.isReceivingMessage` reports the progress of an incomplete message.
+
+- A stream leaves its first node as before, since that node may be the slow one. The next gets a `TransferTimeout`.
+- A read requests no further copy while two replies arrive, and then for 30 s none while one does. The first such read can still time out.
+- A node reports the progress of an upload, which restarts the client's reply timeout.
+- A link between nodes stays open while bytes arrive. [Elections](bug-large-entry-elections.md) still ignore them.
+
+60 mirrors that share 100 Mbit/s serve that commit after 19 s and 176 MB. The transfer alone needs 9.6 s and 120 MB.
+
+**Tests.** `SlowTransferTest`, `TransferTimeoutTest`.
