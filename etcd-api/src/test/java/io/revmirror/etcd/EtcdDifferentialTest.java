@@ -69,6 +69,7 @@ class EtcdDifferentialTest {
             new EtcdConnection(cluster.getAddress(cluster.getFollowerId()))) {
       etcd = etcdConnection;
       revmirror = revmirrorConnection;
+      List.of(-1L, 0L, 0L, 1L, 0L).forEach(this::compareCompaction);
       for (int round = 0; round < REQUEST_COUNT / REQUESTS_PER_ROUND; round++) {
         runRound();
       }
@@ -89,11 +90,15 @@ class EtcdDifferentialTest {
         .forEach(_ -> createWatcher(random.nextLong(firstRevision, revision)));
     compareWatchers();
     for (int index = 0; index < 2; index++) {
-      compareCall(
-          CompactionRequest.newBuilder().setRevision(requests.pickRevision(revision)).build(),
-          KVGrpc.KVBlockingStub::compact);
+      compareCompaction(requests.pickRevision(revision));
     }
     createWatcher(firstRevision);
+  }
+
+  private void compareCompaction(long compactRevision) {
+    compareCall(
+        CompactionRequest.newBuilder().setRevision(compactRevision).build(),
+        KVGrpc.KVBlockingStub::compact);
   }
 
   private void sendRandomRequest() {
@@ -167,6 +172,9 @@ class EtcdDifferentialTest {
       if (response.getCanceled()) {
         canceledCount++;
         results.add(response.toBuilder().clearHeader().build());
+        if (response.getCompactRevision() > 0) {
+          results.add(response.getHeader().getRevision());
+        }
       }
     }
     return resultsByWatchId;

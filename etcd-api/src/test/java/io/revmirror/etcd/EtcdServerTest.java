@@ -17,6 +17,7 @@ import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
+import io.revmirror.etcd.api.CompactionRequest;
 import io.revmirror.etcd.api.PutRequest;
 import io.revmirror.etcd.api.RangeRequest;
 import io.revmirror.etcd.api.RangeResponse;
@@ -26,7 +27,10 @@ import io.revmirror.etcd.api.WatchGrpc;
 import io.revmirror.etcd.api.WatchProgressRequest;
 import io.revmirror.etcd.api.WatchRequest;
 import io.revmirror.etcd.api.WatchResponse;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -193,6 +197,21 @@ class EtcdServerTest {
     WatchResponse progress = etcd.takeWatchResponse();
     assertThat(progress.getWatchId()).isEqualTo(-1);
     assertThat(progress.getHeader().getRevision()).isBetween(lastRevision - 1, lastRevision);
+  }
+
+  @Test
+  void auditLogHasTheAddressOfACompactCaller() {
+    long revision = etcd.putRow("key", "");
+    ByteArrayOutputStream log = new ByteArrayOutputStream();
+    PrintStream standardError = System.err;
+    System.setErr(new PrintStream(log, true, StandardCharsets.UTF_8));
+    try {
+      etcd.getKv().compact(CompactionRequest.newBuilder().setRevision(revision).build());
+    } finally {
+      System.setErr(standardError);
+    }
+    assertThat(log.toString(StandardCharsets.UTF_8))
+        .containsPattern("from 127\\.0\\.0\\.1:\\d+: compact to revision " + revision);
   }
 
   @Test

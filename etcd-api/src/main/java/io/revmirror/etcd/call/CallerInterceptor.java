@@ -11,11 +11,12 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import io.revmirror.engine.model.CommitOrigin;
+import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.security.CertificateIdentity;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.server.service.StoreService;
-import java.net.SocketAddress;
+import java.net.InetSocketAddress;
 import java.util.Objects;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
@@ -65,13 +66,17 @@ public final class CallerInterceptor implements ServerInterceptor {
                   + CommitOrigin.MAX_REASON_BYTES
                   + " bytes"));
     }
-    SocketAddress address = call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR);
+    InetSocketAddress address =
+        (InetSocketAddress)
+            Objects.requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
+    Endpoint endpoint = new Endpoint(address.getHostString(), address.getPort());
     String methodName = call.getMethodDescriptor().getFullMethodName();
-    Runnable onDenied = () -> store.getAuditLog().logDenial(identity, address, methodName);
+    Runnable onDenied = () -> store.getAuditLog().logDenial(identity, endpoint, methodName);
     int connectionHash = Objects.hash(store.getNodeId(), address);
     Caller caller =
         new Caller(
             identity,
+            endpoint,
             -1 - Integer.toUnsignedLong(connectionHash),
             requiresLeader,
             reason,

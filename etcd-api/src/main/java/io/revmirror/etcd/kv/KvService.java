@@ -138,7 +138,7 @@ public final class KvService implements BindableService {
               .getAuditLog()
               .logAction(
                   Caller.getCurrent().identity(),
-                  "the etcd API",
+                  Caller.getCurrent().endpoint(),
                   "compact to revision " + request.getRevision());
           return submitWrite(
                   LeaderRequest.newBuilder()

@@ -153,6 +153,7 @@ final class WatchStream implements StreamObserver<WatchRequest> {
 
   /**
    * Ends a watcher. A positive {@code compactRevision} is the lowest revision that can be watched.
+   * As in etcd, the header then has revision 0.
    */
   void cancelWatcher(long watchId, long compactRevision) {
     Watcher watcher = watchersById.remove(watchId);
@@ -163,7 +164,7 @@ final class WatchStream implements StreamObserver<WatchRequest> {
               .setWatchId(watchId)
               .setCanceled(true)
               .setCompactRevision(compactRevision),
-          store.getFeed().getRevision());
+          compactRevision > 0 ? 0 : store.getFeed().getRevision());
     }
   }
 

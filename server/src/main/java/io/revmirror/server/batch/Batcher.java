@@ -55,7 +55,8 @@ public final class Batcher {
     this.proposer = proposer;
     this.open = new PendingBatch(applied.getRevision(), applied.getHistoryHash(), openBatchWriter);
     this.appliedRevision = applied.getRevision();
-    this.compactRevision = state.getCompactRevision();
+    // As in etcd, revision 0 is valid for a first compaction. It changes no replicated state.
+    this.compactRevision = state.getCompactRevision() == 0 ? -1 : state.getCompactRevision();
   }
 
   public boolean hasCapacity() {
