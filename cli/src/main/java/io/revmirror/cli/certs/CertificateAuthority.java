@@ -126,6 +126,13 @@ public final class CertificateAuthority {
       throw new IllegalArgumentException(
           files.certificateFile() + " is from another authority; use `certs issue`", e);
     }
+    // Certificates are public, so the signature alone does not tie one to this subdirectory.
+    String identityName = CertificateIdentity.fromCertificate(previous).name();
+    if (!identityName.equals(name)) {
+      throw new IllegalArgumentException(
+          "%s has identity '%s', expected '%s', the name of its directory"
+              .formatted(files.certificateFile(), identityName, name));
+    }
     X509CertificateHolder template = new X509CertificateHolder(previous.getEncoded());
     KeyPair keys = generateKeys();
     GeneralNames alternativeNames =

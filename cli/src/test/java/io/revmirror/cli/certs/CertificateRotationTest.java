@@ -32,6 +32,7 @@ import io.revmirror.server.NodeConfig;
 import io.revmirror.server.StoreNode;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -87,6 +88,40 @@ class CertificateRotationTest {
   @Test
   void defaultLogLevelIncludesReloads() {
     assertThat(LoggerFactory.getLogger(TlsReloader.class).isInfoEnabled()).isTrue();
+  }
+
+  @Test
+  void renewalRefusesTheCertificateOfAnotherIdentity() throws Exception {
+    TlsConfig files = issueCertificate("app", Role.READER);
+    TlsConfig admin = issueCertificate("admin", Role.ADMIN);
+    Files.copy(admin.certificateFile(), files.certificateFile(), REPLACE_EXISTING);
+    String keyPem = Files.readString(files.keyFile());
+
+    assertThatThrownBy(() -> authority.renewCertificate("app", VALIDITY))
+        .hasMessageContaining("has identity 'admin', expected 'app'");
+    assertThat(files.keyFile()).hasContent(keyPem);
+  }
+
+  @Test
+  void leaderWithAnExpiredCertificateTransfersLeadership() throws Exception {
+    Map<Integer, NodeConfig> configsById = new HashMap<>();
+    AtomicLong clockOffsetMillis = new AtomicLong();
+    try (EmbeddedCluster cluster = startThreeNodes(configsById);
+        AdminClient admin =
+            AdminClient.create(cluster.getEndpoints(), issueCertificate("admin", Role.ADMIN))) {
+      cluster.stopNode(3);
+      try (Environment environment =
+              SystemEnvironment.create(issueCertificate("node-3", Role.NODE));
+          StoreNode node =
+              StoreNode.start(configsById.get(3), offsetClock(environment, clockOffsetMillis))) {
+        admin.transferLeadership(3, TIMEOUT).join();
+
+        clockOffsetMillis.set(VALIDITY.toMillis());
+
+        waitUntil(() -> cluster.getNode(1).isLeader() || cluster.getNode(2).isLeader());
+        assertThat(node.getTermination()).isNotDone();
+      }
+    }
   }
 
   @Test
@@ -431,6 +466,17 @@ class CertificateRotationTest {
       assertThat(Instant.now()).isBefore(deadline);
       Thread.sleep(20);
     }
+  }
+
+  private static Environment offsetClock(Environment environment, AtomicLong offsetMillis) {
+    return (Environment)
+        Proxy.newProxyInstance(
+            Environment.class.getClassLoader(),
+            new Class<?>[] {Environment.class},
+            (_, method, arguments) ->
+                method.getName().equals("currentTimeMillis")
+                    ? environment.currentTimeMillis() + offsetMillis.get()
+                    : method.invoke(environment, arguments));
   }
 
   private static CertificateStatus pollTwice(TlsReloader reloader) {

@@ -1,6 +1,7 @@
 package io.revmirror.server.consensus;
 
 import io.revmirror.protocol.cluster.PeerPing;
+import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.transfer.QueueMonitor;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.raft.model.Member;
@@ -22,6 +23,10 @@ import org.slf4j.LoggerFactory;
  * that, the successor starts the election by itself. A leader that is only moderately slower gets
  * several seconds to recover. A leader whose own work explains its delay stays, because its
  * successor would have the same work and colder code.
+ *
+ * <p>A node whose certificate has expired accepts no new connection. It reports the maximum lag, so
+ * that it is no successor, and transfers its leadership. Each node checks only its own certificate,
+ * so nodes whose clocks differ still agree.
  */
 final class LeaderPlacement {
   private static final int TAKEOVER_DELAY_TICKS = 5;
@@ -34,6 +39,7 @@ final class LeaderPlacement {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderPlacement.class);
 
   private final int nodeId;
+  private final Environment environment;
   private final RaftNode raft;
   private final Map<Integer, PeerLink> links;
   private final DelayMatrix matrix = new DelayMatrix(RaftDriver.TICK_NANOS);
@@ -55,10 +61,15 @@ final class LeaderPlacement {
    * own link and processors raise.
    */
   LeaderPlacement(
-      int nodeId, RaftNode raft, Map<Integer, PeerLink> links, QueueMonitor<Integer> queueMonitor) {
+      int nodeId,
+      Environment environment,
+      RaftNode raft,
+      Map<Integer, PeerLink> links,
+      QueueMonitor<Integer> queueMonitor) {
     this.queueMonitor = queueMonitor;
     queueMonitor.addTarget(nodeId);
     this.nodeId = nodeId;
+    this.environment = environment;
     this.raft = raft;
     this.links = links;
     localLag = new DelayWindow(nodeId);
@@ -88,6 +99,7 @@ final class LeaderPlacement {
       links.values().forEach(link -> link.sendPing(ping));
     }
     compareVoters();
+    transferIfCertificateExpired();
   }
 
   private void recordUtilization(int reporterId, int percent) {
@@ -114,17 +126,39 @@ final class LeaderPlacement {
     if (successorId == Member.NONE && disadvantageTicks == MAX_DISADVANTAGE_TICKS) {
       successorId = ranking.fasterId();
     }
-    if (successorId != Member.NONE && isActionDue(overdueTicks, successorId)) {
-      replaceLeader(leaderId, successorId);
-    }
-  }
-
-  private void replaceLeader(int leaderId, int successorId) {
-    if (tickCount >= nextAttemptTick && raft.tryReplaceLeader(successorId)) {
-      nextAttemptTick = tickCount + RETRY_INTERVAL_TICKS;
+    if (successorId != Member.NONE
+        && isActionDue(overdueTicks, successorId)
+        && tryReplaceLeader(successorId)) {
       LOGGER.warn(
           "Node {} moves leadership from slow node {} to node {}", nodeId, leaderId, successorId);
     }
+  }
+
+  private void transferIfCertificateExpired() {
+    if (raft.isLeader() && hasCertificateExpired()) {
+      int successorId = matrix.findSuccessorByLag(raft.getMembership(), nodeId);
+      if (successorId != Member.NONE && tryReplaceLeader(successorId)) {
+        LOGGER.warn(
+            "Node {} moves leadership to node {} because its own certificate has expired",
+            nodeId,
+            successorId);
+      }
+    }
+  }
+
+  private boolean hasCertificateExpired() {
+    return environment
+        .getCertificateStatus()
+        .filter(status -> status.expiry().toEpochMilli() < environment.currentTimeMillis())
+        .isPresent();
+  }
+
+  private boolean tryReplaceLeader(int successorId) {
+    if (tickCount < nextAttemptTick || !raft.tryReplaceLeader(successorId)) {
+      return false;
+    }
+    nextAttemptTick = tickCount + RETRY_INTERVAL_TICKS;
+    return true;
   }
 
   /** Over a slower link, a transfer would end after the takeover, and the reports are outdated. */
@@ -140,7 +174,8 @@ final class LeaderPlacement {
 
   private List<PeerPing.Delay> sampleDelays() {
     List<PeerPing.Delay> delays = new ArrayList<>();
-    delays.add(localLag.addSample(raft.getLocalLagNanos()));
+    delays.add(
+        localLag.addSample(hasCertificateExpired() ? Long.MAX_VALUE : raft.getLocalLagNanos()));
     links.values().forEach(link -> delays.add(link.sampleDelay()));
     return delays;
   }

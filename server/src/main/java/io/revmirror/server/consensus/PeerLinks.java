@@ -62,6 +62,7 @@ final class PeerLinks implements PeerConnection.Listener {
     placement =
         new LeaderPlacement(
             context.getNodeId(),
+            context.environment(),
             raft,
             links,
             new QueueMonitor<>(context::getNanoTime, RaftDriver.TICK_NANOS, snapshotBudget));

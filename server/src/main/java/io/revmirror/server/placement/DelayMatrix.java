@@ -5,6 +5,7 @@ import static io.revmirror.protocol.delay.PingTimer.MAX_NANOS;
 import io.revmirror.protocol.cluster.PeerPing;
 import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -64,8 +65,7 @@ public final class DelayMatrix {
         id -> quorumNanos.put(id, getQuorumNanos(membership, id, PeerPing.Delay::sustainedNanos)));
     long bestNanos = quorumNanos.values().stream().reduce(MAX_NANOS, Math::min);
     long leaderNanos = quorumNanos.getOrDefault(leaderId, 0L);
-    // A slow leader may send too few entries for a slow disk to have a sustained lag.
-    long majorityLagNanos = -membership.getMajorityValue(id -> -getPeakLagNanos(id));
+    long majorityLagNanos = getMajorityLagNanos(membership);
     List<Integer> followerIds = voterIds.stream().filter(id -> id != leaderId).toList();
     boolean hasLoss =
         leaderId != Member.NONE && !membership.hasMajority(id -> getLossCount(leaderId, id) == 0);
@@ -85,6 +85,9 @@ public final class DelayMatrix {
         slowIds.add(id);
         continue;
       }
+      if (hasMaxLag(id)) {
+        continue;
+      }
       if (2 * leaderNanos > 3 * ownNanos
           && getNearestNanos(voterIds, leaderId)
               > SLOW_FACTOR * getNearestNanos(voterIds, id)
@@ -100,6 +103,34 @@ public final class DelayMatrix {
       }
     }
     return new Ranking(slowIds, successorId, fasterId);
+  }
+
+  /**
+   * Returns the voter with the least quorum delay among those that do not lag, if {@code leaderId}
+   * reports the maximum lag and a majority does not. Otherwise returns {@link Member#NONE}.
+   */
+  public int findSuccessorByLag(Membership membership, int leaderId) {
+    long majorityLagNanos = getMajorityLagNanos(membership);
+    if (!hasMaxLag(leaderId) || !isClearlySlower(MAX_NANOS, majorityLagNanos)) {
+      return Member.NONE;
+    }
+    return membership.members().stream()
+        .filter(Member::voter)
+        .map(Member::id)
+        .filter(id -> !isClearlySlower(getPeakLagNanos(id), majorityLagNanos))
+        .min(
+            Comparator.comparingLong(
+                id -> getQuorumNanos(membership, id, PeerPing.Delay::sustainedNanos)))
+        .orElse(Member.NONE);
+  }
+
+  private boolean hasMaxLag(int id) {
+    return getReportedValue(id, id, PeerPing.Delay::sustainedNanos) == MAX_NANOS;
+  }
+
+  /** A slow leader may send too few entries for a slow disk to have a sustained lag. */
+  private long getMajorityLagNanos(Membership membership) {
+    return -membership.getMajorityValue(id -> -getPeakLagNanos(id));
   }
 
   private long getPeakLagNanos(int id) {

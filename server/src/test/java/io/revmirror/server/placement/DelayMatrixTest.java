@@ -94,6 +94,22 @@ class DelayMatrixTest {
     assertThat(ranking).isEqualTo(new Ranking(Set.of(1, 2), 3, 3));
   }
 
+  @Test
+  void leaderWithMaxLagHasASuccessorOnlyIfAMajorityDoesNotLag() {
+    assertThat(
+            IntStream.rangeClosed(0, 5)
+                .map(
+                    count ->
+                        createMatrixWithMaxLag(count).findSuccessorByLag(createMembership(5), 1)))
+        .containsExactly(Member.NONE, 2, 3, Member.NONE, Member.NONE, Member.NONE);
+  }
+
+  @Test
+  void nodeWithMaxLagNeverSucceedsASlowLeader() {
+    Ranking ranking = createMatrixWithMaxLag(4).rankVoters(createMembership(5), 5);
+    assertThat(ranking).isEqualTo(new Ranking(Set.of(5), Member.NONE, Member.NONE));
+  }
+
   private static int findSuccessorByLoss(IntBinaryOperator lossCounts) {
     return rankReports(
             5, (from, to) -> new PeerPing.Delay(to, 1, 1, lossCounts.applyAsInt(from, to)))
@@ -106,6 +122,21 @@ class DelayMatrixTest {
 
   private static Ranking rankReports(
       int voterCount, BiFunction<Integer, Integer, PeerPing.Delay> reports) {
+    return createMatrix(voterCount, reports).rankVoters(createMembership(voterCount), 1);
+  }
+
+  /** Nodes 1 to {@code laggingCount} of five report the maximum lag, and have the fastest links. */
+  private static DelayMatrix createMatrixWithMaxLag(int laggingCount) {
+    return createMatrix(
+        5,
+        (from, to) ->
+            from.equals(to)
+                ? createDelay(to, to <= laggingCount ? 1e6 : 0)
+                : createDelay(to, Math.max(from, to) == 5 ? 50 : from + to));
+  }
+
+  private static DelayMatrix createMatrix(
+      int voterCount, BiFunction<Integer, Integer, PeerPing.Delay> reports) {
     DelayMatrix matrix = new DelayMatrix(10_000_000);
     Membership membership = createMembership(voterCount);
     for (Member reporter : membership.members()) {
@@ -115,7 +146,7 @@ class DelayMatrixTest {
               .mapToObj(id -> reports.apply(reporter.id(), id))
               .toList());
     }
-    return matrix.rankVoters(membership, 1);
+    return matrix;
   }
 
   private static PeerPing.Delay createDelay(int nodeId, double millis) {
