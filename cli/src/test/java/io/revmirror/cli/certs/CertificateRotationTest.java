@@ -47,9 +47,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.ASN1Encodable;
 import org.bouncycastle.asn1.ASN1ObjectIdentifier;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
@@ -305,6 +309,36 @@ class CertificateRotationTest {
       assertThatThrownBy(() -> client.put(Table.ofStrings("other/"), "key", "value"))
           .hasMessageContaining("outside the key prefixes");
       assertThat(client.put(TABLE, "key", "last").transactionId().sessionId()).isEqualTo(sessionId);
+    }
+  }
+
+  @Test
+  void commitsInFlightSucceedDuringAChangeOfKeyPrefixes() throws Exception {
+    TlsConfig files = issueCertificate("app", Role.WRITER);
+    replaceRights(files, Role.WRITER, "rows/");
+    Table<String> addedTable = Table.ofStrings("added/");
+    try (EmbeddedCluster cluster = startCluster(issueCertificate("node", Role.NODE));
+        StoreClient client =
+            StoreClient.builder().endpoints(cluster.getEndpoints()).tls(files).connect();
+        ExecutorService executor = Executors.newCachedThreadPool()) {
+      replaceRights(files, Role.WRITER, "rows/", "added/");
+      Future<?> change =
+          executor.submit(
+              () -> {
+                waitUntil(() -> catchThrowable(() -> client.put(addedTable, "key", "")) == null);
+                return null;
+              });
+      Runnable writer =
+          () -> {
+            while (!change.isDone()) {
+              client.put(TABLE, "key", "value");
+            }
+          };
+
+      for (Future<?> writes : Stream.generate(() -> executor.submit(writer)).limit(8).toList()) {
+        assertThat(writes).succeedsWithin(TIMEOUT.multipliedBy(2));
+      }
+      assertThat(change).succeedsWithin(TIMEOUT);
     }
   }
 

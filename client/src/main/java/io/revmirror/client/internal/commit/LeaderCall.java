@@ -118,9 +118,20 @@ abstract class LeaderCall<T> {
               "the leader at "
                   + leader.getEndpoint()
                   + " gave no result within the commit timeout"));
-    } else if (!leader.equals(pendingLeader)) {
+    } else if (!hasRequestAt(leader)) {
       sendNextRequest(leader);
     }
+  }
+
+  /**
+   * A connection that a new certificate has replaced still delivers its replies. The new one may
+   * lack the right to resolve their ids.
+   */
+  private boolean hasRequestAt(RpcConnection leader) {
+    return leader.equals(pendingLeader)
+        || (pendingLeader != null
+            && pendingLeader.isOpen()
+            && pendingLeader.getEndpoint().equals(leader.getEndpoint()));
   }
 
   /** Returns whether a commit may be in a log, so that waiting for a leader is worthwhile. */
