@@ -165,7 +165,6 @@ public final class CommitPipeline {
             procedure,
             pending,
             batcher,
-            leases,
             config.maxCommitBytes());
     scheduler.enqueue(clientId, call);
     return call.getFuture();

@@ -7,7 +7,6 @@ import io.revmirror.protocol.Failure;
 import io.revmirror.server.batch.BatchWaiter;
 import io.revmirror.server.batch.Batcher;
 import io.revmirror.server.batch.DeferredReply;
-import io.revmirror.server.lease.LeaseManager;
 import io.revmirror.server.scheduler.WriteOperation;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.CommitDraft;
@@ -26,7 +25,6 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
   private final Procedure<T> procedure;
   private final PendingState pending;
   private final Batcher batcher;
-  private final LeaseManager leases;
   private final int maxCommitBytes;
   private final long clientId;
   private final int requestBytes;
@@ -35,7 +33,6 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
   private long evaluatedRevision;
   private Runnable completion = () -> {};
   private boolean hasChanges;
-  private boolean wasDeferred;
 
   ProcedureCall(
       long clientId,
@@ -44,7 +41,6 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
       Procedure<T> procedure,
       PendingState pending,
       Batcher batcher,
-      LeaseManager leases,
       int maxCommitBytes) {
     this.submitNanos = submitNanos;
     this.clientId = clientId;
@@ -52,7 +48,6 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
     this.procedure = procedure;
     this.pending = pending;
     this.batcher = batcher;
-    this.leases = leases;
     this.maxCommitBytes = maxCommitBytes;
   }
 
@@ -103,10 +98,6 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
     } catch (RuntimeException e) {
       completion = () -> future.completeExceptionally(e);
       batcher.awaitOpenBatch(this);
-      return;
-    }
-    if (!wasDeferred && leases.tryDeferProcedure(changes, this)) {
-      wasDeferred = true;
       return;
     }
     pending.requireUnlocked(changes);

@@ -49,7 +49,6 @@ import org.jspecify.annotations.Nullable;
 public final class LeaseManager {
   private static final int MAX_WAITER_COUNT = 1 << 16;
   private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
-  private static final long MAX_PROCEDURE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final LockTable locks = new LockTable();
   private final SlowHolderPolicy policy = new SlowHolderPolicy();
@@ -184,25 +183,6 @@ public final class LeaseManager {
             endedHolders.remove(request.grantToken());
             queue.deferWrite(Operation.of(() -> releaseLocks(holder), _ -> {}), estimate);
           }
-          return true;
-        });
-  }
-
-  /**
-   * Like {@link #tryDeferWrite}, for a procedure that has not been deferred before. Its caller's
-   * timeout is unknown, so it waits only for a short escalated lease, whose holder it could starve.
-   */
-  public boolean tryDeferProcedure(ChangeSet changes, Operation procedure) {
-    return locks.tryDeferWrite(
-        changes,
-        queue -> {
-          if (!queue.hasEscalatedHolder() || !queue.canDeferWrite(MAX_PROCEDURE_WAIT_NANOS)) {
-            return false;
-          }
-          long nowNanos = getElapsedNanos();
-          queue.deferWrite(
-              procedure,
-              new RetryEstimate(nowNanos, 0, 0, 0, nowNanos + MAX_PROCEDURE_WAIT_NANOS, false));
           return true;
         });
   }

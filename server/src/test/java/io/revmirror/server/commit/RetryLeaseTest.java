@@ -3,6 +3,7 @@ package io.revmirror.server.commit;
 import static io.revmirror.server.commit.TestTransaction.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
@@ -146,27 +147,16 @@ class RetryLeaseTest {
   }
 
   @Test
-  void procedureWaitsOnlyForAnEscalatedLease() {
+  void escalatedRetryCommitsBesideEtcdInserts() {
     var conflict = submitEscalatedConflict();
     var insert = submitInsertProcedure();
-    assertThat(insert).isNotDone();
 
     var retry = submitRetry(conflict);
     leader.commitAll();
 
-    assertThat(retry).isCompletedWithValue(new Committed(insert.resultNow().revision() - 1));
-  }
-
-  @Test
-  void deferredProcedureCommitsWhenTheLeaseExpires() {
-    assertThat(submitEscalatedConflict()).isDone();
-    var insert = submitInsertProcedure();
-    assertThat(insert).isNotDone();
-
-    leader.advanceTime(Duration.ofMillis(500));
-    leader.commitAll();
-
     assertThat(insert).isCompleted();
+    Message reply = retry.resultNow();
+    ExpectedFailure.assertFails("Conflict", () -> assertThat(reply).isInstanceOf(Committed.class));
   }
 
   @Test
