@@ -145,6 +145,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-before-commit-holds-window](bug-before-commit-holds-window.md): `beforeCommit` actions that wrote through the same client stalled it.
 - [bug-budget-cancels-healthy-calls](bug-budget-cancels-healthy-calls.md): A client that needed memory canceled other clients' responses that were still being read, and evicted healthy watches.
 - [bug-bulk-job-on-own-executor](bug-bulk-job-on-own-executor.md): `deletePrefix` and `BulkWriter` timed out when they were called on the last free thread of the client's executor.
+- [bug-bulk-unique-order](bug-bulk-unique-order.md): Under a unique index, a later commit of an import overtook an earlier one, so the bad row was saved and a good one blamed.
 - [bug-busy-threads-starve-mirror](bug-busy-threads-starve-mirror.md): Open: application threads that never read can leave a mirror too little processor time, and it then refuses every read.
 - [bug-cache-load-counted-as-no-progress](bug-cache-load-counted-as-no-progress.md): `connect()` failed on every start if loading the cache directory took longer than `connectTimeout`.
 - [bug-cache-lock-after-stalled-disk](bug-cache-lock-after-stalled-disk.md): After a disk stall, a mirror released the lock of its cache directory while it still wrote there, or never.
@@ -188,6 +189,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-interrupted-piped-import](bug-interrupted-piped-import.md): An interrupted piped import reported success and saved its truncated last cell.
 - [bug-killed-import-writes-after-deletion](bug-killed-import-writes-after-deletion.md): A killed import wrote grants after their prefix deletion and its barrier had succeeded.
 - [bug-killed-restore](bug-killed-restore.md): A killed `restore` could not be repeated, and a node started on its directory without the data.
+- [bug-large-entry-elections](bug-large-entry-elections.md): Open: a large entry causes elections if it takes longer than the election timeout to reach a majority.
 - [bug-late-admin-requests](bug-late-admin-requests.md): A delayed `identity reinstate` undid a later revocation, and a vouch outlasted the command that sent it.
 - [bug-late-etcd-write](bug-late-etcd-write.md): An etcd write could commit after its timeout, and undo a delete that followed that timeout.
 - [bug-late-write-of-busy-connection](bug-late-write-of-busy-connection.md): An etcd write of a client that keeps writing committed after its timeout and undid a later delete.
@@ -201,6 +203,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-old-node-blocks-following-a-restore](bug-old-node-blocks-following-a-restore.md): Open: a running client does not follow a restore while one node of the old cluster answers.
 - [bug-one-invalid-node-certificate](bug-one-invalid-node-certificate.md): One node with an expired certificate made every administrative command fail, `identity revoke` and `backup` included.
 - [bug-overlapping-backups](bug-overlapping-backups.md): `backup FILE` reported success for a file that could not be restored, if a second backup to FILE overlapped.
+- [bug-partial-message-as-silence](bug-partial-message-as-silence.md): A partly received message counted as silence, so one large commit kept mirrors on a slow link `STALE` for good.
 - [bug-pinned-snapshot-stale](bug-pinned-snapshot-stale.md): A `StoreClient` pinned a snapshot that could be more than 2 s stale if the node's reply was delayed.
 - [bug-prefix-deletion-ignores-leases](bug-prefix-deletion-ignores-leases.md): Repeated deletions of an empty prefix kept the readers of an enclosing range from committing.
 - [bug-quota-of-stopped-voter-forgotten](bug-quota-of-stopped-voter-forgotten.md): The memory quota of a voter that was down was forgotten once the others had restarted
@@ -212,7 +215,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-reverse-scan-retry-storm](bug-reverse-scan-retry-storm.md): Transactions that read with `reverse().limit(1)` and appended caused a retry storm.
 - [bug-revert-after-unrelated-delete](bug-revert-after-unrelated-delete.md): After a job deleted a whole table, one delete in the next table made `revert` skip every row.
 - [bug-revert-after-untraced-revocation](bug-revert-after-untraced-revocation.md): `revert --yes` restored a grant that had been revoked through an index query, through etcd, or by a 0.3.0 application.
-- [bug-revert-slow-beside-etcd-writers](bug-revert-slow-beside-etcd-writers.md): Steady etcd inserts slowed a revert of deleted rows 25 to 100 times.
+- [bug-revert-slow-beside-etcd-writers](bug-revert-slow-beside-etcd-writers.md): Open: steady etcd inserts slow a revert of deleted rows 25 to 100 times.
 - [bug-revert-with-damaged-snapshot](bug-revert-with-damaged-snapshot.md): `revert` failed on a damaged snapshot for which an earlier one could substitute.
 - [bug-revert-with-truncated-segment](bug-revert-with-truncated-segment.md): With a truncated segment, `revert` left a job's rows and counted them as needing no change.
 - [bug-revert-with-unreadable-file](bug-revert-with-unreadable-file.md): `revert`, `export` and `restore` failed on an unreadable backup file that the request did not need.

@@ -369,14 +369,16 @@ class ImportExportTest {
         .contains("imported 2 rows");
   }
 
-  /** The file is also the export of a sheet with the colors "red" and the note "green". */
-  @Test
-  void shiftedRowWithTheWidthOfItsHeaderIsRefused() throws IOException {
-    importText("rows.csv", "id,colors,note,\n1,red,green,\n", "--key-field=id --prefix=shifted/")
+  /** The file is also the export of a sheet that has the second part as its note. */
+  @ParameterizedTest
+  @ValueSource(strings = {"red,green", "1,250"})
+  void shiftedRowWithTheWidthOfItsHeaderIsRefused(String cell) throws IOException {
+    String prefix = UUID.randomUUID() + "/";
+    importText("rows.csv", "id,value,note,\n1," + cell + ",\n", "--key-field=id --prefix=" + prefix)
         .waitForOutput();
 
-    Map<String, String> rows = readRows("shifted/");
-    ExpectedFailure.assertFails("green", () -> assertThat(rows).isEmpty());
+    Map<String, String> rows = readRows(prefix);
+    ExpectedFailure.assertFails("note", () -> assertThat(rows).isEmpty());
   }
 
   @Test
