@@ -168,9 +168,12 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-empty-array-hides-row](bug-empty-array-hides-row.md): An index that starts with a key segment omitted rows whose shared array is empty.
 - [bug-empty-flush-revision](bug-empty-flush-revision.md): `BulkWriter.flush()` without writes returned 0, which `waitForPropagation` rejects.
 - [bug-ended-view-answers](bug-ended-view-answers.md): An ended view answered `listIndexes()` and `getRevision()`.
+- [bug-etcd-compact-audit-address](bug-etcd-compact-audit-address.md): The audit line of an etcd `Compact` had no address.
+- [bug-etcd-compaction-responses](bug-etcd-compaction-responses.md): Unlike etcd, the etcd API refused a first `Compact(0)` and put a revision in the header of a compacted watch.
 - [bug-etcd-memory-outside-budget](bug-etcd-memory-outside-budget.md): Responses of etcd writes, small calls and connections had no bound on a node's memory.
 - [bug-etcd-parsed-requests](bug-etcd-parsed-requests.md): Concurrent etcd transactions with many operations exhausted a node's heap.
 - [bug-etcd-watch-survives-vouch](bug-etcd-watch-survives-vouch.md): An etcd watcher that resumed during a `vouch` kept the lost commits, without the compaction error.
+- [bug-expired-leader-certificate](bug-expired-leader-certificate.md): A leader with an expired certificate stayed leader, so no new client could write although a majority had valid certificates.
 - [bug-expiry-keeps-damaged-snapshot](bug-expiry-keeps-damaged-snapshot.md): A continuous backup expired its last good snapshot, kept a damaged one and reported no loss.
 - [bug-floor-after-failed-wait](bug-floor-after-failed-wait.md): Not reproduced: a saved commit might skip the revision floor and keep its window slot if the wait for its mirror failed.
 - [bug-foreign-half-of-endpoints](bug-foreign-half-of-endpoints.md): A client used a foreign cluster if half of its endpoints were foreign and the others were down.
@@ -211,6 +214,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-read-burst-not-retryable](bug-read-burst-not-retryable.md): A burst of reads on a `StoreClient` failed with the non-retryable `LIMIT_EXCEEDED`.
 - [bug-read-error-stops-start](bug-read-error-stops-start.md): Open: a read error in a checkpoint, log segment or state file stops every start of the node.
 - [bug-reinstate-with-silent-node](bug-reinstate-with-silent-node.md): Not reproduced: `identity reinstate` was suspected to fail on every attempt while one node is silent.
+- [bug-renewal-of-copied-certificate](bug-renewal-of-copied-certificate.md): `certs renew` wrote an admin key into the directory of a reader that held a copy of the admin's public certificate.
 - [bug-resumed-watches-exhaust-heap](bug-resumed-watches-exhaust-heap.md): Watches and subscribers that resumed from the log each held their own copy of it, and exhausted the heap of one node after another.
 - [bug-reverse-scan-retry-storm](bug-reverse-scan-retry-storm.md): Transactions that read with `reverse().limit(1)` and appended caused a retry storm.
 - [bug-revert-after-unrelated-delete](bug-revert-after-unrelated-delete.md): After a job deleted a whole table, one delete in the next table made `revert` skip every row.
