@@ -98,7 +98,9 @@ public final class LeaseManager {
       boolean heldLease,
       ReplyReceiver receiver) {
     NavigableSet<ReadRange> ranges = heldLease ? reads : locks.alignRanges(reads);
-    LockQueue queue = locks.openLongestQueue(ranges);
+    RetryEstimate estimate = RetryEstimate.fromRequest(request, getElapsedNanos());
+    LockQueue slowQueue = policy.hasSlowBody(estimate) ? locks.findSlowRangeQueue(ranges) : null;
+    LockQueue queue = slowQueue != null ? slowQueue : locks.openLongestQueue(ranges);
     boolean hasWaitedBefore = request.grantToken() != Conflict.NO_GRANT;
     if (waiters.size() + leases.getSize() >= MAX_WAITER_COUNT
         || (queue.isFull() && !hasWaitedBefore)) {
@@ -106,7 +108,6 @@ public final class LeaseManager {
       receiver.accept(createOverloadFailure(change));
       return;
     }
-    RetryEstimate estimate = RetryEstimate.fromRequest(request, getElapsedNanos());
     LockWaiter waiter =
         new LockWaiter(
             request.transactionId().sessionId(),
@@ -290,7 +291,12 @@ public final class LeaseManager {
     long endNanos = Math.min(getElapsedNanos(), token + estimate.getLeaseNanos());
     for (LockQueue queue : holder.queues()) {
       if (endNanos - token > RetryEstimate.MIN_LEASE_NANOS) {
-        startCooldown(queue, policy.chargeLease(estimate, token, endNanos, queue.listContenders()));
+        long cooldownNanos = policy.chargeLease(estimate, token, endNanos, queue.listContenders());
+        startCooldown(queue, cooldownNanos);
+        SpaceKey position = queue.deferredPosition;
+        if (cooldownNanos > 0 && position != null) {
+          startCooldown(locks.openSlowRangeQueue(holder.waiter().ranges, position), cooldownNanos);
+        }
       }
       queue.drainDeferredWrites().forEach(priorityQueue);
     }

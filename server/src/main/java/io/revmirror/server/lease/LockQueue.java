@@ -38,6 +38,9 @@ final class LockQueue {
   /** The end of the range that opened this queue, or null if that was a key. */
   final @Nullable SpaceKey end;
 
+  /** The position of the last write that the current range lock has deferred. */
+  @Nullable SpaceKey deferredPosition;
+
   private final ArrayDeque<LockWaiter> parkedWaiters = new ArrayDeque<>(0);
   private final ArrayDeque<LockWaiter> waiters = new ArrayDeque<>(2);
   private final ArrayDeque<LockRequest> lockRequests = new ArrayDeque<>(2);
@@ -66,7 +69,7 @@ final class LockQueue {
   }
 
   boolean isIdle() {
-    return getLength() == 0 && parkedWaiters.isEmpty() && !isCoolingDown();
+    return getLength() == 0 && !hasPromotedWaiter && parkedWaiters.isEmpty() && !isCoolingDown();
   }
 
   boolean isOverloaded() {
@@ -207,6 +210,7 @@ final class LockQueue {
 
   void releaseLock() {
     lockedRange = null;
+    deferredPosition = null;
     lockRequests.remove();
   }
 }

@@ -4,6 +4,7 @@ import io.revmirror.engine.model.KeyRange;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.commit.ReadRange;
 import io.revmirror.server.state.RangeSet;
+import io.revmirror.server.state.RecentChange;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.SortedReads;
 import java.util.Collection;
@@ -31,6 +32,12 @@ final class LockTable {
 
   private final Set<LockQueue> escalatedRangeLocks = new LinkedHashSet<>();
   private final Map<SpaceKey, LockQueue> rangeQueuesByEnd = new HashMap<>();
+
+  /**
+   * Queues without a lock, at positions where a range lease has delayed a write. Slow bodies whose
+   * ranges contain such a position wait there, so they share a cooldown whatever their bounds are.
+   */
+  private final TreeMap<SpaceKey, LockQueue> slowRangeQueues = new TreeMap<>();
 
   /** Returns the queue of {@code range}, which is created if there is none. */
   LockQueue openQueue(ReadRange range) {
@@ -65,7 +72,31 @@ final class LockTable {
     return openQueue(Collections.max(ranges, Comparator.comparingInt(this::getQueueLength)));
   }
 
+  @Nullable LockQueue findSlowRangeQueue(Collection<ReadRange> ranges) {
+    for (ReadRange range : ranges) {
+      SpaceKey position = slowRangeQueues.ceilingKey(getStart(range));
+      if (position != null
+          && position.space() == range.space()
+          && range.range().contains(position.key().bytes())
+          && !isSingleKey(range.range())) {
+        return slowRangeQueues.get(position);
+      }
+    }
+    return null;
+  }
+
+  /** Like {@link #findSlowRangeQueue}, but creates a queue at {@code position} if there is none. */
+  LockQueue openSlowRangeQueue(Collection<ReadRange> ranges, SpaceKey position) {
+    LockQueue queue = findSlowRangeQueue(ranges);
+    return queue != null
+        ? queue
+        : slowRangeQueues.computeIfAbsent(position, start -> new LockQueue(start, null));
+  }
+
   @Nullable LockQueue findCoolingQueue(LockWaiter waiter) {
+    if (waiter.queue.hasCooldownFor(waiter.estimate)) {
+      return waiter.queue;
+    }
     for (ReadRange range : waiter.ranges) {
       LockQueue queue = queues.get(getStart(range));
       if (queue != null && queue.hasCooldownFor(waiter.estimate)) {
@@ -95,6 +126,7 @@ final class LockTable {
     if (queue.isIdle()) {
       queues.remove(queue.start, queue);
       rangeQueuesByEnd.remove(queue.end, queue);
+      slowRangeQueues.remove(queue.start, queue);
     }
   }
 
@@ -129,7 +161,10 @@ final class LockTable {
   private boolean tryDeferRangeDeletion(ChangeSet changes, Predicate<LockQueue> deferral) {
     for (LockQueue queue : queues.values()) {
       RangeSet keys = queue.findLockedRowKeys();
-      if (keys != null && changes.findRangeDeletion(keys) != null && deferral.test(queue)) {
+      RecentChange deletion = keys == null ? null : changes.findRangeDeletion(keys);
+      if (deletion != null
+          && tryDeferInQueue(
+              queue, new SpaceKey(deletion.space(), deletion.position()), deferral)) {
         return true;
       }
     }
@@ -144,7 +179,7 @@ final class LockTable {
         queue ->
             queue.start.space() == position.space()
                 && queue.isLocked(position.key().bytes())
-                && deferral.test(queue);
+                && tryDeferInQueue(queue, position, deferral);
     for (LockQueue escalated : escalatedRangeLocks) {
       if (defers.test(escalated)) {
         return true;
@@ -156,6 +191,15 @@ final class LockTable {
     }
     Map.Entry<SpaceKey, LockQueue> nearest = rangeLocks.floorEntry(position);
     return nearest != null && defers.test(nearest.getValue());
+  }
+
+  private boolean tryDeferInQueue(
+      LockQueue queue, SpaceKey position, Predicate<LockQueue> deferral) {
+    boolean isDeferred = deferral.test(queue);
+    if (isDeferred && rangeLocks.containsKey(queue.start)) {
+      queue.deferredPosition = position;
+    }
+    return isDeferred;
   }
 
   private static boolean isSingleKey(KeyRange range) {

@@ -116,7 +116,7 @@ final class SlowHolderPolicy {
     return COOLDOWN_FACTOR * maxExcessNanos;
   }
 
-  private boolean hasSlowBody(RetryEstimate estimate) {
+  boolean hasSlowBody(RetryEstimate estimate) {
     return estimate.bodyNanos() > medianLeaseNanos;
   }
 

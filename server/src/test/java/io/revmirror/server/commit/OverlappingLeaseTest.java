@@ -38,12 +38,25 @@ class OverlappingLeaseTest {
 
   /** Threads that each repeat one transaction. */
   private final class Workers {
+    final TestSession workerSession;
     final int bodyMillis;
     final Consumer<TestTransaction> body;
     int attemptCount;
     int commitCount;
 
+    /** The total duration of the transactions that took over 100 ms. */
+    int stalledMillis;
+
     Workers(int threadCount, int bodyMillis, Consumer<TestTransaction> body) {
+      this(session, threadCount, bodyMillis, body);
+    }
+
+    Workers(
+        TestSession workerSession,
+        int threadCount,
+        int bodyMillis,
+        Consumer<TestTransaction> body) {
+      this.workerSession = workerSession;
       this.bodyMillis = bodyMillis;
       this.body = body;
       for (int index = 0; index < threadCount; index++) {
@@ -53,7 +66,7 @@ class OverlappingLeaseTest {
 
     private void runAttempt(int startMillis, Conflict conflict) {
       attemptCount++;
-      TestTransaction request = session.beginTransaction();
+      TestTransaction request = workerSession.beginTransaction();
       body.accept(request);
       if (conflict != null) {
         request.useGrant(conflict);
@@ -73,6 +86,9 @@ class OverlappingLeaseTest {
 
     private void onReply(int startMillis, Message reply) {
       commitCount += reply instanceof Committed ? 1 : 0;
+      if (reply instanceof Committed && nowMillis - startMillis > 100) {
+        stalledMillis += nowMillis - startMillis;
+      }
       scheduleAction(
           nowMillis + 1,
           () ->
@@ -197,6 +213,48 @@ class OverlappingLeaseTest {
             assertThat(writers.attemptCount)
                 .as("attempts of the writers")
                 .isLessThan(4 * writers.commitCount));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 0, 1, 4",
+    "1, 0, 1, 4",
+    "-1, 0, 1, 4",
+    "0, 1, 1, 4",
+    "1, 1, 1, 4",
+    "1, 1, 3, 4",
+    "1, 1, 1, 1"
+  })
+  void slowReadersWithMovingBoundsStallWritersForAQuarterOfTheTime(
+      int startStep, int endStep, int hotKeyCount, int readerCount) {
+    int durationMillis = 30_000;
+    int threadCount = 4;
+    List<Workers> writers = new ArrayList<>();
+    for (int keyIndex = 0; keyIndex < hotKeyCount; keyIndex++) {
+      String key = "d/" + keyIndex;
+      writers.add(new Workers(threadCount, 0, txn -> txn.readKey(key).putRow(key, "")));
+    }
+    List<Workers> readers = new ArrayList<>();
+    for (int index = 0; index < readerCount; index++) {
+      int readerIndex = index;
+      Consumer<TestTransaction> body =
+          txn -> {
+            int callIndex = readers.get(readerIndex).commitCount * readerCount + readerIndex;
+            KeyRange range =
+                new KeyRange(
+                    Keys.fromString("c/" + (5000 + startStep * callIndex)),
+                    Keys.fromString("e/" + (5000 + endStep * callIndex)));
+            txn.readRange(Keys.ROW_SPACE, range).putRow("total", "");
+          };
+      readers.add(new Workers(new TestSession(leader), 1, 200 + 7 * index, body));
+    }
+    runUntil(durationMillis);
+
+    for (Workers writer : writers) {
+      assertThat(writer.commitCount).isGreaterThan(1000);
+      assertThat((double) writer.stalledMillis / threadCount / durationMillis).isLessThan(0.3);
+    }
+    assertThat(readers).allSatisfy(reader -> assertThat(reader.commitCount).isGreaterThan(4));
   }
 
   @Test
