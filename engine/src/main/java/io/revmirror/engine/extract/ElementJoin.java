@@ -28,10 +28,12 @@ final class ElementJoin {
 
   private final IndexSpec spec;
   private final StoredRow row;
+  private final ProductListener listener;
 
-  ElementJoin(IndexSpec spec, StoredRow row) {
+  ElementJoin(IndexSpec spec, StoredRow row, ProductListener listener) {
     this.spec = spec;
     this.row = row;
+    this.listener = listener;
   }
 
   /** Returns the sorted, distinct keys. {@code valuesByField} supplies the key segments. */
@@ -54,6 +56,7 @@ final class ElementJoin {
         byte[] indexKey = encodeTuple(tuple);
         memberBytes += indexKey.length + row.key().length;
         KeyProduct.checkMemberBytes(memberBytes, Limits.MAX_COMMIT_BYTES);
+        listener.onProduct(1, indexKey.length + row.key().length);
         indexKeys.add(indexKey);
       }
     }
@@ -110,11 +113,12 @@ final class ElementJoin {
   }
 
   /** Combines tuples of disjoint fields. An empty list leaves its fields null. */
-  private static List<byte[][]> multiplyTuples(List<byte[][]> left, List<byte[][]> right) {
+  private List<byte[][]> multiplyTuples(List<byte[][]> left, List<byte[][]> right) {
     if (left.isEmpty() || right.isEmpty()) {
       return left.isEmpty() ? right : left;
     }
     checkTupleCount((long) left.size() * right.size());
+    listener.onProduct((long) left.size() * right.size(), 0);
     List<byte[][]> product = new ArrayList<>(left.size() * right.size());
     for (byte[][] leftTuple : left) {
       for (byte[][] rightTuple : right) {

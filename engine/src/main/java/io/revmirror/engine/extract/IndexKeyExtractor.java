@@ -142,11 +142,13 @@ public final class IndexKeyExtractor {
     byte[] key = row.getRow().key();
     boolean hasNull = valuesByField.contains(List.of());
     if (rules == IndexRules.LEGACY || valuesByField.getFirst().isEmpty()) {
-      return hasNull ? List.of() : KeyProduct.multiplyFields(valuesByField, key.length);
+      return hasNull
+          ? List.of()
+          : KeyProduct.multiplyFields(valuesByField, key.length, row.getListener());
     }
     checkReservedPrefixes(key, valuesByField);
     if (hasSharedArray(row)) {
-      return new ElementJoin(spec, row.getRow())
+      return new ElementJoin(spec, row.getRow(), row.getListener())
           .buildKeys(row.getRoot(), paths, valuesByField, rules);
     }
     for (int fieldIndex = 1; fieldIndex < valuesByField.size(); fieldIndex++) {
@@ -154,7 +156,8 @@ public final class IndexKeyExtractor {
         valuesByField.set(fieldIndex, List.of(NullEncoding.encodeNull(spec, fieldIndex)));
       }
     }
-    List<byte[]> indexKeys = KeyProduct.multiplyFields(valuesByField, key.length);
+    List<byte[]> indexKeys =
+        KeyProduct.multiplyFields(valuesByField, key.length, row.getListener());
     return hasNull ? indexKeys.stream().map(NullEncoding::terminateKey).toList() : indexKeys;
   }
 

@@ -12,16 +12,21 @@ final class KeyProduct {
 
   /**
    * Returns the Cartesian product of sorted, non-empty lists, which is sorted too. Its size is
-   * checked before any key is built.
+   * checked and reported to {@code listener} before any key is built.
    */
-  static List<byte[]> multiplyFields(List<List<byte[]>> valuesByField, int rowKeyLength) {
+  static List<byte[]> multiplyFields(
+      List<List<byte[]>> valuesByField, int rowKeyLength, ProductListener listener) {
     double keyCount = 1;
     double meanMemberBytes = rowKeyLength;
     for (List<byte[]> values : valuesByField) {
       keyCount *= values.size();
       meanMemberBytes += (double) sumMemberBytes(values, 0) / values.size();
     }
-    checkMemberBytes(Math.round(keyCount * meanMemberBytes), Limits.MAX_COMMIT_BYTES);
+    long memberBytes = Math.round(keyCount * meanMemberBytes);
+    checkMemberBytes(memberBytes, Limits.MAX_COMMIT_BYTES);
+    if (keyCount > 1 && valuesByField.size() > 1) {
+      listener.onProduct((long) keyCount, memberBytes);
+    }
     List<byte[]> indexKeys = valuesByField.getFirst();
     for (int fieldIndex = 1; fieldIndex < valuesByField.size(); fieldIndex++) {
       List<byte[]> values = valuesByField.get(fieldIndex);

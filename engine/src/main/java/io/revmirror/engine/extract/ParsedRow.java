@@ -8,12 +8,18 @@ public final class ParsedRow {
   private final RowParser parser;
   private final StoredRow row;
   private final boolean isValidJson;
+  private final ProductListener listener;
   private @Nullable JsonValue root;
 
-  ParsedRow(RowParser parser, StoredRow row, boolean isValidJson) {
+  ParsedRow(RowParser parser, StoredRow row, boolean isValidJson, ProductListener listener) {
     this.parser = parser;
     this.row = row;
     this.isValidJson = isValidJson;
+    this.listener = listener;
+  }
+
+  ProductListener getListener() {
+    return listener;
   }
 
   StoredRow getRow() {

@@ -34,14 +34,22 @@ public final class RowParser {
 
   /** Returns a row whose whole value is validated when it is parsed. */
   public ParsedRow openNewRow(StoredRow row) {
-    return new ParsedRow(this, row, /* isValidJson= */ false);
+    return openNewRow(row, ProductListener.NONE);
+  }
+
+  public ParsedRow openNewRow(StoredRow row, ProductListener listener) {
+    return new ParsedRow(this, row, /* isValidJson= */ false, listener);
   }
 
   /**
    * Returns a row for indexes that already hold it. Parsing stops after the last indexed member.
    */
   public ParsedRow openIndexedRow(StoredRow row) {
-    return new ParsedRow(this, row, /* isValidJson= */ true);
+    return openIndexedRow(row, ProductListener.NONE);
+  }
+
+  public ParsedRow openIndexedRow(StoredRow row, ProductListener listener) {
+    return new ParsedRow(this, row, /* isValidJson= */ true, listener);
   }
 
   JsonValue parseValue(byte[] document, boolean isValidJson) {

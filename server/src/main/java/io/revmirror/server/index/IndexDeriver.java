@@ -3,6 +3,7 @@ package io.revmirror.server.index;
 import io.revmirror.engine.extract.IndexKeyExtractor;
 import io.revmirror.engine.extract.InvalidValueException;
 import io.revmirror.engine.extract.ParsedRow;
+import io.revmirror.engine.extract.ProductListener;
 import io.revmirror.engine.extract.RowParser;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
@@ -74,13 +75,14 @@ public final class IndexDeriver {
       @Nullable StoredRow oldRow,
       @Nullable StoredRow newRow,
       Consumer<MemberChange> sink,
-      Consumer<MemberChange> updateSink) {
+      Consumer<MemberChange> updateSink,
+      ProductListener listener) {
     IndexGroup group = findGroup(key);
     if (group == null) {
       return;
     }
-    ParsedRow oldParsed = oldRow == null ? null : group.parser().openIndexedRow(oldRow);
-    ParsedRow newParsed = newRow == null ? null : group.parser().openNewRow(newRow);
+    ParsedRow oldParsed = oldRow == null ? null : group.parser().openIndexedRow(oldRow, listener);
+    ParsedRow newParsed = newRow == null ? null : group.parser().openNewRow(newRow, listener);
     for (IndexKeyExtractor extractor : group.extractors()) {
       IndexDefinition index = extractor.getIndex();
       List<byte[]> newKeys = newParsed == null ? List.of() : extractor.extractNewKeys(newParsed);

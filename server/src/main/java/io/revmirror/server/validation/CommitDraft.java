@@ -168,7 +168,8 @@ public final class CommitDraft implements RowReader {
         getValueBytes(replaced.row()) + getValueBytes(newRow),
         deriver.countIndexes(replaced.key()));
     try {
-      deriver.deriveChanges(replaced.key(), replaced.row(), newRow, sink, updateSink);
+      deriver.deriveChanges(
+          replaced.key(), replaced.row(), newRow, sink, updateSink, meter::chargeProduct);
     } catch (InvalidValueException e) {
       throw new CommitException(e);
     }

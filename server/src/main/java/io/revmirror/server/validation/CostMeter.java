@@ -20,6 +20,7 @@ public final class CostMeter {
   private static final int BYTE_READ_NANOS = 1;
   private static final int BYTE_PARSE_NANOS = 2;
   private static final int BYTE_EXTRACTION_NANOS = 2;
+  private static final int PRODUCT_TUPLE_NANOS = 100;
   private static final int TREE_SEARCH_NANOS = 1500;
   private static final int CHANGE_VISIT_NANOS = 20;
   private static final int READ_RANGE_NANOS = 400;
@@ -103,6 +104,11 @@ public final class CostMeter {
     if (indexCount > 0) {
       charge(valueBytes * (BYTE_PARSE_NANOS + (long) BYTE_EXTRACTION_NANOS * indexCount));
     }
+  }
+
+  /** Charges for combining array elements into index keys, even if those do not change. */
+  void chargeProduct(long tupleCount, long byteCount) {
+    charge(PRODUCT_TUPLE_NANOS * tupleCount + BYTE_READ_NANOS * byteCount);
   }
 
   void chargeChange(int payloadBytes) {

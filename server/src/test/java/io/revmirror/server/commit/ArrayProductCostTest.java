@@ -1,0 +1,144 @@
+package io.revmirror.server.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import io.revmirror.engine.ExpectedFailure;
+import io.revmirror.engine.model.FieldType;
+import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Message;
+import io.revmirror.protocol.commit.Committed;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Only a worker builds the many index keys of a small row with several arrays. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
+class ArrayProductCostTest {
+  /** Three such arrays give 54,872 entries, which is just below the commit limit. */
+  private static final int ELEMENT_COUNT = 38;
+
+  /** Less than half of the size of the index keys of one row. */
+  private static final long MAX_INLINE_ALLOCATED_BYTES = 1 << 20;
+
+  @AutoClose private final TestLeader leader = new TestLeader(TestLeader.CONFIG);
+  private final TestSession session = new TestSession(leader);
+  private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+  private final boolean hasSharedArray;
+
+  ArrayProductCostTest(boolean hasSharedArray) {
+    this.hasSharedArray = hasSharedArray;
+  }
+
+  @BeforeEach
+  void createIndex() {
+    session.createIndex(
+        IndexSpec.of(
+            "product",
+            "p/",
+            IndexField.ofJson("/e/a", FieldType.INTEGER),
+            IndexField.ofJson("/e/b", FieldType.INTEGER),
+            IndexField.ofJson("/e/c", FieldType.INTEGER)));
+    leader.setEvaluationTime(Duration.ofMillis(100));
+  }
+
+  @Test
+  void smallProductStaysCheap() {
+    int initialCount = leader.getEvaluationCount();
+    createPut(5).expectCommit();
+    createPut(5).expectCommit();
+    session.beginTransaction().deleteRow("p/1").expectCommit();
+
+    assertThat(leader.getEvaluationCount()).isEqualTo(initialCount);
+  }
+
+  @Test
+  void workerRejectsRowAboveTheLimit() {
+    Message reply = assertRunsOnWorker(() -> {}, () -> createPut(50).submit());
+
+    TestTransaction.assertFailure(reply, ErrorCode.COMMIT_TOO_LARGE);
+  }
+
+  @Test
+  void workerRejectsRowWithoutBuildingItsKeys() {
+    long initialBytes = threads.getCurrentThreadAllocatedBytes();
+    Message reply = awaitResult(createPut(50).submit());
+    long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - initialBytes;
+
+    TestTransaction.assertFailure(reply, ErrorCode.COMMIT_TOO_LARGE);
+    ExpectedFailure.assertFails(
+        "allocatedBytes",
+        () -> assertThat(allocatedBytes).as("allocatedBytes").isLessThan(4 << 20));
+  }
+
+  @Test
+  void workerInsertsUpdatesAndDeletesRowBelowTheLimit() {
+    Supplier<CompletableFuture<Message>> put = () -> createPut(ELEMENT_COUNT).submit();
+    Supplier<CompletableFuture<Message>> delete =
+        () -> session.beginTransaction().deleteRow("p/1").submit();
+
+    assertThat(assertRunsOnWorker(() -> awaitResult(delete.get()), put))
+        .isInstanceOf(Committed.class);
+    assertThat(assertRunsOnWorker(() -> {}, put)).isInstanceOf(Committed.class);
+    assertThat(assertRunsOnWorker(() -> awaitResult(put.get()), delete))
+        .isInstanceOf(Committed.class);
+    assertThat(leader.getValue("p/1")).isNull();
+  }
+
+  @Test
+  void workerEvaluatesProcedure() {
+    String value = formatValue(ELEMENT_COUNT);
+    Procedure<Boolean> put =
+        draft -> {
+          draft.putRow(Keys.fromString("p/1"), Keys.fromString(value));
+          return true;
+        };
+    assertRunsOnWorker(() -> {}, () -> leader.getPipeline().submitProcedure(0, 0, put));
+
+    assertThat(leader.getValue("p/1")).isEqualTo(value);
+  }
+
+  /** Measures the second run of {@code submission}, because the first one also loads classes. */
+  private <T> T assertRunsOnWorker(Runnable setup, Supplier<CompletableFuture<T>> submission) {
+    setup.run();
+    awaitResult(submission.get());
+    setup.run();
+    long initialBytes = threads.getCurrentThreadAllocatedBytes();
+    CompletableFuture<T> result = submission.get();
+    leader.advanceTime(Duration.ZERO);
+    assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes)
+        .as("bytes allocated before the worker runs")
+        .isBetween(1L, MAX_INLINE_ALLOCATED_BYTES);
+    return awaitResult(result);
+  }
+
+  private <T> T awaitResult(CompletableFuture<T> result) {
+    for (int second = 0; second < 5; second++) {
+      leader.advanceTime(Duration.ofSeconds(1));
+      leader.commitAll();
+    }
+    return result.resultNow();
+  }
+
+  private TestTransaction createPut(int elementCount) {
+    return session.beginTransaction().putRow("p/1", formatValue(elementCount));
+  }
+
+  private String formatValue(int elementCount) {
+    String fields =
+        "{\"a\":%1$s,\"b\":%1$s,\"c\":%1$s}"
+            .formatted(IntStream.range(0, elementCount).boxed().toList());
+    return "{\"e\":" + (hasSharedArray ? "[" + fields + "]" : fields) + "}";
+  }
+}
