@@ -59,6 +59,11 @@ record CsvHeader(List<String> names, char delimiter, boolean isPadded, QuoteMode
     return names.stream().filter(name -> !name.isEmpty()).toList();
   }
 
+  /** Returns the cell count up to the last column that has a name. */
+  int getNamedWidth() {
+    return names.lastIndexOf(listNamedColumns().getLast()) + 1;
+  }
+
   CsvParser createRowParser(Reader reader) throws IOException {
     return createParser(reader, delimiter, isPadded, quoteMode);
   }
@@ -98,7 +103,7 @@ record CsvHeader(List<String> names, char delimiter, boolean isPadded, QuoteMode
     return cells;
   }
 
-  private static List<String> splitNames(String text, char delimiter, QuoteMode quoteMode)
+  static List<String> splitNames(String text, char delimiter, QuoteMode quoteMode)
       throws IOException {
     try (CsvParser parser = createParser(Reader.of(text), delimiter, true, quoteMode)) {
       parser.nextToken();

@@ -37,7 +37,6 @@ final class CsvMapping {
   private int minRowWidth;
 
   private final SplitNumberCheck splitNumberCheck;
-  private boolean isFirstRow = true;
 
   /**
    * {@code rowScanner} passes the cells of each row to its argument, if it can read the file again.
@@ -58,7 +57,7 @@ final class CsvMapping {
     if (keyField == null) {
       requireOnlyExportColumns();
     }
-    namedWidth = header.names().lastIndexOf(header.listNamedColumns().getLast()) + 1;
+    namedWidth = header.getNamedWidth();
     minRowWidth = types.length;
     splitNumberCheck = new SplitNumberCheck(header, namedWidth, keyColumn);
     if (namedWidth < types.length) {
@@ -74,13 +73,6 @@ final class CsvMapping {
 
   RowParser.ParsedRow convertRow(List<String> cells) throws IOException {
     requireCellsMatchHeader(cells);
-    if (isFirstRow
-        && valueColumn < 0
-        && cells.get(keyColumn).equalsIgnoreCase(header.names().get(keyColumn))) {
-      throw new IllegalArgumentException(
-          "this row and the one above it both name the key column; remove the one that is not the header");
-    }
-    isFirstRow = false;
     requireUnshiftedCells(cells);
     CsvCell key = getCell(cells, keyColumn, keyEncodingColumn);
     if (key.encoding().isBlank()) {
@@ -115,7 +107,9 @@ final class CsvMapping {
     }
     if (header.names().stream()
         .allMatch(
-            name -> name.isEmpty() || cells.stream().anyMatch(cell -> cell.strip().equals(name)))) {
+            name ->
+                name.isEmpty()
+                    || countMatches(cells, name) >= countMatches(header.names(), name))) {
       throw new IllegalArgumentException("the row repeats the header");
     }
     for (int column = 0; column < Math.max(cells.size(), types.length); column++) {
@@ -129,6 +123,10 @@ final class CsvMapping {
                 .formatted(column + 1, cells.get(column)));
       }
     }
+  }
+
+  private static long countMatches(List<String> cells, String name) {
+    return cells.stream().filter(cell -> cell.strip().equalsIgnoreCase(name)).count();
   }
 
   /** An unquoted delimiter shifts the later cells, and the excess one may be empty. */

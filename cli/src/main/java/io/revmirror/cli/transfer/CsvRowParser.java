@@ -3,6 +3,7 @@ package io.revmirror.cli.transfer;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.Reader;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * determines the delimiter; titles above it and empty rows are skipped.
  */
 final class CsvRowParser implements RowParser {
-  private static final int MAX_HEADER_LINE = 20;
+  static final int MAX_HEADER_LINE = 20;
+  private static final int MAX_LOOKAHEAD_CHARS = 65_536;
 
   private record Body(CsvHeader header, CsvParser parser, CsvMapping mapping, long headerLine) {}
 
@@ -85,7 +87,7 @@ final class CsvRowParser implements RowParser {
     while (lineNumber < MAX_HEADER_LINE) {
       long startLine = lineNumber + 1;
       CsvHeader header = CsvHeader.parseHeader(readRowText(), keyColumn, quoteMode);
-      if (header != null) {
+      if (header != null && !isTitle(header)) {
         if (startLine > 1) {
           noteOutput.accept("skipping the lines above the header on line " + startLine);
         }
@@ -99,6 +101,56 @@ final class CsvRowParser implements RowParser {
             + " lines is a header with a column '"
             + keyColumn
             + "'; name the key column with --key-field");
+  }
+
+  /** Reads ahead, so that no row is saved under a title that names the key column. */
+  private boolean isTitle(CsvHeader header) throws IOException {
+    if (keyField == null) {
+      return false; // CsvMapping accepts only the columns of an export.
+    }
+    CsvTitleCheck check = new CsvTitleCheck(header, keyField);
+    CsvRowParser lookahead =
+        new CsvRowParser(
+            new BufferedReader(Reader.of(peekLines(MAX_HEADER_LINE - lineNumber))),
+            keyField,
+            typesByName,
+            quoteMode,
+            noteOutput,
+            rowScanner);
+    lookahead.lineNumber = lineNumber;
+    try {
+      while (lookahead.lineNumber < MAX_HEADER_LINE) {
+        long startLine = lookahead.lineNumber + 1;
+        check.addRow(lookahead.readRowText(), startLine);
+      }
+    } catch (IllegalArgumentException _) {
+      // A quoted cell continues after the last of these lines.
+    }
+    return check.isTitle();
+  }
+
+  /** Returns up to {@code maxLineCount} whole lines without consuming them. */
+  private String peekLines(long maxLineCount) throws IOException {
+    reader.mark(MAX_LOOKAHEAD_CHARS);
+    StringBuilder text = new StringBuilder();
+    int endIndex = 0;
+    int lineCount = 0;
+    int previous = 0;
+    try {
+      while (previous >= 0 && lineCount < maxLineCount && text.length() < MAX_LOOKAHEAD_CHARS) {
+        int character = reader.read();
+        text.append(character < 0 ? '\n' : (char) character);
+        if (character < 0 || character == '\r' || (character == '\n' && previous != '\r')) {
+          endIndex = text.length();
+          lineCount++;
+        }
+        previous = character;
+      }
+    } catch (IllegalArgumentException _) {
+      // PipeEndCheck throws again when the import reaches the truncated row.
+    }
+    reader.reset();
+    return text.substring(0, endIndex);
   }
 
   /** Reads a title or header, whose delimiter is unknown, up to a line break outside quotes. */

@@ -35,6 +35,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -111,6 +112,8 @@ class ImportExportTest {
         "id, owner, year\n007, \"'a,b\", 2020\n8, , \n",
         "\uFEFFid;owner;year\r\n007;'a,b;2020\r\n8;;",
         "sep=;\rFleet report;;\r;;\r\"id\"; owner ;year;;\r007;'a,b; 2020;;\r;;;;\r8;;;;\r\r",
+        "ID\r\nid;owner;year\r\n007;'a,b;2020\r\n8;;\r\n",
+        "id;;\nFleet;;\nid;owner;year\n007;'a,b;2020\n8;;\n",
         "id\towner\tyear\n\n007\t'a,b\t2020\n8\t\t\n"
       })
   void spreadsheetVariantsGiveTheSameRows(String content) throws IOException {
@@ -181,6 +184,86 @@ class ImportExportTest {
         .contains("line 2", "both name the key column");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Sorted by,ID\r\nExported,2027-01-08\r\n,\r\nid,owner\r\n1,acme\r\n",
+        "Sorted by,id\nid,owner\n1,acme\n",
+        "Sorted by,id\nExported,today\nowner,year,id\nacme,2020,1\n",
+        "Sorted by,id\nExported,today\nid;owner\n1;acme\n",
+        "ID,all\nExported,today\nid,owner\n1,acme\n",
+        "id,all\nExported,today\n\nid,owner\n1,acme\n",
+        "id,all\n\nowner,id\nacme,1\n"
+      })
+  void noRowIsSavedUnderATitle(String content) throws IOException {
+    String prefix = UUID.randomUUID() + "/";
+    assertThat(importText("a.csv", content, "--key-field=id --prefix=" + prefix).waitForError())
+        .contains("both name the key column", "--from-line 1)");
+    assertThat(readRows(prefix)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,kind\na,id\nb,name\n",
+        "ID,Kind\na,id\nb,name",
+        "id,kind\na,text\nid,number\n",
+        "kind,id\nid,a\nid,b\n",
+        "kind,id\nid,a1\nname,b1\n",
+        "id,columns\na,x|id|y\nb,\"x\nid\"\n",
+        "id,ID\na,b\nc,id\n",
+        "id\na;b\nc\n"
+      })
+  void dataCellMayEqualTheKeyColumnName(String content) throws IOException {
+    String prefix = UUID.randomUUID() + "/";
+    importText("a.csv", content, "--key-field=id --prefix=" + prefix).waitForOutput();
+    assertThat(readRows(prefix)).hasSize(2);
+  }
+
+  @Test
+  void rowMayExceedTheTitleLookahead() throws IOException {
+    String content = "id,kind,text,note\na,id," + "x".repeat(100_000) + ",y\nb,,,\n";
+    importText("a.csv", content, "--key-field=id --prefix=lookahead/").waitForOutput();
+    assertThat(readRows("lookahead/")).containsOnlyKeys("a", "b");
+  }
+
+  @Test
+  void exportWhoseNodeStopsPrintsWholeLines() throws IOException {
+    try (EmbeddedCluster source = EmbeddedCluster.start(directory, 1)) {
+      Path file =
+          Files.write(
+              directory.resolve("rows.jsonl"),
+              IntStream.range(0, 40_000)
+                  .mapToObj(
+                      index ->
+                          "{\"key\":\"%d\",\"value\":\"%s\"}".formatted(index, "v".repeat(500)))
+                  .toList());
+      CommandRun.start(source.getEndpoints(), "import", file).waitForOutput();
+      StringWriter output =
+          new StringWriter() {
+            @Override
+            public void write(char[] buffer, int offset, int length) {
+              source.stopNode(1);
+              super.write(buffer, offset, length);
+            }
+          };
+
+      int exitCode =
+          Main.runCommand(
+              new PrintWriter(output),
+              new PrintWriter(new StringWriter()),
+              "export",
+              "--json",
+              CommandRun.formatEndpointsOption(source.getEndpoints()));
+
+      assertThat(exitCode).isEqualTo(1);
+      List<String> lines = output.toString().lines().toList();
+      assertThat(lines.getLast()).startsWith("{\"error\":");
+      assertThat(Json.MAPPER.readTree(lines.get(lines.size() - 2)).get("value").asText())
+          .hasSize(500);
+    }
+  }
+
   @Test
   void nameThatResemblesAnIndexedMemberIsRefused() throws IOException {
     client.createIndex(IndexSpec.of("outer", "names/", IndexField.ofJson("/owner")));
@@ -247,6 +330,7 @@ class ImportExportTest {
             "csv",
             "key,value\na,1\n\uFEFF\"key\",\"value\"\n",
             "line 3: the row starts with a byte order mark"),
+        arguments("csv", "key,value\na,1\nKEY,Value\n", "line 3: the row repeats the header"),
         arguments("csv", "key;value,key\n", "depending on the delimiter"),
         arguments("csv", "\n\"title\nkey,value\n", "line 2: malformed CSV"),
         arguments("csv", "\"a\nb\" c,key\n", "none of the first 20 lines"),
