@@ -2,6 +2,7 @@ package io.revmirror.cli.server;
 
 import static java.util.Objects.requireNonNull;
 
+import io.revmirror.cli.command.CommandException;
 import io.revmirror.cli.history.StateOptions;
 import io.revmirror.client.history.ArchivedState;
 import io.revmirror.client.history.BackupArchive;
@@ -10,7 +11,12 @@ import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.engine.disk.SnapshotFile;
 import io.revmirror.engine.snapshot.SnapshotManifest;
+import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.cluster.RevokedIdentities;
+import io.revmirror.protocol.security.CertificateIdentity;
+import io.revmirror.protocol.security.Identity;
+import io.revmirror.protocol.security.Role;
+import io.revmirror.protocol.security.TlsConfig;
 import io.revmirror.server.NodeConfig;
 import io.revmirror.server.RestoredClusterId;
 import io.revmirror.server.StoreNode;
@@ -18,6 +24,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -117,15 +124,40 @@ public final class RestoreCommand extends NodeCommand {
     }
   }
 
+  /** A new cluster elects no leader while its nodes refuse one of the founding members. */
+  private void requireUnrevokedNode(List<String> revokedNames) {
+    Identity identity = readIdentity();
+    if (identity != null
+        && identity.role() == Role.NODE
+        && identity.matchesAnyName(revokedNames::contains)) {
+      throw new CommandException(
+          ErrorCode.UNAUTHENTICATED,
+          "identity '%s' of node %d is revoked in the backup; issue the node a certificate with another name, and repeat this command"
+              .formatted(identity.name(), nodeId));
+    }
+  }
+
+  private @Nullable Identity readIdentity() {
+    try {
+      TlsConfig tlsConfig = getTlsConfig();
+      return tlsConfig == null ? null : CertificateIdentity.readIdentity(tlsConfig);
+    } catch (CertificateException | IllegalArgumentException _) {
+      return null; // The certificate may be installed after the restore.
+    }
+  }
+
   private void restoreFile(NodeConfig config, Path backupFile) throws IOException {
     Disk disk = new LocalDisk();
     SnapshotManifest backup;
     try (SnapshotFile file = SnapshotFile.open(disk, backupFile)) {
       backup = file.getManifest();
     }
+    RevokedIdentities revocations = RevokedIdentities.fromBackup(backup);
+    if (revocations != null) {
+      requireUnrevokedNode(revocations.names());
+    }
     UUID restoredId = clusterId != null ? clusterId : generateId(backup);
     long revision = StoreNode.restore(config, disk, restoredId, backupFile);
-    RevokedIdentities revocations = RevokedIdentities.fromBackup(backup);
     if (revocations == null) {
       getErrorOutput()
           .println(

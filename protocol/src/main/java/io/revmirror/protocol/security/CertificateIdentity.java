@@ -88,6 +88,11 @@ public final class CertificateIdentity {
     }
   }
 
+  /** Like {@link #fromCertificate}, for the certificate file of {@code files}. */
+  public static Identity readIdentity(TlsConfig files) throws CertificateException {
+    return fromCertificate(PemDecoder.readCertificates(files.certificateFile()).getFirst());
+  }
+
   /** Returns the URI subject alternative names that encode {@code identity}. */
   public static List<String> toUriNames(Identity identity) {
     return Stream.concat(

@@ -13,6 +13,7 @@ import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.PeerPing;
 import io.revmirror.protocol.cluster.PeerPong;
 import io.revmirror.protocol.cluster.PeerState;
+import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.protocol.cluster.Welcome;
 import io.revmirror.protocol.delay.PingTimer;
 import io.revmirror.protocol.runtime.Connection;
@@ -48,6 +49,8 @@ final class PeerConnection implements ConnectionHandler {
 
     /** Returns whether the process that sent {@code firstState} may act as its node id. */
     boolean tryEstablish(PeerConnection connection, PeerState firstState);
+
+    boolean isRevoked(PeerConnection connection);
 
     void onMessage(int peerId, Message message);
 
@@ -231,7 +234,10 @@ final class PeerConnection implements ConnectionHandler {
       closeCause =
           switch (message) {
             case Welcome welcome -> "that endpoint belongs to node " + welcome.nodeId();
-            case PeerState _ -> "another process is connected as that node";
+            case PeerState _ ->
+                listener.isRevoked(this)
+                    ? RevokedIdentities.createRefusal(getIdentity()).message()
+                    : "another process is connected as that node";
             case Failure failure -> failure.code() + ": " + failure.message();
             default -> closeCause;
           };

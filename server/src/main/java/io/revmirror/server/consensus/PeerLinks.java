@@ -146,7 +146,8 @@ final class PeerLinks implements PeerConnection.Listener {
     return links.values().stream().flatMap(link -> link.describeDialFailure().stream()).toList();
   }
 
-  private boolean isRevoked(PeerConnection connection) {
+  @Override
+  public boolean isRevoked(PeerConnection connection) {
     return connection.getIdentity().matchesAnyName(raft.getMembership().revokedNames()::contains);
   }
 
