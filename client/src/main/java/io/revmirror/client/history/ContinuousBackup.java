@@ -11,6 +11,8 @@ import io.revmirror.client.history.model.BackupSchedule;
 import io.revmirror.client.history.model.HistoryGap;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.admin.DefaultAdminClient;
+import io.revmirror.client.internal.admin.DefaultAdminProvider;
 import io.revmirror.client.internal.admin.DefaultNodeReport;
 import io.revmirror.client.internal.history.ArchiveWriter;
 import io.revmirror.client.internal.history.BackupClock;
@@ -18,6 +20,7 @@ import io.revmirror.client.internal.history.BatchStream;
 import io.revmirror.client.internal.history.Catalog;
 import io.revmirror.client.internal.history.CatalogFile;
 import io.revmirror.client.internal.history.ClockSurvey;
+import io.revmirror.client.internal.history.StreamEndpoints;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.LocalDisk;
@@ -73,8 +76,8 @@ public final class ContinuousBackup implements AutoCloseable {
       Set.of(ErrorCode.COMPACTED, ErrorCode.SNAPSHOT_UNAVAILABLE, ErrorCode.CLOSED);
 
   private final Environment environment;
-  private final AdminClient admin;
-  private final ClusterSelector selector;
+  private final DefaultAdminClient admin;
+  private final StreamEndpoints endpoints;
   private final ArchiveWriter writer;
   private final BackupClock clock;
   private final Path directory;
@@ -87,14 +90,14 @@ public final class ContinuousBackup implements AutoCloseable {
 
   private ContinuousBackup(
       Environment environment,
-      AdminClient admin,
+      DefaultAdminClient admin,
       ClusterSelector selector,
       ArchiveWriter writer,
       BackupClock clock,
       Path directory) {
     this.environment = environment;
     this.admin = admin;
-    this.selector = selector;
+    this.endpoints = new StreamEndpoints(selector);
     this.writer = writer;
     this.clock = clock;
     this.directory = directory;
@@ -116,7 +119,8 @@ public final class ContinuousBackup implements AutoCloseable {
       throws IOException {
     ZstdLibrary.requireLoaded();
     UUID clusterId = findClusterId(endpoints, tlsConfig, expectedClusterId, directory);
-    AdminClient admin = AdminClient.create(endpoints, tlsConfig, clusterId);
+    DefaultAdminClient admin =
+        new DefaultAdminProvider().createClient(endpoints, tlsConfig, clusterId);
     BackupClock clock =
         new BackupClock(
             System::currentTimeMillis, System::nanoTime, new ClockSurvey(admin)::verifyClocks);
@@ -270,10 +274,11 @@ public final class ContinuousBackup implements AutoCloseable {
       stream.reportProgress(MirrorStatus.BACKUP_NAME, this::getSavedRevision);
       stream.requireHistoryHash(writer.getHistoryHash());
       stream.setRevocationListener(writer::recordRevocations);
-      streamEnd = stream.start(selector);
+      streamEnd = stream.start(endpoints);
       while (!streamEnd.isDone() && !closeRequest.isDone()) {
         advancePeriodicSnapshot();
         waitUnlessClosed(SAVE_INTERVAL_MILLIS);
+        admin.setEndpoints(endpoints.listEndpoints());
         Optional.ofNullable(stream.getConfirmation()).ifPresent(writer::recordConfirmation);
         saveProgress();
       }

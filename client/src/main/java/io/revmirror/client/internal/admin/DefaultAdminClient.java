@@ -233,6 +233,11 @@ public final class DefaultAdminClient extends AdminClient {
             (status, revision) -> downloadSnapshot(status, revision, backupFile)));
   }
 
+  /** Replaces the endpoints, also for the retries of running operations. */
+  public void setEndpoints(List<Endpoint> endpoints) {
+    statusQuery.setEndpoints(endpoints);
+  }
+
   @Override
   public void close() {
     calls.close();

@@ -1,6 +1,5 @@
 package io.revmirror.client.internal.admin;
 
-import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.admin.AdminProvider;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.cluster.ClusterSelector;
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Creates administration clients, each with a system environment of its own. */
 public final class DefaultAdminProvider implements AdminProvider {
   @Override
-  public AdminClient createClient(
+  public DefaultAdminClient createClient(
       List<Endpoint> endpoints, @Nullable TlsConfig tlsConfig, @Nullable UUID expectedClusterId) {
     return new DefaultAdminClient(
         new ClusterSelector(endpoints, expectedClusterId),

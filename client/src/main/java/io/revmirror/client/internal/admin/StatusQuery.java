@@ -40,12 +40,16 @@ final class StatusQuery {
           .thenComparingLong(status -> status.replica().appliedIndex());
 
   private final NodeCaller caller;
-  private final ClusterSelector selector;
+  private volatile ClusterSelector selector;
   private volatile @Nullable UUID selectedId;
 
   StatusQuery(NodeCaller caller, ClusterSelector selector) {
     this.caller = caller;
     this.selector = selector;
+  }
+
+  synchronized void setEndpoints(List<Endpoint> endpoints) {
+    selector = new ClusterSelector(endpoints, selector.expectedClusterId());
   }
 
   /**

@@ -26,13 +26,19 @@ import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.protocol.stream.Subscribed;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.SequencedSet;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -56,6 +62,10 @@ public final class BatchStream implements RpcListener, AutoCloseable {
   private static final long PROBE_INTERVAL_MILLIS = 250;
   private static final long MAX_TRANSFER_IDLE_NANOS = SECONDS.toNanos(2);
 
+  /** Permanent only in a majority: a minority may be foreign, or have an invalid certificate. */
+  private static final Set<ErrorCode> MAJORITY_CODES =
+      Set.of(ErrorCode.CLUSTER_MISMATCH, ErrorCode.UNAUTHENTICATED);
+
   private final Environment environment;
   private final EventLoop loop;
   private final LongConsumer onStart;
@@ -64,10 +74,12 @@ public final class BatchStream implements RpcListener, AutoCloseable {
   private final CompletableFuture<@Nullable Void> completion = new CompletableFuture<>();
   private @Nullable UUID clusterId;
   private volatile long leaderTerm;
-  private long lastReplyNanos;
+  private volatile long lastReplyNanos;
   private volatile long revision;
   private OptionalLong historyHash = OptionalLong.empty();
   private boolean hasStarted;
+  private boolean hasSubscribed;
+  private volatile @Nullable Topology pushedTopology;
   private volatile @Nullable Failure streamFailure;
   private volatile RevokedIdentities pushedRevocations = RevokedIdentities.NONE;
   private volatile @Nullable Confirmation confirmation;
@@ -97,13 +109,18 @@ public final class BatchStream implements RpcListener, AutoCloseable {
    * if the consumer throws or no node can continue it without a gap.
    */
   public CompletableFuture<@Nullable Void> start(ClusterSelector selector) {
+    return start(new StreamEndpoints(selector));
+  }
+
+  /** Like {@link #start(ClusterSelector)}, and records the members in {@code endpoints}. */
+  public CompletableFuture<@Nullable Void> start(StreamEndpoints endpoints) {
     Thread.ofPlatform()
         .daemon()
         .name("revmirror-stream")
         .start(
             () -> {
               try {
-                followStream(selector);
+                followStream(endpoints);
               } catch (InterruptedException | RuntimeException | Error e) {
                 completion.completeExceptionally(e);
               } finally {
@@ -153,22 +170,37 @@ public final class BatchStream implements RpcListener, AutoCloseable {
     completion.complete(null);
   }
 
-  private void followStream(ClusterSelector selector) throws InterruptedException {
-    selectCluster(selector);
-    List<Endpoint> endpoints = new ArrayList<>(selector.endpoints());
-    Collections.shuffle(endpoints);
-    while (!completion.isDone()) {
-      List<RpcException> errors = new ArrayList<>();
-      for (Endpoint endpoint : endpoints) {
-        try {
-          followNode(endpoint);
-          return;
-        } catch (CompletionException | RpcException e) {
-          errors.add(RpcException.from(e));
+  private void followStream(StreamEndpoints endpoints) throws InterruptedException {
+    selectCluster(endpoints);
+    List<Endpoint> configured = new ArrayList<>(endpoints.getSelector().endpoints());
+    Collections.shuffle(configured);
+    SequencedSet<Endpoint> queue = new LinkedHashSet<>(configured);
+    Map<Endpoint, RpcException> errors = new LinkedHashMap<>();
+    for (long attemptCount = 1; !completion.isDone(); attemptCount++) {
+      Endpoint endpoint = queue.removeFirst();
+      long startRevision = revision;
+      hasSubscribed = false;
+      try {
+        followNode(endpoint, endpoints);
+        return;
+      } catch (CompletionException | RpcException e) {
+        if (hasSubscribed && (streamFailure == null || revision > startRevision)) {
+          errors.clear(); // They predate a subscription that worked, so every node is tried again.
+        } else {
+          errors.put(endpoint, RpcException.from(e));
         }
       }
-      requireRetryable(errors);
-      Thread.sleep(PROBE_INTERVAL_MILLIS);
+      List<Endpoint> known = endpoints.listEndpoints();
+      queue.addAll(known);
+      queue.addLast(endpoint);
+      queue.retainAll(known);
+      if (errors.keySet().containsAll(known)) {
+        requireRetryable(errors, endpoints);
+        errors.clear();
+      }
+      if (attemptCount % known.size() == 0) {
+        Thread.sleep(PROBE_INTERVAL_MILLIS);
+      }
     }
   }
 
@@ -192,21 +224,24 @@ public final class BatchStream implements RpcListener, AutoCloseable {
         completion.completeExceptionally(e);
       }
       revision = batch.getRevision();
+      lastReplyNanos = environment.nanoTime(); // The time in the consumer is not an outage.
     } else if (message instanceof Failure failure) {
       streamFailure = failure;
     } else if (message instanceof RevokedIdentities revocations) {
       pushedRevocations = revocations;
     } else if (message instanceof Topology topology) {
       raiseLeaderTerm(topology);
+      pushedTopology = topology;
     }
   }
 
-  private void selectCluster(ClusterSelector selector) {
-    List<RpcException> errors = new CopyOnWriteArrayList<>();
+  private void selectCluster(StreamEndpoints endpoints) {
+    ClusterSelector selector = endpoints.getSelector();
+    Map<Endpoint, RpcException> errors = new ConcurrentHashMap<>();
     Map<Endpoint, Welcome> answers =
         selector.collectAnswers(endpoint -> queryNode(endpoint, errors)).join();
-    if (answers.isEmpty()) {
-      requireRetryable(errors);
+    if (answers.isEmpty() && !endpoints.hasMembers()) {
+      requireRetryable(errors, endpoints);
     }
     clusterId =
         selector
@@ -219,14 +254,15 @@ public final class BatchStream implements RpcListener, AutoCloseable {
     answers.values().forEach(this::raiseLeaderTerm);
   }
 
-  private CompletableFuture<Welcome> queryNode(Endpoint endpoint, List<RpcException> errors) {
+  private CompletableFuture<Welcome> queryNode(
+      Endpoint endpoint, Map<Endpoint, RpcException> errors) {
     return openConnection(endpoint, RpcListener.NONE)
         .whenComplete(
             (connection, error) -> {
               if (error == null) {
                 connection.close();
               } else {
-                errors.add(RpcException.from(error));
+                errors.put(endpoint, RpcException.from(error));
               }
             })
         .thenApply(RpcConnection::getWelcome);
@@ -260,23 +296,28 @@ public final class BatchStream implements RpcListener, AutoCloseable {
     }
   }
 
-  private void followNode(Endpoint endpoint) throws InterruptedException {
+  private void followNode(Endpoint endpoint, StreamEndpoints endpoints)
+      throws InterruptedException {
     // A node pushes its revocations only if it has any, and before it answers a later probe.
     pushedRevocations = RevokedIdentities.NONE;
+    pushedTopology = null;
     RpcConnection connection = openConnection(endpoint, this).join();
     try {
       requireAtLeast("term", connection.getWelcome().topology().term(), leaderTerm);
       streamFailure = null;
       subscribe(connection);
+      hasSubscribed = true;
       while (!completion.isDone()) {
         Failure failure = streamFailure;
         if (failure != null) {
           throw new RpcException(failure.code(), RpcException.Delivery.ANSWERED, failure.message());
         }
         requireProgress(connection);
+        endpoints.setMembers(getTopology(connection));
         Thread.sleep(PROBE_INTERVAL_MILLIS);
       }
     } finally {
+      endpoints.addMembers(getTopology(connection));
       if (connection.isReceivingMessage(Long.MAX_VALUE)) {
         transferTimeout.onTransferAborted(environment.nanoTime());
       }
@@ -298,6 +339,10 @@ public final class BatchStream implements RpcListener, AutoCloseable {
         throw e;
       }
     }
+  }
+
+  private Topology getTopology(RpcConnection connection) {
+    return Objects.requireNonNullElse(pushedTopology, connection.getWelcome().topology());
   }
 
   private void subscribe(RpcConnection connection) {
@@ -353,27 +398,32 @@ public final class BatchStream implements RpcListener, AutoCloseable {
     }
   }
 
-  private void requireRetryable(List<RpcException> errors) {
+  private void requireRetryable(Map<Endpoint, RpcException> errors, StreamEndpoints endpoints) {
+    // A minority's refusal explains why a watch cannot start, but its code would end a backup.
+    boolean prefersRefusal = !hasStarted && historyHash.isEmpty();
     RpcException error =
-        errors.stream()
-            .filter(cause -> isPermanent(cause, errors))
-            .findFirst()
-            .orElse(errors.getLast());
-    if (isPermanent(error, errors)
+        Collections.max(
+            errors.values(),
+            Comparator.<RpcException, Boolean>comparing(
+                    cause -> isPermanent(cause.getCode(), errors, endpoints))
+                .thenComparing(cause -> MAJORITY_CODES.contains(cause.getCode()) == prefersRefusal)
+                .thenComparing(cause -> cause.getDelivery() == RpcException.Delivery.ANSWERED));
+    if (isPermanent(error.getCode(), errors, endpoints)
         || !hasStarted
         || environment.nanoTime() - lastReplyNanos > UNAVAILABLE_TIMEOUT_NANOS) {
       throw Failures.fromCode(error.getCode(), String.valueOf(error.getMessage()));
     }
   }
 
-  /** A minority of the endpoints may be foreign, or have an invalid certificate. */
-  private static boolean isPermanent(RpcException error, List<RpcException> errors) {
-    return switch (error.getCode()) {
+  private static boolean isPermanent(
+      ErrorCode code, Map<Endpoint, RpcException> errors, StreamEndpoints endpoints) {
+    return switch (code) {
       case COMPACTED, HISTORY_MISMATCH, PERMISSION_DENIED -> true;
-      case CLUSTER_MISMATCH, UNAUTHENTICATED ->
-          2 * errors.stream().filter(cause -> cause.getCode() == error.getCode()).count()
-              > errors.size();
-      default -> false;
+      default ->
+          MAJORITY_CODES.contains(code)
+              && endpoints.matchesMajority(
+                  endpoint ->
+                      errors.containsKey(endpoint) && errors.get(endpoint).getCode() == code);
     };
   }
 }
