@@ -9,4 +9,5 @@ header. Repeated headers are compared without case. Refusing every later cell wi
 
 Cost: the first rows of a slow pipe wait for its 20th line or its end.
 
-Tests: `noRowIsSavedUnderATitle`, `spreadsheetVariantsGiveTheSameRows` and `dataCellMayEqualTheKeyColumnName` in `ImportExportTest`.
+Tests: `noRowIsSavedUnderATitle`, `spreadsheetVariantsGiveTheSameRows` and `dataCellMayEqualTheKeyColumnName` in `ImportExportTest`, and the
+expected failure `titleThatIsAWellFormedHeaderSavesNoWrongKey`.

@@ -465,6 +465,17 @@ class ImportExportTest {
     ExpectedFailure.assertFails("note", () -> assertThat(rows).isEmpty());
   }
 
+  /** The file is also a table with the columns "id" and "all". */
+  @Test
+  void titleThatIsAWellFormedHeaderSavesNoWrongKey() throws IOException {
+    importText("rows.csv", "id,all\nowner,id\nacme,1\n", "--key-field=id --prefix=titled/")
+        .waitForOutput();
+
+    Map<String, String> rows = readRows("titled/");
+    ExpectedFailure.assertFails(
+        "acme", () -> assertThat(rows.keySet()).noneMatch(key -> key.endsWith("acme")));
+  }
+
   @Test
   void resumeLineIsThatOfTheMalformedRow() throws IOException {
     assertThat(
