@@ -6,7 +6,6 @@
 |---|---|---|
 | A merge dropped a change of a `WRITE_ONLY` member whose initial value varies or has ten digits, if the row lacked it or stored it under an alias | Such members were ignored, and a pattern guessed which were timestamps. | A merge is refused whenever a declared write-only member differs from what the merged row decodes to. The row's names and the class description decide whether a field that merely has a setter is compared. |
 | A merge dropped an exchange of such members between array elements, and was refused if only some elements stored one | Values were counted by path, without array indexes. | `MemberTree` pairs the elements and compares each pair. |
-| A row became unreadable once its indexed `NON_NULL` getter stopped returning null; 0.4.0 reads it | Only a stored computed member was exempt. | Absence counts as a stored result if the mapper can omit the member. |
 
 **Cost.** A class whose write-only member has a random, clock or derived initial value can no longer merge into a row that lacks the member, which
 0.4.0 allowed. Such a value cannot be told from an assigned one. The error names the member and the [remedies](../docs/typed-tables.md#write-only-members).

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.revmirror.client.BulkWriter;
 import io.revmirror.client.ChangeListener;
 import io.revmirror.client.Client;
@@ -136,10 +137,9 @@ class TypedQueryTest {
     try (ClientFixture fixture = new ClientFixture(directory, 1)) {
       fixture.createIndex(IndexSpec.of("state", "sessions/", IndexField.ofJson("/state")));
       for (Client client : List.of(fixture.connectStoreClient(), fixture.connectMirror())) {
-        Session.IS_EXPIRED.set(false);
+        Session.IS_EXPIRED.set(true);
         client.put(sessions, "a", new Session());
         client.put(sessions, "b", new Session());
-        Session.IS_EXPIRED.set(true);
 
         Session session = client.readFresh(view -> view.get(sessions, "a")).value().orElseThrow();
         Runnable merge =
@@ -167,6 +167,38 @@ class TypedQueryTest {
             .isEqualTo("bob");
         assertThat(client.readFresh(view -> view.findKeys(expired)).value()).containsExactly("a");
         assertThat(client.readFresh(view -> view.get(sessions, "b")).value()).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void rowWithoutItsComputedMemberIsRefusedRepairedAndDeleted(@TempDir Path directory)
+      throws IOException {
+    Table<Session> sessions = Table.ofJson("sessions/", Session.class);
+    Table<ObjectNode> trees = Table.ofJson("sessions/", ObjectNode.class);
+    Query<Session> expired = sessions.getIndex("state").select("expired");
+    try (ClientFixture fixture = new ClientFixture(directory, 1)) {
+      fixture.createIndex(IndexSpec.of("state", "sessions/", IndexField.ofJson("/state")));
+      for (Client client : List.of(fixture.connectStoreClient(), fixture.connectMirror())) {
+        Session.IS_EXPIRED.set(false);
+        for (String key : List.of("a", "b", "c")) {
+          client.put(sessions, key, new Session());
+        }
+        Session.IS_EXPIRED.set(true);
+        assertThatThrownBy(() -> client.readFresh(view -> view.get(sessions, "a")))
+            .hasMessageContainingAll("sessions/a", "/state", "replace the row", "JsonNode");
+
+        client.write(
+            txn -> {
+              txn.replace(sessions, "a", new Session());
+              txn.put(trees, "b", txn.get(trees, "b").orElseThrow().put("state", "expired"));
+              txn.delete(sessions, "c");
+            });
+        assertThat(client.readFresh(view -> view.findKeys(expired)).value())
+            .containsExactly("a", "b");
+        assertThat(client.readFresh(view -> view.get(sessions, "a")).value()).isPresent();
+        assertThat(client.readFresh(view -> view.get(sessions, "b")).value()).isPresent();
+        assertThat(client.readFresh(view -> view.get(sessions, "c")).value()).isEmpty();
       }
     }
   }

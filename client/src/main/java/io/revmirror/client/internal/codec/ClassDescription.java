@@ -27,7 +27,6 @@ public record ClassDescription(
    * @param toUnwrappedName for {@code @JsonUnwrapped}, maps a stored name to that in {@code
    *     valueClass}, or to null
    * @param isComputed whether it has only a getter: no field, setter or creator parameter
-   * @param isOmittable whether the mapper omits some of its values, as under {@code NON_NULL}
    * @param accessorName the Java name of the getter or field that the mapper writes it from
    */
   public record Property(
@@ -38,7 +37,6 @@ public record ClassDescription(
       List<Class<?>> referencedClasses,
       @Nullable Function<String, @Nullable String> toUnwrappedName,
       boolean isComputed,
-      boolean isOmittable,
       String accessorName) {
     @Nullable String findUnwrappedName(String memberName) {
       return toUnwrappedName == null ? null : toUnwrappedName.apply(memberName);

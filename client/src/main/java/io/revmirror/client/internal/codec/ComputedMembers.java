@@ -27,8 +27,7 @@ final class ComputedMembers {
   }
 
   /**
-   * Returns whether {@code pointer} leads through a computed member for which {@code stored} may
-   * hold an earlier result. Absence is the stored form of a result that the mapper omits.
+   * Returns whether {@code pointer} leads through a computed member that {@code stored} has.
    *
    * @param known the encoding of the value that {@code stored} decodes to, with its source classes
    */
@@ -37,13 +36,13 @@ final class ComputedMembers {
     List<JsonTree> storedObjects = streamObjects(stored).toList();
     List<JsonTree> knownObjects = streamObjects(known).toList();
     for (String name : IndexedPaths.splitPointer(pointer)) {
-      List<Property> computed =
+      long computedCount =
           knownObjects.stream()
               .flatMap(object -> Stream.ofNullable(catalog.findProperty(object, name)))
               .filter(Property::isComputed)
-              .toList();
-      if (!computed.isEmpty()) {
-        return computed.stream().filter(property -> !property.isOmittable()).count()
+              .count();
+      if (computedCount > 0) {
+        return computedCount
             <= storedObjects.stream()
                 .filter(object -> !object.getMember(name).equals(Scalar.ABSENT))
                 .count();

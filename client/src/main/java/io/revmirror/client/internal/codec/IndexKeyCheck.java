@@ -133,8 +133,9 @@ final class IndexKeyCheck {
         }
         throw new IOException(
             ("member %s is absent, null or spelled differently, so a query of index %s for its"
-                    + " decoded value misses the row; correct the row, or declare an optional"
-                    + " member with a boxed type and without a default value")
+                    + " decoded value misses the row; replace the row, correct it through a"
+                    + " table of JsonNode, or declare an optional member with a boxed type and"
+                    + " without a default value")
                 .formatted(json.pointer(), spec.name()));
       }
     }

@@ -33,12 +33,6 @@ public enum MemberScope {
   public static final JsonInclude.Value INCLUDE_ALWAYS =
       JsonInclude.Value.construct(JsonInclude.Include.ALWAYS, JsonInclude.Include.ALWAYS);
 
-  /** Returns whether a property with {@code inclusion} is omitted for some of its values. */
-  public static boolean isOmittable(JsonInclude.Value inclusion) {
-    return inclusion.getValueInclusion() != JsonInclude.Include.ALWAYS
-        && inclusion.getValueInclusion() != JsonInclude.Include.USE_DEFAULTS;
-  }
-
   /**
    * Returns the access of a property in this scope. Under {@code READ_WRITE}, Jackson writes even a
    * private field that has only a setter or a creator parameter.

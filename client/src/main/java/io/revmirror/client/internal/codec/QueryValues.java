@@ -85,8 +85,7 @@ public final class QueryValues {
 
   /** Returns the last property on the path. Other segments are map keys and array indexes. */
   private Optional<Member> resolvePointer(String pointer) {
-    Property root =
-        new Property("", List.of(), rootClass, rootClass, List.of(), null, false, false, "");
+    Property root = new Property("", List.of(), rootClass, rootClass, List.of(), null, false, "");
     Member member = null;
     for (String segment : IndexedPaths.splitPointer(pointer)) {
       Property parent = member == null ? root : member.property();

@@ -67,8 +67,9 @@ final class UnwrittenMemberCheck {
     if (pointer != null) {
       throw new IOException(
           ("the put changes member %s, which the mapper does not write, so the row would decode to"
-                  + " another value; leave the member unchanged and give it a constant initial"
-                  + " value, mark it @JsonIgnore, or let the mapper write it")
+                  + " another value; leave the member unchanged, give it a constant initial value"
+                  + " and a deterministic setter or creator (no random salt), mark it"
+                  + " @JsonIgnore, or let the mapper write it")
               .formatted(pointer));
     }
   }

@@ -100,19 +100,21 @@ class ApplicationCodeTest {
   }
 
   @Test
-  void readsAndRepairsARowWhoseOmittedComputedMemberHasAValueNow() throws IOException {
+  void refusesAndRepairsARowWhoseOmittedComputedMemberHasAValueNow() throws IOException {
     Lease lease = new Lease(CLOCK_SECONDS.get() + 1000);
     String stored = encodeRow(null, lease, createIndex("/state"));
     assertThat(stored).doesNotContain("state");
     CLOCK_SECONDS.addAndGet(1000);
 
-    assertThat(decodeRow(Lease.class, stored, "/state")).isEqualTo(lease);
-    assertThat(encodeRow(stored, lease, createIndex("/state"))).isEqualTo(stored);
-    assertThat(encodeRow(null, lease, createIndex("/state"))).contains("'state':'expired'");
+    assertThatThrownBy(() -> decodeRow(Lease.class, stored, "/state"))
+        .hasMessageContainingAll("member /state ", "replace the row", "table of JsonNode");
+    String repaired = encodeRow(null, lease, createIndex("/state"));
+    assertThat(repaired).contains("'state':'expired'");
+    assertThat(decodeRow(Lease.class, repaired, "/state")).isEqualTo(lease);
   }
 
   @Test
-  void absentComputedMemberIsAcceptedOnlyIfTheMapperCanOmitIt() throws IOException {
+  void refusesAnAbsentComputedMemberUnderAnyInclusion() {
     record Item(String name) {
       @JsonInclude(JsonInclude.Include.NON_EMPTY)
       public String getState() {
@@ -125,7 +127,8 @@ class ApplicationCodeTest {
     }
     record Order(List<Item> items) {}
     String stored = "{'items':[{'name':'a'},{'name':'b','state':'new'}]}";
-    assertThat(decodeRow(Order.class, stored, "/items/state").items()).hasSize(2);
+    assertThatThrownBy(() -> decodeRow(Order.class, stored, "/items/state"))
+        .hasMessageStartingWith("member /items/state ");
     assertThatThrownBy(() -> decodeRow(Order.class, stored, "/items/kind"))
         .hasMessageStartingWith("member /items/kind ");
   }

@@ -17,14 +17,18 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.revmirror.engine.ExpectedFailure;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -353,6 +357,204 @@ class UnwrittenMemberCheckTest {
     assertRefused(codec, stored, message -> message.header.token = null, "/token");
     assertRefused(codec, stored, message -> message.context.token = null, "/context/token");
     assertRefused(codec, stored, message -> message.labels.clear(), "/labels");
+  }
+
+  static final class IgnoredFieldUser {
+    public String name;
+    @JsonIgnore private final String pin;
+    @JsonIgnore private String password;
+    @JsonIgnore private String apiKey;
+    @JsonIgnore private DetachedOwner owner = new DetachedOwner();
+
+    @JsonCreator(mode = JsonCreator.Mode.PROPERTIES)
+    IgnoredFieldUser(@JsonProperty("pin") String pin) {
+      this.pin = pin;
+    }
+
+    @JsonIgnore
+    public String getPassword() {
+      return password;
+    }
+
+    @JsonProperty
+    public void setPassword(String value) {
+      password = value;
+    }
+
+    @JsonProperty(value = "api_key", access = WRITE_ONLY)
+    public void setApiKey(String value) {
+      apiKey = value;
+    }
+
+    public DetachedOwner getOwner() {
+      return owner;
+    }
+
+    public void setOwner(DetachedOwner value) {
+      owner = value;
+    }
+  }
+
+  @Test
+  void refusesAChangeOfAnIgnoredFieldThatTheMapperDecodes() throws IOException {
+    JsonCodec<IgnoredFieldUser> codec = createCodec(IgnoredFieldUser.class);
+    String stored = "{'name':'a','password':'p','pin':'1','owner':{}}";
+    assertThat(updateRow(codec, stored, user -> user.name = "b"))
+        .isEqualTo(stored.replace("'a'", "'b'"));
+    assertThat(updateRow(codec, stored, user -> user.setOwner(null))).isEqualTo(stored);
+    assertRefused(codec, stored, user -> user.setPassword("q"), "/password");
+    assertRefused(codec, stored, user -> user.setApiKey(user.apiKey + "k"), "/api_key");
+    assertThat(readRow(codec, stored).pin).isEqualTo("1");
+    assertThatThrownBy(() -> mergeRow(codec, "{'pin':'1'}", new IgnoredFieldUser("2")))
+        .hasMessageContaining("changes member /pin,");
+  }
+
+  @Test
+  void ignoredRecordComponentIsNoChange() throws IOException {
+    record Profile(String name, @JsonIgnore String note) {}
+    assertThat(
+            mergeRow(createCodec(Profile.class), "{'name':'a','note':'x'}", new Profile("b", "y")))
+        .isEqualTo("{'name':'b','note':'x'}");
+  }
+
+  static class IgnoredPassword {
+    @JsonIgnore String password;
+  }
+
+  static final class DecodedPassword extends IgnoredPassword {
+    public String name;
+
+    @JsonProperty
+    public void setPassword(String value) {
+      password = value;
+    }
+  }
+
+  @Test
+  void refusesAChangeOfAnIgnoredFieldThatASubclassDecodes() {
+    JsonCodec<DecodedPassword> codec = createCodec(DecodedPassword.class);
+    Throwable failure =
+        catchThrowable(() -> updateRow(codec, "{'password':'p'}", user -> user.setPassword("q")));
+    ExpectedFailure.assertFails("not to be null", () -> assertThat(failure).isNotNull());
+  }
+
+  static class OpaqueToken {
+    final String raw;
+
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    OpaqueToken(String text) {
+      raw = text;
+    }
+  }
+
+  static final class Token extends OpaqueToken {
+    public String kind = "bearer";
+
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    Token(String text) {
+      super(text);
+    }
+
+    public String getValue() {
+      return raw;
+    }
+  }
+
+  static final class Credentials {
+    public String name;
+
+    @JsonProperty(access = WRITE_ONLY)
+    public Token token;
+
+    @JsonProperty(access = WRITE_ONLY)
+    public OpaqueToken opaque;
+
+    private final List<String> roleList = new ArrayList<>();
+
+    @JsonProperty(access = WRITE_ONLY)
+    public List<String> getRoles() {
+      return roleList;
+    }
+  }
+
+  @Test
+  void refusesAChangeThatOnlyAGetterShows() throws IOException {
+    JsonCodec<Credentials> codec = createCodec(Credentials.class);
+    String stored = "{'name':'a','token':'old','roles':['admin']}";
+    assertThat(updateRow(codec, stored, value -> value.name = "b"))
+        .isEqualTo(stored.replace("'a'", "'b'"));
+    assertRefused(codec, stored, value -> value.token = new Token("new"), "/token/value");
+    assertRefused(codec, stored, value -> value.getRoles().add("x"), "/roles");
+  }
+
+  @Test
+  void refusesAChangeOfAValueWithoutAGetter() {
+    JsonCodec<Credentials> codec = createCodec(Credentials.class);
+    Throwable failure =
+        catchThrowable(
+            () ->
+                updateRow(
+                    codec, "{'opaque':'old'}", value -> value.opaque = new OpaqueToken("new")));
+    ExpectedFailure.assertFails("not to be null", () -> assertThat(failure).isNotNull());
+  }
+
+  static final class SaltedUser {
+    public String name;
+    String password;
+
+    public void setPassword(String value) {
+      password = UUID.randomUUID() + value;
+    }
+  }
+
+  @Test
+  void refusalOfASaltingSetterNamesTheRemedy() {
+    JsonCodec<SaltedUser> codec = createCodec(SaltedUser.class);
+    assertThatThrownBy(() -> updateRow(codec, "{'password':'p'}", user -> user.setPassword("q")))
+        .hasMessageContainingAll("member /password,", "deterministic setter", "salt");
+  }
+
+  @Test
+  void mergesBesideAnUnchangedSaltedMember() {
+    JsonCodec<SaltedUser> codec = createCodec(SaltedUser.class);
+    Throwable failure =
+        catchThrowable(() -> updateRow(codec, "{'password':'p'}", user -> user.name = "b"));
+    ExpectedFailure.assertFails("changes member /password,", () -> assertThat(failure).isNull());
+  }
+
+  /** Imitates identity hash codes, which order a {@code HashSet} differently in each decoding. */
+  static final class HashedItem extends Item {
+    static final AtomicInteger NEXT_HASH = new AtomicInteger();
+
+    private final int hash = NEXT_HASH.getAndSet(0);
+
+    @Override
+    public int hashCode() {
+      return hash;
+    }
+  }
+
+  static final class Team {
+    public String name;
+    private Set<HashedItem> items = Set.of();
+
+    public Collection<HashedItem> getItems() {
+      return Collections.unmodifiableCollection(items);
+    }
+
+    public void setItems(Collection<HashedItem> value) {
+      items = new HashSet<>(value);
+    }
+  }
+
+  @Test
+  void mergesBesideACollectionViewOfAHashSet() {
+    JsonCodec<Team> codec = createCodec(Team.class);
+    String stored = "{'items':[{'name':'x','limit':1},{'name':'x','limit':2}]}";
+    HashedItem.NEXT_HASH.set(1); // Reverses the elements in the first decoding only.
+    Throwable failure = catchThrowable(() -> updateRow(codec, stored, team -> team.name = "b"));
+    ExpectedFailure.assertFails(
+        "changes member /items/0/limit,", () -> assertThat(failure).isNull());
   }
 
   static final class Account {

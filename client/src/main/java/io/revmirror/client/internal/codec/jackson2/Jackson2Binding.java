@@ -1,6 +1,5 @@
 package io.revmirror.client.internal.codec.jackson2;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
 import com.fasterxml.jackson.databind.AnnotationIntrospector;
@@ -167,13 +166,13 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
     return new ClassDescription(
         bean.findProperties().stream()
             .filter(BeanPropertyDefinition::couldSerialize)
-            .map(property -> describeProperty(bean, property))
+            .map(this::describeProperty)
             .toList(),
         relatedClasses,
         config.isEnabled(MapperFeature.ACCEPT_CASE_INSENSITIVE_PROPERTIES));
   }
 
-  private Property describeProperty(BeanDescription bean, BeanPropertyDefinition property) {
+  private Property describeProperty(BeanPropertyDefinition property) {
     AnnotationIntrospector introspector = writer.getConfig().getAnnotationIntrospector();
     List<String> aliases =
         Stream.ofNullable(introspector.findPropertyAliases(property.getAccessor()))
@@ -186,18 +185,6 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
         .forEach(subtype -> classes.add(subtype.getType()));
     JavaType valueType = collectClasses(property.getAccessor().getType(), classes);
     NameTransformer unwrapper = introspector.findUnwrappingNameTransformer(property.getAccessor());
-    SerializationConfig config = writer.getConfig();
-    Class<?> rawType = property.getAccessor().getRawType();
-    // The order of precedence is that of Jackson's PropertyBuilder.
-    JsonInclude.Value classInclusion =
-        JsonInclude.Value.mergeAll(
-            config.getDefaultPropertyInclusion(),
-            bean.findPropertyInclusion(JsonInclude.Value.empty()),
-            config.getDefaultPropertyInclusion(bean.getBeanClass(), JsonInclude.Value.empty()));
-    JsonInclude.Value inclusion =
-        config
-            .getDefaultInclusion(rawType, rawType, classInclusion)
-            .withOverrides(property.findInclusion());
     return new Property(
         property.getName(),
         aliases,
@@ -206,7 +193,6 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
         classes,
         unwrapper == null ? null : unwrapper::reverse,
         !property.hasField() && !property.hasSetter() && !property.hasConstructorParameter(),
-        MemberScope.isOmittable(inclusion),
         property.getAccessor().getName());
   }
 

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty.Access;
 import com.fasterxml.jackson.databind.AnnotationIntrospector;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.PropertyName;
@@ -13,6 +15,7 @@ import com.fasterxml.jackson.databind.cfg.MapperConfig;
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.introspect.AnnotatedField;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
 import com.fasterxml.jackson.databind.introspect.AnnotationIntrospectorPair;
@@ -24,10 +27,13 @@ import org.jspecify.annotations.Nullable;
 final class Jackson2ScopeIntrospector extends AnnotationIntrospectorPair {
   private static final long serialVersionUID = 1;
 
+  private final DeserializationConfig readConfig;
   private final MemberScope scope;
 
-  private Jackson2ScopeIntrospector(AnnotationIntrospector configured, MemberScope scope) {
+  private Jackson2ScopeIntrospector(
+      AnnotationIntrospector configured, DeserializationConfig readConfig, MemberScope scope) {
     super(configured, nopInstance());
+    this.readConfig = readConfig;
     this.scope = scope;
   }
 
@@ -39,7 +45,10 @@ final class Jackson2ScopeIntrospector extends AnnotationIntrospectorPair {
         new ObjectMapper()
             .setConfig(
                 config.with(
-                    new Jackson2ScopeIntrospector(config.getAnnotationIntrospector(), scope)))
+                    new Jackson2ScopeIntrospector(
+                        config.getAnnotationIntrospector(),
+                        mapper.getDeserializationConfig(),
+                        scope)))
             .setSerializerFactory(
                 scope.hasUnwrittenMembers()
                     ? mapper
@@ -67,6 +76,24 @@ final class Jackson2ScopeIntrospector extends AnnotationIntrospectorPair {
         element instanceof AnnotatedParameter
             || (element instanceof AnnotatedMethod method && method.getParameterCount() == 1);
     return scope.widenAccess(super.findPropertyAccess(element), isMutator);
+  }
+
+  @Override
+  public boolean hasIgnoreMarker(AnnotatedMember member) {
+    return super.hasIgnoreMarker(member)
+        && !(scope.hasUnwrittenMembers()
+            && member instanceof AnnotatedField field
+            && isDecoded(field));
+  }
+
+  /** An annotated setter or creator parameter overrides {@code @JsonIgnore} on {@code field}. */
+  private boolean isDecoded(AnnotatedField field) {
+    BeanDescription bean =
+        readConfig.introspect(readConfig.constructType(field.getDeclaringClass()));
+    return bean.findProperties().stream()
+        .filter(property -> property.getInternalName().equals(field.getName()))
+        .filter(property -> !bean.getIgnoredPropertyNames().contains(property.getName()))
+        .anyMatch(property -> property.hasSetter() || property.hasConstructorParameter());
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.revmirror.client.internal.codec.jackson3;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import io.revmirror.client.internal.codec.ClassDescription;
 import io.revmirror.client.internal.codec.ClassDescription.Property;
 import io.revmirror.client.internal.codec.JacksonVersion;
@@ -180,13 +179,13 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
     return new ClassDescription(
         bean.findProperties().stream()
             .filter(BeanPropertyDefinition::couldSerialize)
-            .map(property -> describeProperty(bean, property))
+            .map(this::describeProperty)
             .toList(),
         relatedClasses,
         config.isEnabled(MapperFeature.ACCEPT_CASE_INSENSITIVE_PROPERTIES));
   }
 
-  private Property describeProperty(BeanDescription bean, BeanPropertyDefinition property) {
+  private Property describeProperty(BeanPropertyDefinition property) {
     AnnotationIntrospector introspector = writer.getConfig().getAnnotationIntrospector();
     List<String> aliases =
         Stream.ofNullable(
@@ -201,18 +200,6 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
     JavaType valueType = collectClasses(property.getAccessor().getType(), classes);
     NameTransformer unwrapper =
         introspector.findUnwrappingNameTransformer(writer.getConfig(), property.getAccessor());
-    SerializationConfig config = writer.getConfig();
-    Class<?> rawType = property.getAccessor().getRawType();
-    // The order of precedence is that of Jackson's PropertyBuilder.
-    JsonInclude.Value classInclusion =
-        JsonInclude.Value.mergeAll(
-            config.getDefaultPropertyInclusion(),
-            bean.findPropertyInclusion(JsonInclude.Value.empty()),
-            config.getDefaultPropertyInclusion(bean.getBeanClass(), JsonInclude.Value.empty()));
-    JsonInclude.Value inclusion =
-        config
-            .getDefaultInclusion(rawType, rawType, classInclusion)
-            .withOverrides(property.findInclusion());
     return new Property(
         property.getName(),
         aliases,
@@ -221,7 +208,6 @@ public final class Jackson3Binding<T> implements JsonBinding<T> {
         classes,
         unwrapper == null ? null : unwrapper::reverse,
         !property.hasField() && !property.hasSetter() && !property.hasConstructorParameter(),
-        MemberScope.isOmittable(inclusion),
         property.getAccessor().getName());
   }
 

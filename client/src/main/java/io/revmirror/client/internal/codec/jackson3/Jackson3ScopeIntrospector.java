@@ -6,6 +6,9 @@ import com.fasterxml.jackson.annotation.JsonProperty.Access;
 import io.revmirror.client.internal.codec.MemberScope;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.AnnotationIntrospector;
+import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.DeserializationConfig;
+import tools.jackson.databind.JavaType;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.ObjectWriter;
 import tools.jackson.databind.PropertyName;
@@ -14,19 +17,24 @@ import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedClass;
 import tools.jackson.databind.introspect.AnnotatedField;
+import tools.jackson.databind.introspect.AnnotatedMember;
 import tools.jackson.databind.introspect.AnnotatedMethod;
 import tools.jackson.databind.introspect.AnnotatedParameter;
 import tools.jackson.databind.introspect.AnnotationIntrospectorPair;
+import tools.jackson.databind.introspect.ClassIntrospector;
 import tools.jackson.databind.module.SimpleModule;
 
 /** Makes a Jackson 3 mapper write every member of a {@link MemberScope}. */
 final class Jackson3ScopeIntrospector extends AnnotationIntrospectorPair {
   private static final long serialVersionUID = 1;
 
+  private final DeserializationConfig readConfig;
   private final MemberScope scope;
 
-  private Jackson3ScopeIntrospector(AnnotationIntrospector configured, MemberScope scope) {
+  private Jackson3ScopeIntrospector(
+      AnnotationIntrospector configured, DeserializationConfig readConfig, MemberScope scope) {
     super(configured, nopInstance());
+    this.readConfig = readConfig;
     this.scope = scope;
   }
 
@@ -40,7 +48,8 @@ final class Jackson3ScopeIntrospector extends AnnotationIntrospectorPair {
     return mapper
         .rebuild()
         .addModule(module)
-        .annotationIntrospector(new Jackson3ScopeIntrospector(introspector, scope))
+        .annotationIntrospector(
+            new Jackson3ScopeIntrospector(introspector, mapper.deserializationConfig(), scope))
         .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
         .build()
         .writer();
@@ -57,6 +66,27 @@ final class Jackson3ScopeIntrospector extends AnnotationIntrospectorPair {
         element instanceof AnnotatedParameter
             || (element instanceof AnnotatedMethod method && method.getParameterCount() == 1);
     return scope.widenAccess(super.findPropertyAccess(config, element), isMutator);
+  }
+
+  @Override
+  public boolean hasIgnoreMarker(MapperConfig<?> config, AnnotatedMember member) {
+    return super.hasIgnoreMarker(config, member)
+        && !(scope.hasUnwrittenMembers()
+            && member instanceof AnnotatedField field
+            && isDecoded(field));
+  }
+
+  /** An annotated setter or creator parameter overrides {@code @JsonIgnore} on {@code field}. */
+  private boolean isDecoded(AnnotatedField field) {
+    ClassIntrospector introspector = readConfig.classIntrospectorInstance();
+    JavaType type = readConfig.constructType(field.getDeclaringClass());
+    BeanDescription bean =
+        introspector.introspectForDeserialization(
+            type, introspector.introspectClassAnnotations(type));
+    return bean.findProperties().stream()
+        .filter(property -> property.getInternalName().equals(field.getName()))
+        .filter(property -> !bean.getIgnoredPropertyNames().contains(property.getName()))
+        .anyMatch(property -> property.hasSetter() || property.hasConstructorParameter());
   }
 
   @Override

@@ -1,0 +1,10 @@
+# Under `NON_NULL`, a typed read accepted a row that lacked an indexed computed member, so a query missed it.
+
+**Found** by a model testing typed transactions. `{"email":"a@b"}` decoded to the domain `b`, and a query for `b` found nothing. 0.4.0 refuses that read.
+
+**Cause.** Commit 55c914da counted absence as a stored result wherever the mapper may omit the member, to keep a row readable after its getter stopped returning null.
+
+**Fix.** That exemption is removed, because the codec cannot tell the two rows apart and the query misses both. The error names the remedies.
+
+**Tests.** `ApplicationCodeTest.refusesAndRepairsARowWhoseOmittedComputedMemberHasAValueNow`, `refusesAnAbsentComputedMemberUnderAnyInclusion` and
+`TypedQueryTest.rowWithoutItsComputedMemberIsRefusedRepairedAndDeleted`.
