@@ -30,4 +30,5 @@ valid one, which works in 0.4.0. Only the application's bytecode or intent diffe
 **Attempts.** Refusing the first case [made valid rows unreadable](bug-typed-checks-refused-valid-use.md). A merge cannot refresh the member either:
 it writes only changed members, and another version of the class may store a field under that name.
 
-**Tests**, as expected failures: `ApplicationCodeTest.refusesAnOutdatedComputedMember` and `refusesAChangedMemberWhoseFieldHasAnUnrelatedName`, and the last two of `UnwrittenMemberCheckTest`.
+**Tests**, as expected failures: `ApplicationCodeTest.refusesAnOutdatedComputedMember` and `refusesAChangedMemberWhoseFieldHasAnUnrelatedName`, and in `UnwrittenMemberCheckTest`
+`refusesAChangeOfAMemberWhoseFieldHasAnUnrelatedName`, `refusesAChangeBesideAMemberThatCannotBeEncoded` and, for the cost, `varyingInitialValueIsNoChange`.

@@ -557,6 +557,21 @@ class UnwrittenMemberCheckTest {
         "changes member /items/0/limit,", () -> assertThat(failure).isNull());
   }
 
+  static final class TracedItem {
+    public String name;
+
+    @JsonProperty(access = WRITE_ONLY)
+    public UUID traceId = UUID.randomUUID();
+  }
+
+  @Test
+  void varyingInitialValueIsNoChange() {
+    JsonCodec<TracedItem> codec = createCodec(TracedItem.class);
+    Throwable failure =
+        catchThrowable(() -> updateRow(codec, "{'name':'a'}", item -> item.name = "b"));
+    ExpectedFailure.assertFails("changes member /traceId", () -> assertThat(failure).isNull());
+  }
+
   static final class Account {
     public String name;
     private String address;
