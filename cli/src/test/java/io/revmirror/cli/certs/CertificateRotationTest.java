@@ -411,6 +411,7 @@ class CertificateRotationTest {
                     .getLast()
                     .detail()
                     .contains("certificate_unknown"));
+        admin.waitForLeader(TIMEOUT).join();
         admin.revokeIdentity("app", TIMEOUT).join();
         admin.removeMember(3, TIMEOUT).join();
       }
@@ -424,19 +425,10 @@ class CertificateRotationTest {
     try (EmbeddedCluster cluster = startThreeNodes(configsById);
         Mirror mirror = Mirror.builder().endpoints(cluster.getEndpoints()).tls(files).connect();
         Environment streamEnvironment = SystemEnvironment.create(files)) {
-      CompletableFuture<Long> start = new CompletableFuture<>();
       AtomicLong revision = new AtomicLong();
-      try (BatchStream stream =
-          new BatchStream(
-              streamEnvironment,
-              0,
-              start::complete,
-              batch -> {
-                revision.set(batch.getRevision());
-                return true;
-              })) {
-        var end = stream.start(new ClusterSelector(cluster.getEndpoints(), null));
-        waitUntil(start::isDone);
+      StartedStream started = startStream(cluster, streamEnvironment, revision);
+      try (BatchStream _ = started.stream()) {
+        var end = started.end();
         cluster.stopNode(3);
         try (Environment environment = SystemEnvironment.create(issueUntrustedNodeCertificate());
             StoreNode _ = StoreNode.start(configsById.get(3), environment)) {
@@ -446,7 +438,7 @@ class CertificateRotationTest {
           cluster.startNode(2);
 
           waitUntil(() -> catchThrowable(() -> mirror.put(TABLE, "key", "value")) == null);
-          waitUntil(() -> end.isDone() || revision.get() > start.join());
+          waitUntil(() -> end.isDone() || revision.get() > started.revision());
           assertThat(end).isNotDone();
         }
       }
@@ -486,6 +478,33 @@ class CertificateRotationTest {
       dial.run();
       admin.revokeIdentity("peer", TIMEOUT).join();
       waitForRefusal(dial, "identity 'peer' is revoked");
+    }
+  }
+
+  private record StartedStream(BatchStream stream, long revision, Future<?> end) {}
+
+  /** Retries the start, because a stream that has not started fails on its first call timeout. */
+  private static StartedStream startStream(
+      EmbeddedCluster cluster, Environment environment, AtomicLong lastRevision)
+      throws InterruptedException {
+    Instant deadline = Instant.now().plus(TIMEOUT);
+    while (true) {
+      CompletableFuture<Long> start = new CompletableFuture<>();
+      BatchStream stream =
+          new BatchStream(
+              environment,
+              0,
+              start::complete,
+              batch -> {
+                lastRevision.set(batch.getRevision());
+                return true;
+              });
+      var end = stream.start(new ClusterSelector(cluster.getEndpoints(), null));
+      waitUntil(() -> start.isDone() || end.isDone());
+      if (start.isDone()) {
+        return new StartedStream(stream, start.join(), end);
+      }
+      assertThat(Instant.now()).as("%s", end.exceptionNow()).isBefore(deadline);
     }
   }
 
