@@ -30,6 +30,9 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    if (arguments.length > 0 && arguments[0].equals(ServerCommand.NAME)) {
+      ServerCommand.setStartupStopAction();
+    }
     PrintWriter output =
         new PrintWriter(
             ShutdownDelay.installHandler(

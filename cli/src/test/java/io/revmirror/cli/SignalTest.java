@@ -5,14 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.revmirror.cli.cluster.ClusterLayout;
 import io.revmirror.cli.cluster.JavaProcess;
+import io.revmirror.cli.cluster.LocalCluster;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
+import io.revmirror.engine.ExpectedFailure;
+import io.revmirror.protocol.Endpoint;
+import io.revmirror.server.disk.DataDirectory;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,9 +27,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sends only SIGTERM, because the processes of a background job ignore SIGINT. */
 class SignalTest {
@@ -32,6 +37,7 @@ class SignalTest {
   private static EmbeddedCluster cluster;
   private static StoreClient client;
   private final List<Process> processes = new ArrayList<>();
+  private final List<LocalCluster> stores = new ArrayList<>();
 
   @BeforeAll
   static void startStore(@TempDir Path directory) throws IOException {
@@ -50,20 +56,31 @@ class SignalTest {
 
   @AfterEach
   void killProcesses() {
-    processes.forEach(Process::destroyForcibly);
+    processes.forEach(process -> process.destroyForcibly().onExit().join());
+    stores.forEach(LocalCluster::destroy);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"ready --timeout 600", "watch"})
-  void commandThatWaitsForANodePrintsOneError(String words) throws Exception {
+  @Test
+  void commandThatWaitsForANodePrintsOneError() throws Exception {
     try (ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
       listener.setSoTimeout((int) TIMEOUT.toMillis());
-      Process process = startProcess(words + " --endpoints=127.0.0.1:" + listener.getLocalPort());
+      Process process =
+          startProcess("ready --timeout 600 --endpoints=127.0.0.1:" + listener.getLocalPort());
       try (Socket _ = listener.accept()) {
         assertThat(terminateProcess(process)).isOne();
         assertThat(readResult(process).get("error").asText()).isEqualTo("CLOSED");
       }
     }
+  }
+
+  @Test
+  void watchThatWaitsForAChangePrintsOneError() throws Exception {
+    Process process = startCommand("watch unchanged/");
+    assertThat(process.errorReader().lines().anyMatch(line -> line.startsWith("watching after")))
+        .isTrue();
+
+    assertThat(terminateProcess(process)).isOne();
+    assertThat(readResult(process).get("error").asText()).isEqualTo("CLOSED");
   }
 
   @Test
@@ -103,14 +120,115 @@ class SignalTest {
     assertThat(terminateProcess(process)).isOne();
   }
 
+  @Test
+  void serverExitsAlthoughItsStorageIsBlocked(@TempDir Path directory) throws Exception {
+    LocalCluster store = createStore(directory);
+    createNamedPipe(store.getDataDirectory(1).resolve(DataDirectory.HARD_STATE_FILE));
+    Process process = startServer(store);
+
+    assertThat(terminateProcess(process)).isOne();
+    assertThat(process.errorReader().lines())
+        .anyMatch(line -> line.contains("did not stop within"));
+  }
+
+  @Test
+  @Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void serverThatReadsItsOptionsStopsNormally(@TempDir Path directory) throws Exception {
+    Path configFile = directory.resolve("revmirror.toml");
+    createNamedPipe(configFile);
+    Process process = startJvm("server --config=" + configFile);
+
+    // Opening the pipe blocks until the server has opened it.
+    try (var _ = Files.newOutputStream(configFile)) {
+      assertThat(terminateProcess(process)).isZero();
+    }
+  }
+
+  @Test
+  void stoppedServerWritesItsFlightRecording(@TempDir Path directory) throws Exception {
+    LocalCluster store = createStore(directory);
+    // The recorder's shutdown hook races with the halt, so one recording may be complete.
+    List<Long> sizes = new ArrayList<>();
+    while (sizes.size() < 20 && !sizes.contains(0L)) {
+      Path recording = directory.resolve(sizes.size() + ".jfr");
+      Process process =
+          startServer(
+              store,
+              "-Djava.io.tmpdir=" + directory,
+              "-XX:StartFlightRecording=filename=" + recording);
+      store.waitUntilReady();
+      terminateProcess(process);
+      sizes.add(Files.size(recording));
+    }
+
+    ExpectedFailure.assertFails("not to contain", () -> assertThat(sizes).doesNotContain(0L));
+  }
+
+  @Test
+  void demoReportsTheSignalThatAlsoEndsItsNodes() throws Exception {
+    Process process = startJvm("demo");
+    await().atMost(TIMEOUT).until(() -> process.children().count() == 5);
+    List<ProcessHandle> nodes = process.children().toList();
+
+    process.toHandle().destroy();
+    // Shorter than the grace period, which the demo must not use.
+    process.waitFor(Duration.ofSeconds(2));
+    nodes.forEach(ProcessHandle::destroy);
+
+    assertThat(terminateProcess(process)).isOne();
+    assertThat(
+            process
+                .errorReader()
+                .lines()
+                .filter(line -> line.matches("[A-Z_]+: .*") && !line.startsWith("WARNING")))
+        .singleElement()
+        .asString()
+        .startsWith("CLOSED: ");
+  }
+
+  private LocalCluster createStore(Path directory) throws IOException {
+    stores.add(LocalCluster.create(directory.resolve("store"), 1));
+    return stores.getLast();
+  }
+
+  /** Starts the node of {@code store} and waits until its HTTP port is open. */
+  private Process startServer(LocalCluster store, String... javaOptions) throws IOException {
+    Endpoint endpoint = store.getEndpoints().getFirst();
+    Process process =
+        startJvm(
+            "server --node-id=1 --members=1=%s --data-dir=%s --marker-dir=%s"
+                .formatted(endpoint, store.getDataDirectory(1), store.getMarkerDirectory()),
+            javaOptions);
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .untilAsserted(
+            () ->
+                new Socket(
+                        InetAddress.getLoopbackAddress(),
+                        endpoint.port() + ClusterLayout.HTTP_PORT_OFFSET)
+                    .close());
+    return process;
+  }
+
+  private static void createNamedPipe(Path path) throws Exception {
+    Files.deleteIfExists(path);
+    assertThat(new ProcessBuilder("mkfifo", path.toString()).start().waitFor()).isZero();
+  }
+
   private Process startCommand(String words) throws IOException {
     return startProcess(words + " " + CommandRun.formatEndpointsOption(cluster.getEndpoints()));
   }
 
   private Process startProcess(String words) throws IOException {
-    List<String> arguments = List.of((words + " --json").split(" "));
-    processes.add(
-        JavaProcess.createBuilder(List.of("-Xmx256m"), Main.class.getName(), arguments).start());
+    return startJvm(words + " --json");
+  }
+
+  private Process startJvm(String words, String... javaOptions) throws IOException {
+    List<String> options = new ArrayList<>(List.of(javaOptions));
+    options.add("-Xmx256m");
+    List<String> arguments = List.of(words.split(" "));
+    processes.add(JavaProcess.createBuilder(options, Main.class.getName(), arguments).start());
     return processes.getLast();
   }
 

@@ -134,8 +134,16 @@ public final class ShutdownDelay {
     ShutdownDelay delay = CURRENT.get();
     synchronized (delay) {
       delay.isJson = false;
-      delay.hasOutput = false;
       delay.delayNoticeOutput = null;
+      markOutputComplete();
+    }
+  }
+
+  /** Until the next output, a signal has no grace period. Ends the process if one has arrived. */
+  public static void markOutputComplete() {
+    ShutdownDelay delay = CURRENT.get();
+    synchronized (delay) {
+      delay.hasOutput = false;
       if (delay.signal.isDone()) {
         delay.exitWithFailure();
       }
@@ -194,7 +202,7 @@ public final class ShutdownDelay {
   }
 
   /** A pipe that nobody reads must not keep the process running. */
-  private static void printWithTimeout(Runnable print) {
+  public static void printWithTimeout(Runnable print) {
     CompletableFuture.runAsync(print, Thread.ofPlatform()::start)
         .completeOnTimeout(null, OUTPUT_TIMEOUT_SECONDS, SECONDS)
         .join();

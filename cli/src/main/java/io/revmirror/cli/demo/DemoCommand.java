@@ -4,6 +4,7 @@ import static io.revmirror.cli.demo.DemoMirror.BY_SUBJECT;
 import static io.revmirror.cli.demo.DemoMirror.PERMISSIONS;
 import static io.revmirror.cli.demo.DemoMirror.SUBJECT;
 
+import io.revmirror.cli.command.ShutdownDelay;
 import io.revmirror.cli.command.Subcommand;
 import io.revmirror.cli.demo.DemoMirror.Observation;
 import io.revmirror.cli.demo.DemoMirror.Permission;
@@ -39,6 +40,9 @@ public final class DemoCommand extends Subcommand {
         loadPermissions(writer);
         runScenario(fleet, writer);
       }
+    } finally {
+      // A signal also ends the child processes. Report CLOSED instead of their failure.
+      ShutdownDelay.markOutputComplete();
     }
     printResult(
         Map.of("observations", allObservations), "\nStopped all processes and removed their data.");
@@ -116,6 +120,7 @@ public final class DemoCommand extends Subcommand {
 
   private void printStep(String text) {
     (getInvocation().isJson() ? getErrorOutput() : getOutput()).println(text);
+    ShutdownDelay.markOutputComplete();
   }
 
   private static String toKey(String subject, String device) {

@@ -1,5 +1,7 @@
 package io.revmirror.cli.server;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.revmirror.cli.cluster.ClusterLayout;
 import io.revmirror.cli.command.ShutdownDelay;
 import io.revmirror.cli.monitoring.MonitoringServer;
@@ -15,6 +17,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,8 +27,10 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 
 /** Runs a node until it fails or the process is told to terminate. */
-@Command(name = "server", description = "Run one store node in the foreground.")
+@Command(name = ServerCommand.NAME, description = "Run one store node in the foreground.")
 public final class ServerCommand extends NodeCommand {
+  public static final String NAME = "server";
+  private static final int STOP_TIMEOUT_SECONDS = 20;
   private static final Logger LOGGER = LoggerFactory.getLogger(ServerCommand.class);
 
   @Option(
@@ -33,6 +39,11 @@ public final class ServerCommand extends NodeCommand {
       description = "The cluster that an empty node joins. Default: that of most other --members.")
   @Nullable UUID clusterId;
 
+  /** Until there is a node to stop, a signal exits with 0. */
+  public static void setStartupStopAction() {
+    ShutdownDelay.setStopAction(() -> ExitCode.OK);
+  }
+
   @Override
   protected boolean readsClusterIdFromFile() {
     return true;
@@ -40,7 +51,7 @@ public final class ServerCommand extends NodeCommand {
 
   @Override
   protected void run() throws IOException {
-    ShutdownDelay.setStopAction(() -> ExitCode.OK);
+    setStartupStopAction();
     NodeConfig config =
         HostQuotas.configureNode(
             createNodeConfig().withClusterId(clusterId), memoryQuotaBytes, diskQuotaBytes);
@@ -65,12 +76,17 @@ public final class ServerCommand extends NodeCommand {
     }
   }
 
+  /** A stalled disk blocks the termination. Exiting before it is as safe as SIGKILL. */
   private static int stopNode(StoreNode node) {
     try {
-      node.close();
-      node.getTermination().join();
+      var _ = node.closeAsync();
+      node.getTermination().get(STOP_TIMEOUT_SECONDS, SECONDS);
       return ExitCode.OK;
-    } catch (RuntimeException e) {
+    } catch (TimeoutException _) {
+      ShutdownDelay.printWithTimeout(
+          () -> LOGGER.error("The node did not stop within {} s", STOP_TIMEOUT_SECONDS));
+      return ExitCode.SOFTWARE;
+    } catch (ExecutionException | InterruptedException | RuntimeException e) {
       LOGGER.error("The node did not stop cleanly", e);
       return ExitCode.SOFTWARE;
     }
