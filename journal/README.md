@@ -162,6 +162,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-computing-listeners-delay-others](bug-computing-listeners-delay-others.md): Change listeners that computed on every processor delayed the other listeners and made asynchronous calls time out.
 - [bug-count-guard-on-recreated-index](bug-count-guard-on-recreated-index.md): A count guard from a lagging mirror failed with `INDEX_NOT_FOUND` for an index that had been dropped and created again.
 - [bug-csv-title-becomes-header](bug-csv-title-becomes-header.md): A CSV title that named the key column became the header, and wrong rows were saved with exit code 0.
+- [bug-demo-signal](bug-demo-signal.md): Ctrl-C on `demo` without `--json` printed `UNAVAILABLE` instead of `CLOSED`.
 - [bug-distant-etcd-client](bug-distant-etcd-client.md): An etcd client could not write if its round trip exceeded 1 s or half its timeout, and hung if it had no deadline.
 - [bug-distant-mirror-starves](bug-distant-mirror-starves.md): Open: a mirror 100 to 200 ms away fails many of its transactions on hot keys.
 - [bug-download-starves-at-disk-quota](bug-download-starves-at-disk-quota.md): At the disk quota, a download that was slower than one checkpoint never finished
@@ -178,6 +179,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-expired-leader-certificate](bug-expired-leader-certificate.md): A leader with an expired certificate stayed leader, so no new client could write although a majority had valid certificates.
 - [bug-expiry-keeps-damaged-snapshot](bug-expiry-keeps-damaged-snapshot.md): A continuous backup expired its last good snapshot, kept a damaged one and reported no loss.
 - [bug-failed-export-ends-within-a-row](bug-failed-export-ends-within-a-row.md): An export to standard output whose node died ended with invalid JSON.
+- [bug-flight-recording-after-signal](bug-flight-recording-after-signal.md): Open: A flight recording of `-XX:StartFlightRecording` is empty after SIGTERM.
 - [bug-floor-after-failed-wait](bug-floor-after-failed-wait.md): Not reproduced: a saved commit might skip the revision floor and keep its window slot if the wait for its mirror failed.
 - [bug-foreign-half-of-endpoints](bug-foreign-half-of-endpoints.md): A client used a foreign cluster if half of its endpoints were foreign and the others were down.
 - [bug-format-with-restored-id](bug-format-with-restored-id.md): `format` accepted the id of a restored cluster, which could then start empty.
@@ -234,12 +236,14 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-revoke-member-identity](bug-revoke-member-identity.md): `identity revoke` accepted the identity of a voter that was down, which then could not rejoin.
 - [bug-revoked-identity-still-served](bug-revoked-identity-still-served.md): A revoked identity could still write, read and watch: on calls that it had opened earlier, and through a node that was behind.
 - [bug-scan-conflicts-with-prefix-deletion](bug-scan-conflicts-with-prefix-deletion.md): A transaction that scanned from the first key conflicted with every prefix deletion.
+- [bug-server-early-signal](bug-server-early-signal.md): `server` exited with 1 and `CLOSED` on a SIGTERM while it parsed its options.
 - [bug-session-outcomes-unbounded](bug-session-outcomes-unbounded.md): The outcomes of closed clients grew until no node could download a checkpoint, and then until every checkpoint failed and filled the disk.
 - [bug-simulation-depends-on-cores](bug-simulation-depends-on-cores.md): A simulation seed's events depended on the number of cores, and seed 4301448 failed on six.
 - [bug-skipped-minimum-revision](bug-skipped-minimum-revision.md): Not reproduced: `readAtLeast` for the revision after the last one before a lossless `vouch` makes the process refuse other calls.
 - [bug-slow-clock-during-backup-outage](bug-slow-clock-during-backup-outage.md): `--time` selected a later state if the leader's clock was slow while the backup was stopped.
 - [bug-stale-transaction-results](bug-stale-transaction-results.md): On a lagging mirror, `getRevision()` in a writing body, an exception of `beforeCommit` and an `UnavailableException` of the body were stale.
 - [bug-status-page-on-starting-node](bug-status-page-on-starting-node.md): A node that had not joined yet showed the status of the whole cluster to a revoked identity.
+- [bug-stop-with-stalled-disk](bug-stop-with-stalled-disk.md): A node with a stalled disk never exited after SIGTERM.
 - [bug-stopped-learners-block-election](bug-stopped-learners-block-election.md): Two learners, left by `member add` commands that timed out, kept three of five voters from electing a leader, and `safe-to-stop` approved.
 - [bug-stopped-voters-keep-disk-quota](bug-stopped-voters-keep-disk-quota.md): Two voters that stopped at the disk quota blocked all inserts, even into an empty store
 - [bug-stream-ends-on-healthy-cluster](bug-stream-ends-on-healthy-cluster.md): A watch or a continuous backup ended with an old error, or with a timeout that its own reader had caused.
