@@ -13,3 +13,6 @@ of the file `sync-probe`, and reports itself as not ready after 1 s without one.
 **Cost.** A status request takes one sync, and 1 s on a stalled disk. Metrics and HTTP health checks do not probe.
 
 **Tests.** `AdminOperationsTest.followerWhoseDiskHasStalledHasNotCaughtUp` and `checksNoticeADiskThatStallsAfterItsLastWrite`, and `SyncProbeTest`.
+
+Simulation seed 86 then found that a probe which ended after its node had stopped read the closed engine. Its callback is now guarded
+(`AdminOperationsTest.nodeStopsWhileAStatusRequestWaitsForItsDisk`).

@@ -13,3 +13,6 @@ began it again. `watch`, the continuous backup, commit uploads and links between
 60 mirrors that share 100 Mbit/s serve that commit after 19 s and 176 MB. The transfer alone needs 9.6 s and 120 MB.
 
 **Tests.** `SlowTransferTest`, `TransferTimeoutTest`.
+
+A model that checked this fix found that commits kept uploading after their timeout, and blocked the client's later ones for 57 s. Upload progress now counts only
+up to the commit's deadline (`RpcConnectionTest.uploadProgressPostponesATimeoutOnlyUpToItsLimit`).

@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * discarded.
  */
 public final class RpcConnection {
+  private record CallTimeout(long nanos, boolean isIdle, long maxUploadNanos) {}
+
   private final Endpoint endpoint;
   private final EventLoop loop;
   private final RpcListener listener;
@@ -115,28 +117,31 @@ public final class RpcConnection {
   /** Sends a request. Any outcome but a {@code replyType} reply is an {@link RpcException}. */
   public <T extends Message> CompletableFuture<T> call(
       Message request, Class<T> replyType, long timeoutNanos) {
-    return submitCall(request, replyType, timeoutNanos, /* isIdleTimeout= */ false);
+    return submitCall(request, replyType, new CallTimeout(timeoutNanos, /* isIdle= */ false, 0));
   }
 
   /**
    * Like {@link #call(Message, Class, long)}, but the timeout restarts if earlier requests were
    * answered or the other side reported upload progress during it, and no later request was
    * answered. The request is then still queued or in transit, and not lost.
+   *
+   * @param maxUploadNanos the time after which upload progress no longer counts
    */
   public <T extends Message> CompletableFuture<T> callWithIdleTimeout(
-      Message request, Class<T> replyType, long timeoutNanos) {
-    return submitCall(request, replyType, timeoutNanos, /* isIdleTimeout= */ true);
+      Message request, Class<T> replyType, long timeoutNanos, long maxUploadNanos) {
+    return submitCall(
+        request, replyType, new CallTimeout(timeoutNanos, /* isIdle= */ true, maxUploadNanos));
   }
 
   private <T extends Message> CompletableFuture<T> submitCall(
-      Message request, Class<T> replyType, long timeoutNanos, boolean isIdleTimeout) {
+      Message request, Class<T> replyType, CallTimeout timeout) {
     CompletableFuture<T> future = new CompletableFuture<>();
     if (loop.isInEventLoop()) {
-      startCall(request, replyType, timeoutNanos, isIdleTimeout, future);
+      startCall(request, replyType, timeout, future);
     } else if (closed) {
       future.completeExceptionally(createClosedError(Delivery.NOT_SENT, null));
     } else {
-      loop.execute(() -> startCall(request, replyType, timeoutNanos, isIdleTimeout, future));
+      loop.execute(() -> startCall(request, replyType, timeout, future));
     }
     return future;
   }
@@ -224,11 +229,7 @@ public final class RpcConnection {
   }
 
   private <T extends Message> void startCall(
-      Message request,
-      Class<T> replyType,
-      long timeoutNanos,
-      boolean isIdleTimeout,
-      CompletableFuture<T> future) {
+      Message request, Class<T> replyType, CallTimeout timeout, CompletableFuture<T> future) {
     if (closed) {
       future.completeExceptionally(createClosedError(Delivery.NOT_SENT, null));
       return;
@@ -245,23 +246,27 @@ public final class RpcConnection {
           new RpcException(code, Delivery.NOT_SENT, String.valueOf(e.getMessage())));
       return;
     }
-    Cancellable timer = startTimer(requestId, timeoutNanos, isIdleTimeout);
+    Cancellable timer = startTimer(requestId, timeout);
     pendingCalls.put(requestId, new PendingCall<>(replyType, future, timer));
   }
 
-  private Cancellable startTimer(long requestId, long timeoutNanos, boolean isIdleTimeout) {
+  private Cancellable startTimer(long requestId, CallTimeout timeout) {
     long initialAnsweredId = maxAnsweredRequestId;
     long initialProgressCount = uploadProgressCount;
     return loop.schedule(
-        timeoutNanos,
+        timeout.nanos(),
         () -> {
+          CallTimeout next =
+              new CallTimeout(
+                  timeout.nanos(), timeout.isIdle(), timeout.maxUploadNanos() - timeout.nanos());
           boolean hasProgressed =
-              hasReplyAfter(initialAnsweredId) || uploadProgressCount > initialProgressCount;
-          if (isIdleTimeout && hasProgressed && !hasReplyAfter(requestId)) {
+              hasReplyAfter(initialAnsweredId)
+                  || (uploadProgressCount > initialProgressCount && next.maxUploadNanos() > 0);
+          if (timeout.isIdle() && hasProgressed && !hasReplyAfter(requestId)) {
             pendingCalls.computeIfPresent(
-                requestId, (_, call) -> call.withTimer(startTimer(requestId, timeoutNanos, true)));
+                requestId, (_, call) -> call.withTimer(startTimer(requestId, next)));
           } else {
-            expireCall(requestId, timeoutNanos);
+            expireCall(requestId, timeout.nanos());
           }
         });
   }

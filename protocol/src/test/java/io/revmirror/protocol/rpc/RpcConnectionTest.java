@@ -21,9 +21,11 @@ import io.revmirror.protocol.runtime.Listener;
 import io.revmirror.protocol.runtime.Network;
 import io.revmirror.protocol.runtime.SystemEnvironment;
 import io.revmirror.protocol.wire.FrameCodec;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -60,6 +62,20 @@ class RpcConnectionTest {
   }
 
   @Test
+  void uploadProgressPostponesATimeoutOnlyUpToItsLimit() {
+    RpcConnection connection = connectTo((source, _, _) -> reportProgressRepeatedly(source));
+
+    var reply =
+        connection.callWithIdleTimeout(
+            new Success(), Success.class, SECONDS.toNanos(1) / 10, SECONDS.toNanos(1));
+
+    assertThat(reply)
+        .failsWithin(Duration.ofNanos(TIMEOUT_NANOS))
+        .withThrowableOfType(ExecutionException.class);
+    assertFailure(reply, ErrorCode.TIMEOUT, Delivery.POSSIBLY_SENT);
+  }
+
+  @Test
   void distinguishesCallsBeforeAndAfterAClose() {
     RpcConnection connection = connectTo((source, requestId, message) -> source.close());
     assertFailure(
@@ -86,6 +102,11 @@ class RpcConnectionTest {
         startHandshake((source, requestId, message) -> source.send(requestId, refusal)),
         ErrorCode.CLUSTER_MISMATCH,
         Delivery.ANSWERED);
+  }
+
+  private void reportProgressRepeatedly(Connection connection) {
+    connection.send(Connection.PUSH_REQUEST_ID, new Success());
+    loop.schedule(SECONDS.toNanos(1) / 100, () -> reportProgressRepeatedly(connection));
   }
 
   private RpcConnection connectTo(ConnectionHandler requestHandler) {

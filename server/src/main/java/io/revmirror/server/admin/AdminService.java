@@ -101,7 +101,10 @@ public final class AdminService {
       AdminRequest request, RequestFence fence, Consumer<Message> receiver) {
     switch (request) {
       case StatusRequest _ ->
-          driver.getStorage().getSyncProbe().checkDisk(problem -> reportStatus(problem, receiver));
+          driver
+              .getStorage()
+              .getSyncProbe()
+              .checkDisk(problem -> coreLoop.runGuarded(() -> reportStatus(problem, receiver)));
       case VerifyRequest _ -> verifier.verifyReplica(receiver);
       case CheckpointRequest checkpoint -> {
         BatchMark mark = checkpoint.compactHistory() ? BatchMark.COMPACTION : BatchMark.CHECKPOINT;

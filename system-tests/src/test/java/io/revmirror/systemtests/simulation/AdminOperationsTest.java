@@ -97,6 +97,23 @@ class AdminOperationsTest {
   }
 
   @Test
+  void nodeStopsWhileAStatusRequestWaitsForItsDisk() {
+    int nodeId = fleet.getFollowerIds().getFirst();
+    SimulatedProcess stalledProcess = fleet.getNodeMachine(nodeId).getProcess();
+    stalledProcess.setPoolPaused("log-writer", true);
+    var status = admin.getStatus();
+    fleet.scheduler.runForMillis(500);
+
+    var termination = fleet.getNode(nodeId).closeAsync();
+    fleet.runInterval(1);
+    stalledProcess.setPoolPaused("log-writer", false);
+    fleet.runInterval(1);
+
+    assertThat(termination).isCompleted();
+    assertThat(waitForResult(status).nodes()).hasSize(5);
+  }
+
+  @Test
   void checksNoticeADiskThatStallsAfterItsLastWrite() {
     List<Integer> followerIds = fleet.getFollowerIds();
     SimulatedProcess stalledProcess = fleet.getNodeMachine(followerIds.get(0)).getProcess();

@@ -45,13 +45,13 @@ abstract class LeaderCall<T> {
 
   /**
    * Sends {@code request}. A timeout closes the connection, which may be half-open, unless a later
-   * request was answered.
+   * request was answered. That also discards an upload that has outlasted {@code maxUploadNanos}.
    */
   static <R extends Message> CompletableFuture<R> callLeader(
-      RpcConnection leader, Message request, Class<R> replyType) {
+      RpcConnection leader, Message request, Class<R> replyType, long maxUploadNanos) {
     long requestId = leader.getNextRequestId();
     return leader
-        .callWithIdleTimeout(request, replyType, REPLY_TIMEOUT_NANOS)
+        .callWithIdleTimeout(request, replyType, REPLY_TIMEOUT_NANOS, maxUploadNanos)
         .whenComplete(
             (_, error) -> {
               if (error != null
@@ -149,7 +149,7 @@ abstract class LeaderCall<T> {
     pendingLeader = leader;
     long requestNumber = ++requestCount;
     Futures.addCallback(
-        callLeader(leader, request, replyType),
+        callLeader(leader, request, replyType, deadlineNanos - context.getNanoTime()),
         (reply, failure) -> {
           if (requestNumber != requestCount || future.isDone()) {
             return;

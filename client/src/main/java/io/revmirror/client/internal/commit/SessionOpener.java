@@ -64,7 +64,7 @@ final class SessionOpener {
   private void openSession(RpcConnection leader) {
     pendingLeader = leader;
     Futures.addCallback(
-        LeaderCall.callLeader(leader, new OpenSession(), SessionOpened.class),
+        LeaderCall.callLeader(leader, new OpenSession(), SessionOpened.class, Long.MAX_VALUE),
         (reply, error) -> {
           if (leader.equals(pendingLeader)) {
             pendingLeader = null;
