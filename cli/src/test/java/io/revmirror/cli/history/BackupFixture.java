@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.revmirror.cli.CommandRun;
+import io.revmirror.client.RevisionFloor;
 import io.revmirror.client.Row;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,6 +80,38 @@ abstract class BackupFixture {
         .pollInterval(Duration.ofMillis(10))
         .until(() -> backup.getSavedRevision() >= revision);
     return revision;
+  }
+
+  /** Returns a copy of the directory {@code source}, made during a restart of the node. */
+  Path copyDisk(Path source) throws IOException {
+    Path copy = Files.createTempDirectory(directory, "copies").resolve("old");
+    cluster.stopNode(1);
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, copy.resolve(source.relativize(path)));
+      }
+    }
+    cluster.startNode(1);
+    reconnectClient();
+    return copy;
+  }
+
+  /** Restarts the node with a result of {@link #copyDisk} in place of {@code target}. */
+  void restoreDisk(Path copy, Path target) throws IOException {
+    cluster.stopNode(1);
+    Files.move(target, copy.resolveSibling("lost"));
+    Files.move(copy, target);
+    cluster.startNode(1).getService().join();
+  }
+
+  void reconnectClient() {
+    cluster.waitUntilReady();
+    client.close();
+    client =
+        StoreClient.builder()
+            .endpoints(cluster.getEndpoints())
+            .revisionFloor(new RevisionFloor())
+            .connect();
   }
 
   void corruptFile(String fileName) throws IOException {

@@ -3,14 +3,10 @@ package io.revmirror.cli.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.revmirror.client.RevisionFloor;
-import io.revmirror.client.StoreClient;
 import io.revmirror.client.history.ContinuousBackup;
 import io.revmirror.client.history.model.BackupSchedule;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -84,31 +80,8 @@ class LostHistoryTest extends BackupFixture {
 
   /** Runs {@code commits}, then restarts the node with the earlier content of {@code source}. */
   private void loseCommits(Path source, Runnable commits) throws IOException {
-    Path copies = Files.createTempDirectory(directory, "copies");
-    Path oldDisk = copies.resolve("old");
-    cluster.stopNode(1);
-    try (Stream<Path> paths = Files.walk(source)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, oldDisk.resolve(source.relativize(path)));
-      }
-    }
-    cluster.startNode(1);
-    reconnectClient();
+    Path oldDisk = copyDisk(source);
     commits.run();
-
-    cluster.stopNode(1);
-    Files.move(source, copies.resolve("lost"));
-    Files.move(oldDisk, source);
-    cluster.startNode(1).getService().join();
-  }
-
-  private void reconnectClient() {
-    cluster.waitUntilReady();
-    client.close();
-    client =
-        StoreClient.builder()
-            .endpoints(cluster.getEndpoints())
-            .revisionFloor(new RevisionFloor())
-            .connect();
+    restoreDisk(oldDisk, source);
   }
 }

@@ -14,6 +14,7 @@ import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.cluster.Welcome;
+import io.revmirror.protocol.read.DelayProbe;
 import io.revmirror.protocol.read.ProbeReply;
 import io.revmirror.protocol.runtime.ConnectionHandler;
 import io.revmirror.protocol.runtime.Environment;
@@ -91,6 +92,7 @@ class StreamFailoverTest {
                 requestId,
                 switch (message) {
                   case Hello _ -> new Welcome(clusterId, 1, new Topology(1, 1, List.of()));
+                  case DelayProbe _ -> new DelayProbe(1);
                   case Subscribe _ ->
                       subscriptionCount.incrementAndGet() == 1
                           ? new Failure(ErrorCode.COMPACTED, "revision 1 is not retained")

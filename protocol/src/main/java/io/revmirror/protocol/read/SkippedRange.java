@@ -79,10 +79,21 @@ public record SkippedRange(long afterRevision, long beforeRevision, Tail tail) {
     return "a vouch may have lost another commit of revision " + revision;
   }
 
+  /**
+   * Returns why a process that has seen {@code revision} is refused.
+   *
+   * @param isSkipped false for a revision of a tail, whose commit may have been kept
+   */
+  public static String describeLoss(long revision, boolean isSkipped) {
+    return "a vouch "
+        + (isSkipped ? "has" : "may have")
+        + " lost the commit of revision "
+        + revision;
+  }
+
   /** Returns the refusal of an operation that depends on {@code lostRevision}. */
   public static Failure createRefusal(long lostRevision) {
-    return new Failure(
-        ErrorCode.HISTORY_MISMATCH, "a vouch has lost the commit of revision " + lostRevision);
+    return new Failure(ErrorCode.HISTORY_MISMATCH, describeLoss(lostRevision, true));
   }
 
   public void writeTo(ByteWriter writer) {

@@ -84,7 +84,7 @@ class VouchedTailTest {
     vouchWithout(List.of());
 
     for (Client refused : List.of(revoker, mirror)) {
-      String message = "a vouch has lost the commit of revision " + lostRevision;
+      String message = "a vouch may have lost the commit of revision " + lostRevision;
       assertRefused(message, () -> refused.read(view -> view.get(ROWS, "key")));
       assertRefused(message, () -> refused.put(ROWS, "key", "refused"));
     }
@@ -157,11 +157,66 @@ class VouchedTailTest {
     startNodes(List.of(leaderId, followerIds.getFirst()));
     vouchWithout(List.of(followerIds.getLast()));
 
-    assertRefused("a vouch has lost", () -> revoker.read(View::getRevision));
+    assertRefused("a vouch may have lost the commit", () -> revoker.read(View::getRevision));
     Throwable refusal =
         runTask(() -> catchThrowable(() -> writer.waitForPropagation(lostRevision)));
     // A known issue: journal/bug-vouch-applies-abandoned-write.md.
     ExpectedFailure.assertFails("not to be null", () -> assertThat(refusal).isNotNull());
+  }
+
+  @Test
+  void refusalDoesNotClaimThatAKeptCommitIsLost() throws IOException {
+    fleet.getNodeMachine(leaderId).losePower();
+    fleet.runInterval(3);
+    StoreClient reader = connectClient();
+    assertThat(readValue(reader)).contains("saved");
+    restartWithEmptyDisks(followerIds);
+    vouchWithout(List.of());
+
+    assertThat(readValue(connectClient())).contains("saved");
+    assertRefused(
+        "a vouch may have lost the commit of revision " + saved.revision(),
+        () -> reader.read(View::getRevision));
+  }
+
+  @Test
+  void guardOnTheModRevisionOfAReplacedCommitFails() throws IOException {
+    abandonPut();
+    long lostRevision = putValue(connectClient(), "lost");
+    restartWithEmptyDisks(followerIds);
+    vouchWithout(List.of());
+    assertThat(readValue(writer)).contains("abandoned");
+
+    Throwable refusal = runTask(() -> catchThrowable(() -> putWithGuard(lostRevision)));
+    // A known issue: journal/bug-guard-matches-abandoned-write.md.
+    ExpectedFailure.assertFails(
+        "not to be null", () -> assertThat(refusal).isNotNull().asString().contains("GUARD_FAILED"));
+  }
+
+  @Test
+  void guardOnAFreshlyReadRowOfTheTailSucceeds() throws IOException {
+    abandonPut();
+    restartWithEmptyDisks(followerIds);
+    vouchWithout(List.of());
+
+    long modRevision =
+        runTask(() -> writer.readFresh(view -> view.find(ROWS.selectAll())))
+            .value()
+            .getFirst()
+            .modRevision();
+    runTask(() -> putWithGuard(modRevision));
+    assertThat(readValue(writer)).contains("edited");
+  }
+
+  private long putWithGuard(long modRevision) {
+    return writer
+        .write(
+            TransactionOptions.DEFAULT,
+            transaction -> {
+              transaction.requireModRevision(ROWS, "key", modRevision);
+              transaction.put(ROWS, "key", "edited");
+            })
+        .revision();
   }
 
   /** Leaves a put in the log of the stopped leader only, and lets the followers elect another. */

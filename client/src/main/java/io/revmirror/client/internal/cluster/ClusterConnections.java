@@ -9,7 +9,6 @@ import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
-import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.cluster.Member;
@@ -152,8 +151,9 @@ public final class ClusterConnections {
     ClusterFloor floor = revisionFloor;
     long lostRevision = floor.isLost(revision) ? revision : floor.getLateLostRevision();
     if (lostRevision != 0) {
-      Failure refusal = SkippedRange.createRefusal(lostRevision);
-      throw Failures.fromCode(refusal.code(), refusal.message());
+      throw Failures.fromCode(
+          ErrorCode.HISTORY_MISMATCH,
+          SkippedRange.describeLoss(lostRevision, floor.isLost(lostRevision)));
     }
   }
 

@@ -112,7 +112,8 @@ final class TermFence {
             (revision, term) -> SkippedRange.isLost(revision, term, reply.skippedRanges()));
     if (lostRevision != 0) {
       regression =
-          SkippedRange.createRefusal(lostRevision).message()
+          SkippedRange.describeLoss(
+                  lostRevision, SkippedRange.isLost(lostRevision, reply.skippedRanges()))
               + ", which this process has seen; restart the process";
     } else if (reply.revision() >= minRevision) {
       for (SkippedRange range : reply.skippedRanges()) {

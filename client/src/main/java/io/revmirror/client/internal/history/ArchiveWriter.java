@@ -211,7 +211,7 @@ public final class ArchiveWriter implements Closeable {
   static RevmirrorException createMismatchFailure(long revision) {
     return Failures.fromCode(
         ErrorCode.HISTORY_MISMATCH,
-        "the cluster's history differs from the backup's at revision " + revision);
+        "the cluster's history differs from the backup's or watch's at revision " + revision);
   }
 
   /**

@@ -9,13 +9,16 @@ import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.cluster.Welcome;
+import io.revmirror.protocol.read.DelayProbe;
 import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.read.ProbeReply;
+import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.rpc.RpcListener;
@@ -76,7 +79,7 @@ public final class BatchStream implements RpcListener, AutoCloseable {
   private volatile long leaderTerm;
   private volatile long lastReplyNanos;
   private volatile long revision;
-  private OptionalLong historyHash = OptionalLong.empty();
+  private volatile OptionalLong historyHash = OptionalLong.empty();
   private boolean hasStarted;
   private boolean hasSubscribed;
   private volatile @Nullable Topology pushedTopology;
@@ -214,8 +217,8 @@ public final class BatchStream implements RpcListener, AutoCloseable {
       try {
         if (historyHash.isPresent()) {
           ArchiveWriter.requireSuccessor(batch, revision, historyHash.getAsLong());
-          historyHash = OptionalLong.of(batch.getHistoryHash());
         }
+        historyHash = OptionalLong.of(batch.getHistoryHash());
         revocationListener.accept(pushedRevocations);
         if (!consumer.test(batch)) {
           close();
@@ -305,7 +308,7 @@ public final class BatchStream implements RpcListener, AutoCloseable {
     try {
       requireAtLeast("term", connection.getWelcome().topology().term(), leaderTerm);
       streamFailure = null;
-      subscribe(connection);
+      subscribe(endpoint, connection);
       hasSubscribed = true;
       while (!completion.isDone()) {
         Failure failure = streamFailure;
@@ -345,9 +348,15 @@ public final class BatchStream implements RpcListener, AutoCloseable {
     return Objects.requireNonNullElse(pushedTopology, connection.getWelcome().topology());
   }
 
-  private void subscribe(RpcConnection connection) {
-    long currentRevision = sendProbe(connection).revision();
+  private void subscribe(Endpoint endpoint, RpcConnection connection) {
+    ProbeReply reply = sendProbe(connection);
+    long currentRevision = reply.revision();
     raiseLeaderTerm(connection.getWelcome());
+    if (historyHash.isEmpty()
+        && revision != 0
+        && connection.getWireVersion().isAtLeast(WireVersion.V0_5_0)) {
+      requireUnambiguousRevision(endpoint);
+    }
     if (!hasStarted) {
       if (revision > currentRevision && historyHash.isPresent()) {
         throw ArchiveWriter.createMismatchFailure(revision);
@@ -363,10 +372,32 @@ public final class BatchStream implements RpcListener, AutoCloseable {
       hasStarted = true;
       onStart.accept(revision);
     }
+    if (historyHash.isEmpty() && revision == currentRevision) {
+      historyHash = OptionalLong.of(reply.historyHash());
+    }
     connection
         .call(
             new Subscribe(revision, 0, Subscribe.Mode.WATCH), Subscribed.class, CALL_TIMEOUT_NANOS)
         .join();
+  }
+
+  /**
+   * Throws if {@code revision}, whose history hash is unknown, may name a lost commit. It uses its
+   * own connection: after a {@link DelayProbe}, a node would take a blocked consumer for
+   * congestion.
+   */
+  private void requireUnambiguousRevision(Endpoint endpoint) {
+    RpcConnection connection = openConnection(endpoint, RpcListener.NONE).join();
+    try {
+      DelayProbe reply =
+          connection.call(new DelayProbe(), DelayProbe.class, CALL_TIMEOUT_NANOS).join();
+      if (SkippedRange.isAmbiguous(revision, reply.skippedRanges())) {
+        throw Failures.fromCode(
+            ErrorCode.HISTORY_MISMATCH, SkippedRange.describeAmbiguity(revision));
+      }
+    } finally {
+      connection.close();
+    }
   }
 
   private ProbeReply sendProbe(RpcConnection connection) {

@@ -1,0 +1,92 @@
+package io.revmirror.cli.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.revmirror.cli.CommandRun;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The last revision of a watch is in the tail of a vouched log. */
+class WatchAfterVouchTest extends BackupFixture {
+  @Test
+  void runningWatchesFailIfTheirCommitWasReplaced() throws IOException {
+    backup.close();
+    // With the marker, the node cannot notice the rollback, and reuses the revision.
+    Path clusterDirectory = directory.resolve("cluster");
+    Path initialCopy = copyDisk(clusterDirectory);
+    assertThat(commitWrites("", "key=abandoned")).isEqualTo(2);
+    Path abandonedCopy = copyDisk(cluster.getDataDirectory(1));
+    long minTerm = getTerm();
+    restoreDisk(initialCopy, clusterDirectory);
+    while (getTerm() < minTerm) {
+      cluster.stopNode(1);
+      cluster.startNode(1);
+      cluster.waitUntilReady();
+    }
+    reconnectClient();
+    List<CommandRun> watches = startWatchesAroundCommit();
+
+    vouchAndCommit(abandonedCopy);
+
+    for (CommandRun watch : watches) {
+      assertThat(watch.waitForError()).contains("HISTORY_MISMATCH");
+    }
+  }
+
+  @Test
+  void runningWatchesAndBackupContinueIfNothingWasLost() throws IOException {
+    List<CommandRun> watches = startWatchesAroundCommit();
+    waitUntilSaved();
+
+    long revision = vouchAndCommit(copyDisk(cluster.getDataDirectory(1)));
+
+    String newLine = revision + "\tput\tkey\tnew\n";
+    assertThat(watches)
+        .map(CommandRun::waitForOutput)
+        .containsExactly("2\tput\tkey\tseen\n" + newLine, newLine);
+    assertThat(waitUntilSaved()).isEqualTo(revision);
+  }
+
+  @Test
+  void newWatchStartsOnlyAfterAnUnambiguousRevision() throws IOException {
+    long revision = commitWrites("", "key=tail");
+
+    vouchAndCommit(copyDisk(cluster.getDataDirectory(1)));
+
+    assertThat(getErrorCode(runCommand("watch --limit=1 --after=" + revision)))
+        .isEqualTo("HISTORY_MISMATCH");
+    assertThat(runCommand("watch --limit=2 --after=" + (revision - 1)).waitForOutput())
+        .contains("tail", "new");
+  }
+
+  /** Returns a watch that has printed revision 2, and one that has started after it. */
+  private List<CommandRun> startWatchesAroundCommit() {
+    CommandRun earlierWatch = startWatch(2);
+    assertThat(commitWrites("", "key=seen")).isEqualTo(2);
+    await().atMost(TIMEOUT).until(() -> earlierWatch.output().toString().contains("seen"));
+    return List.of(earlierWatch, startWatch(1));
+  }
+
+  private long getTerm() {
+    return cluster.getNode(1).getStatus().join().topology().term();
+  }
+
+  private CommandRun startWatch(int maxChangeCount) {
+    CommandRun watch = CommandRun.start(cluster.getEndpoints(), "watch", "--limit", maxChangeCount);
+    await().atMost(TIMEOUT).until(() -> watch.errorOutput().toString().contains("watching"));
+    return watch;
+  }
+
+  /** Vouches for {@code diskCopy} with its whole log as the tail, and returns a new revision. */
+  private long vouchAndCommit(Path diskCopy) throws IOException {
+    Files.deleteIfExists(diskCopy.resolve("commit-hint"));
+    restoreDisk(diskCopy, cluster.getDataDirectory(1));
+    runCommand("vouch").waitForJson(0);
+    reconnectClient();
+    return commitWrites("", "key=new");
+  }
+}
