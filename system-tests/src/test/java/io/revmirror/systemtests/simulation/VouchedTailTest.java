@@ -190,7 +190,8 @@ class VouchedTailTest {
     Throwable refusal = runTask(() -> catchThrowable(() -> putWithGuard(lostRevision)));
     // A known issue: journal/bug-guard-matches-abandoned-write.md.
     ExpectedFailure.assertFails(
-        "not to be null", () -> assertThat(refusal).isNotNull().asString().contains("GUARD_FAILED"));
+        "not to be null",
+        () -> assertThat(refusal).isNotNull().asString().contains("GUARD_FAILED"));
   }
 
   @Test
