@@ -185,6 +185,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-format-with-restored-id](bug-format-with-restored-id.md): `format` accepted the id of a restored cluster, which could then start empty.
 - [bug-former-hosts-form-a-cluster](bug-former-hosts-form-a-cluster.md): Open: former hosts can form a second cluster after half of the voters moved at once, as can rolled-back disks with an old `members`.
 - [bug-full-session-table-blocks-resolution](bug-full-session-table-blocks-resolution.md): An id without an outcome could not be resolved while the session table or its session was full.
+- [bug-guard-matches-abandoned-write](bug-guard-matches-abandoned-write.md): Open: after a `vouch`, a guard on a lost commit's mod revision matches an abandoned write of the same key and revision.
 - [bug-health-checks-ignore-stalled-disk](bug-health-checks-ignore-stalled-disk.md): `safe-to-stop` and `ready` counted a follower whose disk synced nothing, and the approved stop ended all commits.
 - [bug-held-history-counts-against-quota](bug-held-history-counts-against-quota.md): History that a slow reader held counted against the disk quota, so writes were refused early
 - [bug-id-before-empty-commit-expires](bug-id-before-empty-commit-expires.md): An acknowledged id resolved to `OUTCOME_EXPIRED` although the history was whole, if it or a later commit of its session had changed nothing.
@@ -219,6 +220,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-range-read-starves](bug-range-read-starves.md): A transaction that read a range or an index entry never committed while one row in it was hot.
 - [bug-read-burst-not-retryable](bug-read-burst-not-retryable.md): A burst of reads on a `StoreClient` failed with the non-retryable `LIMIT_EXCEEDED`.
 - [bug-read-error-stops-start](bug-read-error-stops-start.md): Open: a read error in a checkpoint, log segment or state file stops every start of the node.
+- [bug-refusal-claims-kept-commit-is-lost](bug-refusal-claims-kept-commit-is-lost.md): After a `vouch` that lost nothing, a refusal said that a kept commit was lost.
 - [bug-reinstate-with-silent-node](bug-reinstate-with-silent-node.md): Not reproduced: `identity reinstate` was suspected to fail on every attempt while one node is silent.
 - [bug-renewal-of-copied-certificate](bug-renewal-of-copied-certificate.md): `certs renew` wrote an admin key into the directory of a reader that held a copy of the admin's public certificate.
 - [bug-restore-of-revoked-node](bug-restore-of-revoked-node.md): A restored cluster never started if a founding node had a revoked name, and `ready` named a false cause.
@@ -264,5 +266,6 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-vouch-applies-abandoned-write](bug-vouch-applies-abandoned-write.md): Open: a `vouch` that loses commits can apply a write that was resolved as "not committed", and with a rolled-back disk it confirms that write's revision.
 - [bug-vouch-commits-abandoned-tail](bug-vouch-commits-abandoned-tail.md): A `vouch` committed a former leader's abandoned entries at the revisions of lost commits, which then counted as kept.
 - [bug-watch-across-failover](bug-watch-across-failover.md): A leader crash ended `etcdctl watch` instead of letting it resume.
+- [bug-watch-continues-after-replaced-commit](bug-watch-continues-after-replaced-commit.md): `watch` continued after a `vouch` had replaced a commit that it had printed.
 - [bug-weakened-tests](bug-weakened-tests.md): Three tests had become weaker than the checks that they replaced.
 - [bug-window-exceeds-timeout](bug-window-exceeds-timeout.md): A client whose send window held more than the system completed in a few seconds committed almost nothing, and got `OUTCOME_UNKNOWN` and `NO_QUORUM`.
