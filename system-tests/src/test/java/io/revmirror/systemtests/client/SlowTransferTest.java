@@ -5,6 +5,7 @@ import static io.revmirror.systemtests.client.ClientFixture.TIMEOUT;
 import static io.revmirror.systemtests.client.ClientFixture.readText;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.revmirror.client.Mirror;
@@ -22,6 +23,7 @@ import io.revmirror.protocol.runtime.ConnectionHandler;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.runtime.Listener;
 import io.revmirror.protocol.runtime.SystemEnvironment;
+import io.revmirror.protocol.stream.BatchFrame;
 import io.revmirror.server.NodeConfig;
 import io.revmirror.server.StoreNode;
 import io.revmirror.server.embedded.EmbeddedCluster;
@@ -64,6 +66,25 @@ class SlowTransferTest {
 
       await()
           .atMost(TIMEOUT)
+          .ignoreException(UnavailableException.class)
+          .until(() -> mirror.read(View::getRevision).value() >= revision);
+    }
+  }
+
+  @Test
+  void mirrorLeavesEverySlowFollowerForAFastLeader() throws IOException {
+    try (PartialReplyEnvironment partialReplies = new PartialReplyEnvironment();
+        ClientFixture fixture = new ClientFixture(directory, 5)) {
+      Mirror mirror =
+          fixture.connectMirror(
+              builder -> builder.provider(new DefaultClientProvider(partialReplies)));
+      int leaderId = fixture.cluster.waitUntilReady();
+      partialReplies.fastEndpoint = fixture.cluster.getEndpoints().get(leaderId - 1);
+      long revision = fixture.connectStoreClient().put(TEXT, KEY, "value").revision();
+
+      // A transfer timeout for three of the followers would take 60 s.
+      await()
+          .atMost(Duration.ofSeconds(50))
           .ignoreException(UnavailableException.class)
           .until(() -> mirror.read(View::getRevision).value() >= revision);
     }
@@ -147,18 +168,44 @@ class SlowTransferTest {
   void readRequestsNoFurtherCopyWhileRepliesArrive() throws IOException {
     try (PartialReplyEnvironment partialReplies = new PartialReplyEnvironment();
         ClientFixture fixture = new ClientFixture(directory, 3);
-        StoreClient client =
-            fixture
-                .configureBuilder(StoreClient.builder())
-                .readTimeout(Duration.ofSeconds(3))
-                .provider(new DefaultClientProvider(partialReplies))
-                .connect()) {
+        StoreClient client = connectReader(fixture, partialReplies)) {
       assertThatThrownBy(() -> readText(client, KEY)).isInstanceOf(UnavailableException.class);
       assertThat(partialReplies.requestCount.getAndSet(0)).isEqualTo(2);
 
       assertThatThrownBy(() -> readText(client, KEY)).isInstanceOf(UnavailableException.class);
       assertThat(partialReplies.requestCount).hasValue(1);
     }
+  }
+
+  @Test
+  void readLeavesOneSlowNodeAfterAllLinksWereSlow() throws IOException {
+    try (PartialReplyEnvironment partialReplies = new PartialReplyEnvironment();
+        ClientFixture fixture = new ClientFixture(directory, 3);
+        StoreClient client = connectReader(fixture, partialReplies)) {
+      await()
+          .atMost(TIMEOUT)
+          .pollInSameThread()
+          .until(
+              () -> {
+                assertThatThrownBy(() -> readText(client, KEY))
+                    .isInstanceOf(UnavailableException.class);
+                return partialReplies.requestCount.getAndSet(0) == 2;
+              });
+      partialReplies.maxStalledRequestCount = 1;
+
+      Throwable failure = catchThrowable(() -> readText(client, KEY));
+
+      ExpectedFailure.assertFails("UnavailableException", () -> assertThat(failure).isNull());
+    }
+  }
+
+  private static StoreClient connectReader(
+      ClientFixture fixture, PartialReplyEnvironment partialReplies) {
+    return fixture
+        .configureBuilder(StoreClient.builder())
+        .readTimeout(Duration.ofSeconds(3))
+        .provider(new DefaultClientProvider(partialReplies))
+        .connect();
   }
 
   private EmbeddedCluster startClusterWithoutNodeOne(int nodeCount) throws IOException {
@@ -213,6 +260,10 @@ class SlowTransferTest {
   /** Makes the reply to each {@link GetRequest} appear to arrive without end. */
   private static final class PartialReplyEnvironment extends ForwardingEnvironment {
     final AtomicInteger requestCount = new AtomicInteger();
+    volatile int maxStalledRequestCount = Integer.MAX_VALUE;
+
+    /** Once it is set, the batches of every other node arrive without end too. */
+    volatile Endpoint fastEndpoint;
 
     PartialReplyEnvironment() {
       super(SystemEnvironment.create(null));
@@ -220,7 +271,19 @@ class SlowTransferTest {
 
     @Override
     public Connection connect(Endpoint endpoint, EventLoop loop, ConnectionHandler handler) {
-      Connection connection = super.connect(endpoint, loop, handler);
+      ConnectionHandler filter =
+          (ConnectionHandler)
+              Proxy.newProxyInstance(
+                  ConnectionHandler.class.getClassLoader(),
+                  new Class<?>[] {ConnectionHandler.class},
+                  (_, method, arguments) ->
+                      method.getName().equals("onMessage")
+                              && arguments[2] instanceof BatchFrame
+                              && fastEndpoint != null
+                              && !endpoint.equals(fastEndpoint)
+                          ? null
+                          : method.invoke(handler, arguments));
+      Connection connection = super.connect(endpoint, loop, filter);
       return (Connection)
           Proxy.newProxyInstance(
               Connection.class.getClassLoader(),
@@ -229,8 +292,10 @@ class SlowTransferTest {
                 if (method.getName().equals("isReceivingMessage")) {
                   return true;
                 }
-                return method.getName().equals("send") && arguments[1] instanceof GetRequest
-                    ? requestCount.incrementAndGet()
+                return method.getName().equals("send")
+                        && arguments[1] instanceof GetRequest
+                        && requestCount.incrementAndGet() <= maxStalledRequestCount
+                    ? null
                     : method.invoke(connection, arguments);
               });
     }

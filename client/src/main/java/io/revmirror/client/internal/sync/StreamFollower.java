@@ -91,6 +91,7 @@ final class StreamFollower implements RpcListener {
 
   private volatile int sourceNodeId;
   private @Nullable Source source;
+  private int abortedTransferCount;
   private @Nullable RpcException historyRefusal;
   private long lastDialNanos;
 
@@ -234,6 +235,7 @@ final class StreamFollower implements RpcListener {
     }
     source.monitor().onBatch(batch.getRevision());
     transferTimeout.onBatch();
+    abortedTransferCount = 0;
     resetTriedNodes();
     burst.addBatch(batch);
   }
@@ -351,7 +353,9 @@ final class StreamFollower implements RpcListener {
   private void abandonSource(Source failed, String cause) {
     LOGGER.debug("Leaving the stream of node {}: {}", sourceNodeId, cause);
     failed.link().markSuspected();
-    if (failed.connection().isReceivingMessage(Long.MAX_VALUE)) {
+    // The client's own link is suspected only once every node has been slow.
+    if (failed.connection().isReceivingMessage(Long.MAX_VALUE)
+        && ++abortedTransferCount >= cluster.rankNodes(seed).size()) {
       transferTimeout.onTransferAborted(context.getNanoTime());
     }
     disconnect();
