@@ -6,5 +6,9 @@
 
 **Fix.** That exemption is removed, because the codec cannot tell the two rows apart and the query misses both. The error names the remedies.
 
-**Tests.** `ApplicationCodeTest.refusesAndRepairsARowWhoseOmittedComputedMemberHasAValueNow`, `refusesAnAbsentComputedMemberUnderAnyInclusion` and
+**Failed attempt.** Commit 13c10d01 required the member in every array element, so one whose getter always returns null made the row unreadable once
+another's result changed. Elements whose result is null or an empty array no longer count.
+
+**Tests.** `ApplicationCodeTest.refusesAndRepairsARowWhoseOmittedComputedMemberHasAValueNow`, `refusesAnAbsentComputedMemberUnderAnyInclusion`,
+`readsAnOutdatedComputedMemberBesideAnElementWithoutAResult` and
 `TypedQueryTest.rowWithoutItsComputedMemberIsRefusedRepairedAndDeleted`.

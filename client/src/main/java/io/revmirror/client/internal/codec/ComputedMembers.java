@@ -27,7 +27,9 @@ final class ComputedMembers {
   }
 
   /**
-   * Returns whether {@code pointer} leads through a computed member that {@code stored} has.
+   * Returns whether {@code pointer} leads through a computed member that {@code stored} has. It may
+   * be absent in one object for each null or empty array that the getter returns and that {@code
+   * stored} lacks.
    *
    * @param known the encoding of the value that {@code stored} decodes to, with its source classes
    */
@@ -36,16 +38,21 @@ final class ComputedMembers {
     List<JsonTree> storedObjects = streamObjects(stored).toList();
     List<JsonTree> knownObjects = streamObjects(known).toList();
     for (String name : IndexedPaths.splitPointer(pointer)) {
-      long computedCount =
+      List<JsonTree> computingObjects =
           knownObjects.stream()
-              .flatMap(object -> Stream.ofNullable(catalog.findProperty(object, name)))
-              .filter(Property::isComputed)
-              .count();
-      if (computedCount > 0) {
-        return computedCount
-            <= storedObjects.stream()
+              .filter(
+                  object ->
+                      Stream.ofNullable(catalog.findProperty(object, name))
+                          .anyMatch(Property::isComputed))
+              .toList();
+      if (!computingObjects.isEmpty()) {
+        List<JsonTree> storingObjects =
+            storedObjects.stream()
                 .filter(object -> !object.getMember(name).equals(Scalar.ABSENT))
-                .count();
+                .toList();
+        long omittedCount =
+            countEmptyMembers(computingObjects, name) - countEmptyMembers(storingObjects, name);
+        return computingObjects.size() <= storingObjects.size() + Math.max(0, omittedCount);
       }
       List<JsonTree> knownMembers = collectMemberObjects(knownObjects, name);
       // A segment without a member is an array index, which streamObjects has already passed.
@@ -55,6 +62,17 @@ final class ComputedMembers {
       }
     }
     return false;
+  }
+
+  /** Counts the members named {@code name} that have no index key: null or an empty array. */
+  private static long countEmptyMembers(List<JsonTree> objects, String name) {
+    return objects.stream()
+        .map(object -> object.getMember(name))
+        .filter(
+            member ->
+                member.isNullOrAbsent()
+                    || (member instanceof ArrayTree && member.elements().isEmpty()))
+        .count();
   }
 
   private static List<JsonTree> collectMemberObjects(List<JsonTree> objects, String name) {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonProperty.Access;
 import io.revmirror.client.internal.codec.decoder.Spellings;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -47,6 +48,17 @@ public enum MemberScope {
 
   public boolean hasUnwrittenMembers() {
     return this == DECLARED || this == COMPLETE;
+  }
+
+  /**
+   * Returns whether this scope can have a {@code @JsonIgnore} field of {@code fieldType} that the
+   * mapper decodes. Only strings, primitives, their wrappers and arrays of these qualify: the
+   * encoding of another type may vary, or fail and thereby disable the comparison of all members.
+   */
+  public boolean canIncludeIgnoredField(Class<?> fieldType) {
+    Class<?> type = fieldType.isArray() ? fieldType.getComponentType() : fieldType;
+    return hasUnwrittenMembers()
+        && (type == String.class || MethodType.methodType(type).unwrap().hasPrimitives());
   }
 
   /**

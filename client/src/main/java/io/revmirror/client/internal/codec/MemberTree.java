@@ -3,7 +3,6 @@ package io.revmirror.client.internal.codec;
 import io.revmirror.client.internal.codec.ClassDescription.Property;
 import io.revmirror.client.internal.codec.JsonTree.ArrayTree;
 import io.revmirror.client.internal.codec.JsonTree.Scalar;
-import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -34,7 +33,7 @@ final class MemberTree {
   /** The result of {@link ClassCatalog#findPropertyPath} for this member. */
   private final List<Property> propertyPath;
 
-  /** By member name or array index, without the computed members that other members determine. */
+  /** By member name or array index, without computed members. */
   private final Map<String, MemberTree> children = new LinkedHashMap<>();
 
   private boolean isIgnored;
@@ -62,11 +61,10 @@ final class MemberTree {
               source == null ? List.of() : findPropertyPath.apply(source.getClass(), name),
               sources,
               findPropertyPath);
-      children.put(name, child);
+      if (!child.isComputed()) {
+        children.put(name, child);
+      }
     }
-    children
-        .values()
-        .removeIf(child -> child.isComputed() && (child.isWritten || !hasUnencodedField()));
   }
 
   /** {@code wide} and {@code written} encode one value, whose parts are in {@code sources}. */
@@ -141,17 +139,6 @@ final class MemberTree {
   private boolean isComputed() {
     return propertyPath.stream().anyMatch(Property::isComputed)
         && !(source instanceof Collection || source instanceof Map);
-  }
-
-  /** Returns whether {@link #source} has a field whose value only a computed member can show. */
-  private boolean hasUnencodedField() {
-    return source != null
-        && Stream.<Class<?>>iterate(
-                source.getClass(), ClassCatalog::isApplicationClass, Class::getSuperclass)
-            .flatMap(type -> Stream.of(type.getDeclaredFields()))
-            .filter(field -> !Modifier.isStatic(field.getModifiers()))
-            .map(field -> children.get(field.getName()))
-            .anyMatch(child -> child == null || child.isComputed());
   }
 
   /** Maps each child to its counterpart in {@code other}. An element may have none. */

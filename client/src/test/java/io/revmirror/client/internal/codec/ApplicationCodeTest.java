@@ -113,6 +113,42 @@ class ApplicationCodeTest {
     assertThat(decodeRow(Lease.class, repaired, "/state")).isEqualTo(lease);
   }
 
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  record Permit(Long expiresAt) {
+    public String getState() {
+      if (expiresAt == null) {
+        return null;
+      }
+      return expiresAt <= CLOCK_SECONDS.get() ? "expired" : "active";
+    }
+
+    public String[] getLabels() {
+      return expiresAt == null ? new String[0] : new String[] {getState()};
+    }
+  }
+
+  record Permits(List<Permit> items) {}
+
+  @Test
+  void readsAnOutdatedComputedMemberBesideAnElementWithoutAResult() throws IOException {
+    Permits permits =
+        new Permits(List.of(new Permit(null), new Permit(CLOCK_SECONDS.get() + 1000)));
+    String stored = encodeRow(null, permits, createIndex("/items/state"));
+    assertThat(stored).contains("[{},", "'state':'active'");
+    CLOCK_SECONDS.addAndGet(1000);
+    assertThat(decodeRow(Permits.class, stored, "/items/state")).isEqualTo(permits);
+    assertThat(decodeRow(Permits.class, stored, "/items/labels")).isEqualTo(permits);
+  }
+
+  @Test
+  void refusesAnAbsentComputedMemberBesideAnElementWithoutAResult() {
+    for (String element : List.of("{}", "{'state':null}")) {
+      String stored = "{'items':[" + element + ",{'expiresAt':1}]}";
+      assertThatThrownBy(() -> decodeRow(Permits.class, stored, "/items/state"))
+          .hasMessageStartingWith("member /items/state ");
+    }
+  }
+
   @Test
   void refusesAnAbsentComputedMemberUnderAnyInclusion() {
     record Item(String name) {

@@ -483,8 +483,186 @@ class UnwrittenMemberCheckTest {
     String stored = "{'name':'a','token':'old','roles':['admin']}";
     assertThat(updateRow(codec, stored, value -> value.name = "b"))
         .isEqualTo(stored.replace("'a'", "'b'"));
-    assertRefused(codec, stored, value -> value.token = new Token("new"), "/token/value");
     assertRefused(codec, stored, value -> value.getRoles().add("x"), "/roles");
+  }
+
+  @Test
+  void refusesAChangeOfAScalarThatOnlyAGetterShows() throws IOException {
+    assertRefusalIsExpectedFailure(
+        Credentials.class, "{'token':'old'}", value -> value.token = new Token("new"));
+  }
+
+  static final class CachingToken {
+    public String text;
+    @JsonIgnore String[] parts;
+
+    public boolean isParsed() {
+      return parts != null;
+    }
+  }
+
+  static final class TokenHolder {
+    public String name;
+
+    @JsonProperty(access = WRITE_ONLY)
+    public CachingToken token;
+  }
+
+  @Test
+  void getterOfAnIgnoredCacheIsNoChange() throws IOException {
+    String stored = "{'name':'a','token':{'text':'t'}}";
+    assertThat(
+            updateRow(
+                createCodec(TokenHolder.class),
+                stored,
+                holder -> {
+                  holder.name = "b";
+                  holder.token.parts = new String[] {"t"};
+                }))
+        .isEqualTo(stored.replace("'a'", "'b'"));
+  }
+
+  static final class Department {
+    public UUID instanceId = UUID.randomUUID();
+    public String id;
+  }
+
+  static final class Employee extends Item {
+    @JsonIgnore public String salt = UUID.randomUUID().toString();
+    @JsonIgnore final Department department = new Department();
+
+    @JsonProperty
+    public void setSalt(String value) {
+      salt = value;
+    }
+
+    @JsonProperty("departmentId")
+    public void setDepartment(String id) {
+      department.id = id;
+    }
+  }
+
+  @Test
+  void varyingIgnoredFieldThatTheRowLacksIsNoChange() throws IOException {
+    assertThat(updateRow(createCodec(Employee.class), "{'name':'a'}", value -> value.name = "b"))
+        .isEqualTo("{'name':'b'}");
+  }
+
+  @Test
+  void ignoredObjectThatASetterResolvesIsNoChange() throws IOException {
+    String stored = "{'name':'a','salt':'s','departmentId':'1'}";
+    assertThat(updateRow(createCodec(Employee.class), stored, value -> value.name = "b"))
+        .isEqualTo(stored.replace("'a'", "'b'"));
+  }
+
+  @Test
+  void refusesAChangeOfAnIgnoredObject() throws IOException {
+    assertRefusalIsExpectedFailure(
+        Employee.class, "{'departmentId':'1'}", value -> value.setDepartment("2"));
+  }
+
+  static final class IgnoredOwnerItem extends Item {
+    @JsonIgnore public DetachedOwner owner = new DetachedOwner();
+    String password;
+
+    @JsonProperty
+    public void setOwner(DetachedOwner value) {
+      owner = value;
+    }
+
+    public void setPassword(String value) {
+      password = value;
+    }
+  }
+
+  @Test
+  void refusesAChangeBesideAnIgnoredFieldThatCannotBeEncoded() {
+    JsonCodec<IgnoredOwnerItem> codec = createCodec(IgnoredOwnerItem.class);
+    assertRefused(codec, "{'password':'p'}", item -> item.limit = 1, "/limit");
+    assertRefused(codec, "{'password':'p'}", item -> item.setPassword("q"), "/password");
+  }
+
+  @com.fasterxml.jackson.databind.annotation.JsonDeserialize(builder = BuiltUser.Builder.class)
+  @tools.jackson.databind.annotation.JsonDeserialize(builder = BuiltUser.Builder.class)
+  static final class BuiltUser {
+    public String name;
+    String pin;
+
+    static final class Builder {
+      private final BuiltUser user = new BuiltUser();
+
+      public Builder withPin(String value) {
+        user.pin = value;
+        return this;
+      }
+
+      public BuiltUser build() {
+        return user;
+      }
+    }
+  }
+
+  @Test
+  void refusesAChangeOfAMemberThatABuilderDecodes() throws IOException {
+    assertRefusalIsExpectedFailure(BuiltUser.class, "{'pin':'1'}", user -> user.pin = "2");
+  }
+
+  static final class RenamedParameterUser {
+    public String name;
+    String secret;
+    @JsonIgnore String passwordHash;
+
+    @JsonCreator
+    RenamedParameterUser(
+        @JsonProperty("secret") String text, @JsonProperty("password_hash") String hash) {
+      secret = text;
+      passwordHash = hash;
+    }
+  }
+
+  @Test
+  void refusesAChangeOfAnIgnoredFieldWhoseParameterHasAnotherName() throws IOException {
+    assertRefusalIsExpectedFailure(
+        RenamedParameterUser.class, "{'password_hash':'p'}", user -> user.passwordHash = "q");
+  }
+
+  @Test
+  void refusesAChangeOfAFieldWhoseParameterHasAnotherJavaName() throws IOException {
+    String stored = "{'secret':'s'}";
+    Consumer<RenamedParameterUser> edit = user -> user.secret = "t";
+    if (version == JacksonVersion.JACKSON_2) {
+      assertRefused(createCodec(RenamedParameterUser.class), stored, edit, "/secret");
+    } else {
+      assertRefusalIsExpectedFailure(RenamedParameterUser.class, stored, edit);
+    }
+  }
+
+  static final class UnlinkedFieldUser {
+    public String name;
+    @JsonIgnore transient String password;
+    @JsonIgnore boolean isAdmin;
+
+    @JsonProperty
+    public void setPassword(String value) {
+      password = value;
+    }
+
+    @JsonProperty
+    public void setAdmin(boolean value) {
+      isAdmin = value;
+    }
+  }
+
+  @Test
+  void refusesAChangeOfATransientIgnoredField() throws IOException {
+    assertRefusalIsExpectedFailure(
+        UnlinkedFieldUser.class, "{'password':'p'}", user -> user.setPassword("q"));
+  }
+
+  @Test
+  void refusesAChangeOfAnIgnoredFieldWithAPrefix() throws IOException {
+    assertRefusalIsExpectedFailure(
+        UnlinkedFieldUser.class, "{'admin':true}", user -> user.setAdmin(false));
   }
 
   @Test
@@ -615,6 +793,15 @@ class UnwrittenMemberCheckTest {
 
   private <T> JsonCodec<T> createCodec(Class<T> type) {
     return TestCodecs.createCodec(version, type);
+  }
+
+  private <T> void assertRefusalIsExpectedFailure(Class<T> type, String stored, Consumer<T> edit)
+      throws IOException {
+    JsonCodec<T> codec = createCodec(type);
+    T value = readRow(codec, stored);
+    edit.accept(value);
+    Throwable failure = catchThrowable(() -> mergeRow(codec, stored, value));
+    ExpectedFailure.assertFails("not to be null", () -> assertThat(failure).isNotNull());
   }
 
   private static <T> void assertRefused(

@@ -81,19 +81,23 @@ final class Jackson2ScopeIntrospector extends AnnotationIntrospectorPair {
   @Override
   public boolean hasIgnoreMarker(AnnotatedMember member) {
     return super.hasIgnoreMarker(member)
-        && !(scope.hasUnwrittenMembers()
-            && member instanceof AnnotatedField field
+        && !(member instanceof AnnotatedField field
+            && scope.canIncludeIgnoredField(field.getRawType())
             && isDecoded(field));
   }
 
-  /** An annotated setter or creator parameter overrides {@code @JsonIgnore} on {@code field}. */
+  /**
+   * An annotated setter or creator parameter overrides {@code @JsonIgnore} on {@code field},
+   * provided that {@link #scope} adds its property.
+   */
   private boolean isDecoded(AnnotatedField field) {
     BeanDescription bean =
         readConfig.introspect(readConfig.constructType(field.getDeclaringClass()));
     return bean.findProperties().stream()
         .filter(property -> property.getInternalName().equals(field.getName()))
         .filter(property -> !bean.getIgnoredPropertyNames().contains(property.getName()))
-        .anyMatch(property -> property.hasSetter() || property.hasConstructorParameter());
+        .filter(property -> property.hasSetter() || property.hasConstructorParameter())
+        .anyMatch(property -> findPropertyAccess(property.getMutator()) == Access.READ_WRITE);
   }
 
   @Override

@@ -71,12 +71,15 @@ final class Jackson3ScopeIntrospector extends AnnotationIntrospectorPair {
   @Override
   public boolean hasIgnoreMarker(MapperConfig<?> config, AnnotatedMember member) {
     return super.hasIgnoreMarker(config, member)
-        && !(scope.hasUnwrittenMembers()
-            && member instanceof AnnotatedField field
+        && !(member instanceof AnnotatedField field
+            && scope.canIncludeIgnoredField(field.getRawType())
             && isDecoded(field));
   }
 
-  /** An annotated setter or creator parameter overrides {@code @JsonIgnore} on {@code field}. */
+  /**
+   * An annotated setter or creator parameter overrides {@code @JsonIgnore} on {@code field},
+   * provided that {@link #scope} adds its property.
+   */
   private boolean isDecoded(AnnotatedField field) {
     ClassIntrospector introspector = readConfig.classIntrospectorInstance();
     JavaType type = readConfig.constructType(field.getDeclaringClass());
@@ -86,7 +89,9 @@ final class Jackson3ScopeIntrospector extends AnnotationIntrospectorPair {
     return bean.findProperties().stream()
         .filter(property -> property.getInternalName().equals(field.getName()))
         .filter(property -> !bean.getIgnoredPropertyNames().contains(property.getName()))
-        .anyMatch(property -> property.hasSetter() || property.hasConstructorParameter());
+        .filter(property -> property.hasSetter() || property.hasConstructorParameter())
+        .anyMatch(
+            property -> findPropertyAccess(readConfig, property.getMutator()) == Access.READ_WRITE);
   }
 
   @Override
