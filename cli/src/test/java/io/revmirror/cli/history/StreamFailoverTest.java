@@ -7,11 +7,13 @@ import io.revmirror.cli.CommandRun;
 import io.revmirror.client.history.ContinuousBackup;
 import io.revmirror.client.history.model.BackupSchedule;
 import io.revmirror.client.internal.history.BatchStream;
+import io.revmirror.client.internal.history.StreamEndpoints;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.cluster.Welcome;
 import io.revmirror.protocol.read.DelayProbe;
@@ -31,6 +33,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -149,6 +152,88 @@ class StreamFailoverTest {
           .until(() -> completion.isDone() || receivedRevision.get() == revision);
 
       assertThat(completion).isNotDone();
+    }
+  }
+
+  @Test
+  void topologyOfARemovedNodeDoesNotHideARevocation() {
+    assertFinalError(
+        true,
+        List.of(
+            ErrorCode.NO_QUORUM,
+            ErrorCode.NOT_READY,
+            ErrorCode.UNAUTHENTICATED,
+            ErrorCode.UNAUTHENTICATED),
+        ErrorCode.UNAUTHENTICATED);
+  }
+
+  @Test
+  void clusterMismatchOfAFormerEndpointIsNotPermanent() {
+    assertFinalError(
+        true, List.of(ErrorCode.CLUSTER_MISMATCH, ErrorCode.NO_QUORUM), ErrorCode.NO_QUORUM);
+  }
+
+  @Test
+  void revocationIsPermanentIfOnlyAProxyIsReachable() {
+    assertFinalError(
+        false, List.of(ErrorCode.UNAUTHENTICATED, ErrorCode.NOT_READY), ErrorCode.UNAUTHENTICATED);
+  }
+
+  /**
+   * Runs two streams on shared endpoints, as a backup does. In the second, mock node i answers
+   * probes with {@code codes.get(i)}. Node 0 is the configured endpoint, and the others are the
+   * members.
+   *
+   * @param isReplaced whether node 0 is a removed node that still lists itself, or else a proxy
+   */
+  private static void assertFinalError(
+      boolean isReplaced, List<ErrorCode> codes, ErrorCode expectedCode) {
+    UUID clusterId = UUID.randomUUID();
+    List<Member> nodes = new CopyOnWriteArrayList<>();
+    AtomicInteger probeCount = new AtomicInteger();
+    AtomicBoolean isFailing = new AtomicBoolean();
+    try (Environment environment = SystemEnvironment.create(null)) {
+      for (ErrorCode code : codes) {
+        int nodeId = nodes.size() + 1;
+        boolean isRemoved = isReplaced && nodes.isEmpty();
+        ConnectionHandler handler =
+            (connection, requestId, message) ->
+                connection.send(
+                    requestId,
+                    switch (message) {
+                      case Hello _ ->
+                          new Welcome(
+                              clusterId,
+                              nodeId,
+                              new Topology(1, 2, nodes.stream().skip(isRemoved ? 0 : 1).toList()));
+                      case Subscribe _ -> new Subscribed();
+                      default -> {
+                        if (isRemoved || isFailing.get()) {
+                          yield new Failure(code, code.name());
+                        }
+                        probeCount.incrementAndGet();
+                        yield new ProbeReply(1, 0, 0);
+                      }
+                    });
+        nodes.add(new Member(nodeId, startMockNode(environment, handler), true));
+      }
+      StreamEndpoints endpoints =
+          new StreamEndpoints(new ClusterSelector(List.of(nodes.getFirst().endpoint()), clusterId));
+      try (BatchStream stream = new BatchStream(environment, 0, _ -> {}, _ -> true)) {
+        CompletableFuture<?> completion = stream.start(endpoints);
+        // The stream records the members between its second and third probe.
+        await().atMost(TIMEOUT).until(() -> completion.isDone() || probeCount.get() >= 3);
+        assertThat(completion).isNotDone();
+      }
+      isFailing.set(true);
+      try (BatchStream stream = new BatchStream(environment, 1, _ -> {}, _ -> true)) {
+        stream.requireHistoryHash(0);
+
+        assertThat(stream.start(endpoints))
+            .failsWithin(TIMEOUT)
+            .withThrowableThat()
+            .withMessageContaining(expectedCode.name());
+      }
     }
   }
 

@@ -316,7 +316,7 @@ public final class BatchStream implements RpcListener, AutoCloseable {
           throw new RpcException(failure.code(), RpcException.Delivery.ANSWERED, failure.message());
         }
         requireProgress(connection);
-        endpoints.setMembers(getTopology(connection));
+        endpoints.setMembers(endpoint, getTopology(connection));
         Thread.sleep(PROBE_INTERVAL_MILLIS);
       }
     } finally {

@@ -13,6 +13,8 @@ import java.util.stream.Stream;
 public final class StreamEndpoints {
   private final ClusterSelector selector;
   private final Set<Endpoint> memberEndpoints = new LinkedHashSet<>();
+  private Set<Endpoint> confirmedMemberEndpoints = Set.of();
+  private boolean usesMemberEndpoint;
 
   public StreamEndpoints(ClusterSelector selector) {
     this.selector = selector;
@@ -37,15 +39,25 @@ public final class StreamEndpoints {
     topology.members().forEach(member -> memberEndpoints.add(member.endpoint()));
   }
 
-  /** Replaces the members with those in the {@code topology} of a node that is current. */
-  synchronized void setMembers(Topology topology) {
+  /**
+   * Replaces the members with those in the {@code topology} of the current node at {@code source}.
+   */
+  synchronized void setMembers(Endpoint source, Topology topology) {
     memberEndpoints.clear();
     addMembers(topology);
+    confirmedMemberEndpoints = Set.copyOf(memberEndpoints);
+    usesMemberEndpoint = memberEndpoints.contains(source);
   }
 
-  /** Returns whether more than half of the configured endpoints, or of the members, match. */
+  /**
+   * Returns whether more than half of the members, or of the configured endpoints, match. The
+   * latter may be proxies or former members, so they count unless the last current node was reached
+   * at its member endpoint.
+   */
   synchronized boolean matchesMajority(Predicate<Endpoint> predicate) {
-    return Stream.of(selector.endpoints(), memberEndpoints)
+    return Stream.of(
+            usesMemberEndpoint ? List.<Endpoint>of() : selector.endpoints(),
+            confirmedMemberEndpoints.isEmpty() ? memberEndpoints : confirmedMemberEndpoints)
         .anyMatch(endpoints -> 2 * endpoints.stream().filter(predicate).count() > endpoints.size());
   }
 }
