@@ -249,7 +249,9 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-stopped-learners-block-election](bug-stopped-learners-block-election.md): Two learners, left by `member add` commands that timed out, kept three of five voters from electing a leader, and `safe-to-stop` approved.
 - [bug-stopped-voters-keep-disk-quota](bug-stopped-voters-keep-disk-quota.md): Two voters that stopped at the disk quota blocked all inserts, even into an empty store
 - [bug-stream-ends-on-healthy-cluster](bug-stream-ends-on-healthy-cluster.md): A watch or a continuous backup ended with an old error, or with a timeout that its own reader had caused.
+- [bug-stream-former-endpoint](bug-stream-former-endpoint.md): A former endpoint that another cluster reused ended a watch and a continuous backup.
 - [bug-stream-ignores-new-members](bug-stream-ignores-new-members.md): A watch ended and a continuous backup stalled once all of their endpoints had been replaced.
+- [bug-stream-revoked-backup-retries](bug-stream-revoked-backup-retries.md): A revoked continuous backup kept retrying while a removed node was running.
 - [bug-timed-out-id-expires](bug-timed-out-id-expires.md): An id that `orTimeout` reported as unknown resolved to `OUTCOME_EXPIRED` within minutes instead of 24 hours.
 - [bug-tutorial-revocation-at-quota](bug-tutorial-revocation-at-quota.md): The tutorial's `revokeUser` failed at a quota.
 - [bug-two-common-names](bug-two-common-names.md): A certificate with the subject `CN=alice,CN=Users,...` got the name `Users`, so revoking `alice` had no effect.
