@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ final class CsvMapping {
   private int minRowWidth;
 
   private final SplitNumberCheck splitNumberCheck;
+  private boolean isFirstRow = true;
 
   /**
    * {@code rowScanner} passes the cells of each row to its argument, if it can read the file again.
@@ -73,6 +75,13 @@ final class CsvMapping {
 
   RowParser.ParsedRow convertRow(List<String> cells) throws IOException {
     requireCellsMatchHeader(cells);
+    if (isFirstRow
+        && valueColumn < 0
+        && cells.get(keyColumn).equalsIgnoreCase(header.names().get(keyColumn))) {
+      throw new IllegalArgumentException(
+          "this row and the one above it both name the key column; remove the one that is not the header");
+    }
+    isFirstRow = false;
     requireUnshiftedCells(cells);
     CsvCell key = getCell(cells, keyColumn, keyEncodingColumn);
     if (key.encoding().isBlank()) {
@@ -105,11 +114,7 @@ final class CsvMapping {
       throw new IllegalArgumentException(
           "the row starts with a byte order mark, as the header of an appended file does; remove the header or the mark");
     }
-    if (header.names().stream()
-        .allMatch(
-            name ->
-                name.isEmpty()
-                    || countMatches(cells, name) >= countMatches(header.names(), name))) {
+    if (isRepeatedHeader(cells)) {
       throw new IllegalArgumentException("the row repeats the header");
     }
     for (int column = 0; column < Math.max(cells.size(), types.length); column++) {
@@ -125,8 +130,16 @@ final class CsvMapping {
     }
   }
 
-  private static long countMatches(List<String> cells, String name) {
-    return cells.stream().filter(cell -> cell.strip().equalsIgnoreCase(name)).count();
+  /** Returns whether the row has all column names, in another order or letter case but not both. */
+  private boolean isRepeatedHeader(List<String> cells) {
+    List<String> names = header.names();
+    return names.stream()
+            .allMatch(
+                name ->
+                    name.isEmpty() || cells.stream().anyMatch(cell -> cell.strip().equals(name)))
+        || (cells.size() >= namedWidth
+            && IntStream.range(0, namedWidth)
+                .allMatch(column -> cells.get(column).strip().equalsIgnoreCase(names.get(column))));
   }
 
   /** An unquoted delimiter shifts the later cells, and the excess one may be empty. */

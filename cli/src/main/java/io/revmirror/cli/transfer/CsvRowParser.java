@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * determines the delimiter; titles above it and empty rows are skipped.
  */
 final class CsvRowParser implements RowParser {
-  static final int MAX_HEADER_LINE = 20;
+  private static final int MAX_HEADER_LINE = 20;
   private static final int MAX_LOOKAHEAD_CHARS = 65_536;
 
   private record Body(CsvHeader header, CsvParser parser, CsvMapping mapping, long headerLine) {}
@@ -24,6 +24,7 @@ final class CsvRowParser implements RowParser {
   private final @Nullable String keyField;
   private final Map<String, ColumnType> typesByName;
   private final QuoteMode quoteMode;
+  private final long firstLine;
   private final Consumer<String> noteOutput;
   private final Consumer<Consumer<List<String>>> rowScanner;
   private @Nullable Body body;
@@ -35,12 +36,14 @@ final class CsvRowParser implements RowParser {
       @Nullable String keyField,
       Map<String, ColumnType> typesByName,
       QuoteMode quoteMode,
+      long firstLine,
       Consumer<String> noteOutput,
       Consumer<Consumer<List<String>>> rowScanner) {
     this.reader = reader;
     this.keyField = keyField;
     this.typesByName = typesByName;
     this.quoteMode = quoteMode;
+    this.firstLine = firstLine;
     this.noteOutput = noteOutput;
     this.rowScanner = rowScanner;
   }
@@ -87,7 +90,8 @@ final class CsvRowParser implements RowParser {
     while (lineNumber < MAX_HEADER_LINE) {
       long startLine = lineNumber + 1;
       CsvHeader header = CsvHeader.parseHeader(readRowText(), keyColumn, quoteMode);
-      if (header != null && !isTitle(header)) {
+      if (header != null) {
+        requireNoSecondHeader(header, startLine);
         if (startLine > 1) {
           noteOutput.accept("skipping the lines above the header on line " + startLine);
         }
@@ -104,9 +108,9 @@ final class CsvRowParser implements RowParser {
   }
 
   /** Reads ahead, so that no row is saved under a title that names the key column. */
-  private boolean isTitle(CsvHeader header) throws IOException {
+  private void requireNoSecondHeader(CsvHeader header, long headerLine) throws IOException {
     if (keyField == null) {
-      return false; // CsvMapping accepts only the columns of an export.
+      return; // CsvMapping accepts only the columns of an export.
     }
     CsvTitleCheck check = new CsvTitleCheck(header, keyField);
     CsvRowParser lookahead =
@@ -115,18 +119,25 @@ final class CsvRowParser implements RowParser {
             keyField,
             typesByName,
             quoteMode,
+            firstLine,
             noteOutput,
             rowScanner);
     lookahead.lineNumber = lineNumber;
-    try {
-      while (lookahead.lineNumber < MAX_HEADER_LINE) {
-        long startLine = lookahead.lineNumber + 1;
-        check.addRow(lookahead.readRowText(), startLine);
+    while (lookahead.lineNumber < MAX_HEADER_LINE) {
+      long startLine = lookahead.lineNumber + 1;
+      String text;
+      try {
+        text = lookahead.readRowText();
+      } catch (IllegalArgumentException _) {
+        return; // A quoted cell continues after the last of these lines.
       }
-    } catch (IllegalArgumentException _) {
-      // A quoted cell continues after the last of these lines.
+      if (check.addRow(text) && startLine >= firstLine) {
+        lineNumber = 1; // A later resume line would skip rows once the titles are removed.
+        throw new IllegalArgumentException(
+            "line %1$d and line %2$d both name the key column; if line %2$d is the header, remove the lines above it; if it is data, remove the empty rows above it or swap it with another row; otherwise remove it"
+                .formatted(headerLine, startLine));
+      }
     }
-    return check.isTitle();
   }
 
   /** Returns up to {@code maxLineCount} whole lines without consuming them. */

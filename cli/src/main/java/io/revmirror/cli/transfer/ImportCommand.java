@@ -170,7 +170,13 @@ final class ImportCommand extends Subcommand {
     RowParser parser =
         isCsv()
             ? new CsvRowParser(
-                reader, keyField, typesByName, quoteMode, getErrorOutput()::println, this::scanRows)
+                reader,
+                keyField,
+                typesByName,
+                quoteMode,
+                firstLine,
+                getErrorOutput()::println,
+                this::scanRows)
             : new JsonLinesParser(reader, keyField);
     long rowCount = 0;
     try {
@@ -208,7 +214,7 @@ final class ImportCommand extends Subcommand {
       BufferedReader reader = new BufferedReader(limit);
       skipByteOrderMark(reader);
       CsvRowParser parser =
-          new CsvRowParser(reader, keyField, typesByName, quoteMode, _ -> {}, _ -> {});
+          new CsvRowParser(reader, keyField, typesByName, quoteMode, firstLine, _ -> {}, _ -> {});
       while (parser.nextRow()) {
         limit.startRow();
         action.accept(parser.getCells());

@@ -112,8 +112,6 @@ class ImportExportTest {
         "id, owner, year\n007, \"'a,b\", 2020\n8, , \n",
         "\uFEFFid;owner;year\r\n007;'a,b;2020\r\n8;;",
         "sep=;\rFleet report;;\r;;\r\"id\"; owner ;year;;\r007;'a,b; 2020;;\r;;;;\r8;;;;\r\r",
-        "ID\r\nid;owner;year\r\n007;'a,b;2020\r\n8;;\r\n",
-        "id;;\nFleet;;\nid;owner;year\n007;'a,b;2020\n8;;\n",
         "id\towner\tyear\n\n007\t'a,b\t2020\n8\t\t\n"
       })
   void spreadsheetVariantsGiveTheSameRows(String content) throws IOException {
@@ -156,6 +154,7 @@ class ImportExportTest {
               "id",
               Map.of(),
               QuoteMode.ENCLOSING,
+              /* firstLine= */ 1,
               _ -> {},
               _ -> {});
       assertThat(parser.nextRow()).as(content).isTrue();
@@ -188,12 +187,14 @@ class ImportExportTest {
   @ValueSource(
       strings = {
         "Sorted by,ID\r\nExported,2027-01-08\r\n,\r\nid,owner\r\n1,acme\r\n",
-        "Sorted by,id\nid,owner\n1,acme\n",
+        "ID\r\nid;owner;year\r\n007;'a,b;2020\r\n8;;\r\n",
+        "id;;\nFleet;;\nid;owner;year\n007;'a,b;2020\n8;;\n",
+        "Fleet\n\nID\n\nnote|note|id\na|b|1\n",
+        "id\n1\n2\n3\nid,owner\n4,acme\n",
+        "ID\na\nb\n\nSorted by,ID\n",
         "Sorted by,id\nExported,today\nowner,year,id\nacme,2020,1\n",
         "Sorted by,id\nExported,today\nid;owner\n1;acme\n",
-        "ID,all\nExported,today\nid,owner\n1,acme\n",
-        "id,all\nExported,today\n\nid,owner\n1,acme\n",
-        "id,all\n\nowner,id\nacme,1\n"
+        "id,all\nExported,today\n\nid,owner\n1,acme\n"
       })
   void noRowIsSavedUnderATitle(String content) throws IOException {
     String prefix = UUID.randomUUID() + "/";
@@ -209,6 +210,12 @@ class ImportExportTest {
         "ID,Kind\na,id\nb,name",
         "id,kind\na,text\nid,number\n",
         "kind,id\nid,a\nid,b\n",
+        "kind,id\nname,a\nid,b\n",
+        "Kind,ID\nid,a\nname,b\n",
+        "kind,id\nname,a\n\nid,b\n",
+        "Kind,ID\r\r\nname,a\r\r\nid,b\r\r\n",
+        "id,kind\na,text\nkind,ID\n",
+        "ID,Kind\na,text\nid,number\n",
         "kind,id\nid,a1\nname,b1\n",
         "id,columns\na,x|id|y\nb,\"x\nid\"\n",
         "id,ID\na,b\nc,id\n",
@@ -218,6 +225,29 @@ class ImportExportTest {
     String prefix = UUID.randomUUID() + "/";
     importText("a.csv", content, "--key-field=id --prefix=" + prefix).waitForOutput();
     assertThat(readRows(prefix)).hasSize(2);
+  }
+
+  @Test
+  void secondHeaderWithDuplicateNamesIsRefused() throws IOException {
+    String content = "ID,All,Exported\nID,note,note\n1,a,b\n";
+    assertThat(
+            importText("a.csv", content, "--key-field=ID --prefix=duplicate-names/").waitForError())
+        .contains("line 2", "both name the key column");
+    assertThat(readRows("duplicate-names/")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ID,Owner name", "id,owner", "id;owner", "Sorted,by,id"})
+  void fromLineSkipsASecondHeader(String secondHeader) throws IOException {
+    String prefix = UUID.randomUUID() + "/";
+    String content = "id,owner\n\n" + secondHeader + "\n1,acme\n";
+    String options = "--key-field=id --prefix=" + prefix;
+    assertThat(importText("a.csv", content, options + " --from-line=3").waitForError())
+        .contains("both name the key column");
+
+    importText("a.csv", content, options + " --from-line=4").waitForOutput();
+
+    assertThat(readRows(prefix)).isEqualTo(Map.of("1", "{\"id\":\"1\",\"owner\":\"acme\"}"));
   }
 
   @Test
@@ -465,13 +495,21 @@ class ImportExportTest {
     ExpectedFailure.assertFails("note", () -> assertThat(rows).isEmpty());
   }
 
-  /** The file is also a table with the columns "id" and "all". */
-  @Test
-  void titleThatIsAWellFormedHeaderSavesNoWrongKey() throws IOException {
-    importText("rows.csv", "id,all\nowner,id\nacme,1\n", "--key-field=id --prefix=titled/")
-        .waitForOutput();
+  /** Each file is also a well-formed table whose header is the first line. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,all\nowner,id\nacme,1\n",
+        "id,all\n\nowner,id\nacme,1\n",
+        "Sorted by,id\nid,owner\n1,acme\n",
+        "Sorted by,id\n,\nid,owner\n1,acme\n",
+        "ID,all\nExported by acme,today\nid,owner\n1,acme\n"
+      })
+  void titleThatIsAWellFormedHeaderSavesNoWrongKey(String content) throws IOException {
+    String prefix = UUID.randomUUID() + "/";
+    importText("rows.csv", content, "--key-field=id --prefix=" + prefix).waitForOutput();
 
-    Map<String, String> rows = readRows("titled/");
+    Map<String, String> rows = readRows(prefix);
     ExpectedFailure.assertFails(
         "acme", () -> assertThat(rows.keySet()).noneMatch(key -> key.endsWith("acme")));
   }
