@@ -16,3 +16,6 @@ of the file `sync-probe`, and reports itself as not ready after 1 s without one.
 
 Simulation seed 86 then found that a probe which ended after its node had stopped read the closed engine. Its callback is now guarded
 (`AdminOperationsTest.nodeStopsWhileAStatusRequestWaitsForItsDisk`).
+
+A model that checked the probe filled a follower's file system. Overwriting the file needed no space, so `safe-to-stop` approved a stop after which that follower
+could not vote. Each probe now creates the file anew (`SyncProbeTest.reportsADiskThatHasFilledSinceTheLastProbe`).

@@ -17,6 +17,7 @@ began it again. `watch`, the continuous backup, commit uploads and links between
 A model that checked this fix found that commits kept uploading after their timeout, and blocked the client's later ones for 57 s. Upload progress now counts only
 up to the commit's deadline (`RpcConnectionTest.uploadProgressPostponesATimeoutOnlyUpToItsLimit`).
 It also kept a mirror stale for 15 s on a second slow follower beside a fast leader, so a mirror now tries every node first (`SlowTransferTest.mirrorLeavesEverySlowFollowerForAFastLeader`).
+That delays the recovery on a mirror's own slow link: from 11 to 13 s for one mirror, and from 19 to 27 s for 60, against transfers of 3.2 and 9.6 s.
 
 **Open.** For 30 s after two slow replies, a `StoreClient` read waits for one slow node. Without that memory, each read on a slow link would share it with a second copy.
 `SlowTransferTest.readLeavesOneSlowNodeAfterAllLinksWereSlow` is an expected failure.

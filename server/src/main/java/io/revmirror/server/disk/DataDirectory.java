@@ -178,11 +178,16 @@ public final class DataDirectory implements Closeable {
     }
   }
 
-  /** Writes and syncs one byte. The sync of an unchanged file need not reach the device. */
+  /**
+   * Writes, syncs and deletes a new file, which needs free space as a vote does. The sync of an
+   * unchanged file need not reach the device.
+   */
   public void writeProbeFile() throws IOException {
     try (DiskFile file = disk.openForWriting(path.resolve(PROBE_FILE))) {
       file.write(0, new byte[1]);
       file.sync();
+    } finally {
+      disk.delete(path.resolve(PROBE_FILE));
     }
   }
 

@@ -25,6 +25,18 @@ class SyncProbeTest extends StorageTestBase {
   }
 
   @Test
+  void reportsADiskThatHasFilledSinceTheLastProbe() throws IOException {
+    TestNode node = startNode(3);
+    assertThat(checkDisk(node)).isEmpty();
+
+    node.disk.setCapacityBytes(node.disk.getUsedBytes());
+    assertThat(checkDisk(node)).contains("No space left");
+
+    node.disk.setCapacityBytes(Long.MAX_VALUE);
+    assertThat(checkDisk(node)).isEmpty();
+  }
+
+  @Test
   void syncThatExceedsTheTimeoutPassesTheChecksOfTheNextTwoSeconds() throws IOException {
     TestNode node = startNode(3);
     node.environment.setPoolPaused("log-writer", true);
