@@ -161,7 +161,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-compressed-etcd-requests](bug-compressed-etcd-requests.md): Compressed etcd requests were charged at their size on the wire, so one connection could exhaust a node's heap.
 - [bug-computing-listeners-delay-others](bug-computing-listeners-delay-others.md): Change listeners that computed on every processor delayed the other listeners and made asynchronous calls time out.
 - [bug-count-guard-on-recreated-index](bug-count-guard-on-recreated-index.md): A count guard from a lagging mirror failed with `INDEX_NOT_FOUND` for an index that had been dropped and created again.
-- [bug-csv-title-becomes-header](bug-csv-title-becomes-header.md): A CSV title that named the key column became the header, and wrong rows were saved with exit code 0.
+- [bug-csv-title-becomes-header](bug-csv-title-becomes-header.md): Open: a CSV title that names the key column can become the header, and wrong rows are saved with exit code 0.
 - [bug-demo-signal](bug-demo-signal.md): Ctrl-C on `demo` without `--json` printed `UNAVAILABLE` instead of `CLOSED`.
 - [bug-distant-etcd-client](bug-distant-etcd-client.md): An etcd client could not write if its round trip exceeded 1 s or half its timeout, and hung if it had no deadline.
 - [bug-distant-mirror-starves](bug-distant-mirror-starves.md): Open: a mirror 100 to 200 ms away fails many of its transactions on hot keys.
