@@ -83,7 +83,8 @@ public final class EtcdServer implements AutoCloseable {
             .intercept(new CallerInterceptor(store))
             .intercept(transport)
             .addService(
-                RequestMarshaller.wrapService(new KvService(store, revisions, responder, readers)))
+                RequestMarshaller.wrapService(
+                    new KvService(store, revisions, responder, readers, environment)))
             .addService(
                 RequestMarshaller.wrapService(new WatchService(store, revisions, watchLoops)))
             .addService(

@@ -6,6 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.protobuf.ByteString;
+import io.grpc.ConnectivityState;
+import io.grpc.Grpc;
+import io.grpc.ManagedChannel;
+import io.grpc.TlsChannelCredentials;
 import io.revmirror.client.Mirror;
 import io.revmirror.client.MirrorState;
 import io.revmirror.client.StoreClient;
@@ -13,6 +18,9 @@ import io.revmirror.client.Table;
 import io.revmirror.client.View;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.internal.history.BatchStream;
+import io.revmirror.etcd.EtcdServer;
+import io.revmirror.etcd.api.KVGrpc;
+import io.revmirror.etcd.api.PutRequest;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.cluster.Hello;
@@ -124,6 +132,50 @@ class CertificateRotationTest {
 
         waitUntil(() -> cluster.getNode(1).isLeader() || cluster.getNode(2).isLeader());
         assertThat(node.getTermination()).isNotDone();
+      }
+    }
+  }
+
+  /** Forwarding fails here because only node 3 serves the etcd API. */
+  @ParameterizedTest
+  @CsvSource({"500", "60000"})
+  void expiredNodeClosesAnEtcdConnectionOnlyIfAnotherNodeLeads(long putTimeoutMillis)
+      throws Exception {
+    Map<Integer, NodeConfig> configsById = new HashMap<>();
+    AtomicLong clockOffsetMillis = new AtomicLong();
+    try (EmbeddedCluster cluster = startThreeNodes(configsById)) {
+      cluster.stopNode(3);
+      try (Environment environment =
+              offsetClock(
+                  SystemEnvironment.create(issueCertificate("node-3", Role.NODE)),
+                  clockOffsetMillis);
+          StoreNode node = StoreNode.start(configsById.get(3), environment);
+          EtcdServer server =
+              EtcdServer.start(
+                  new Endpoint("127.0.0.1", 0), node.getService().join(), environment)) {
+        ManagedChannel channel = openEtcdChannel(server);
+        try {
+          waitUntil(() -> node.isReady() && channel.getState(true) == ConnectivityState.READY);
+          CompletableFuture<Boolean> disconnection = new CompletableFuture<>();
+          channel.notifyWhenStateChanged(
+              ConnectivityState.READY, () -> disconnection.complete(true));
+          List.of(1, 2).forEach(cluster::stopNode);
+          waitUntil(() -> node.getService().join().getTopology().leaderId() == 0);
+          clockOffsetMillis.set(VALIDITY.toMillis());
+
+          waitForRefusal(() -> putEtcdKey(channel, TIMEOUT), "no leader");
+          assertThat(disconnection).isNotDone();
+
+          cluster.startNode(1);
+          cluster.startNode(2);
+          waitUntil(
+              () ->
+                  catchThrowable(() -> putEtcdKey(channel, Duration.ofMillis(putTimeoutMillis)))
+                          != null
+                      && disconnection.isDone());
+        } finally {
+          channel.shutdownNow();
+        }
       }
     }
   }
@@ -519,6 +571,25 @@ class CertificateRotationTest {
       assertThat(Instant.now()).isBefore(deadline);
       Thread.sleep(20);
     }
+  }
+
+  private ManagedChannel openEtcdChannel(EtcdServer server) throws Exception {
+    TlsConfig files = issueCertificate("app", Role.WRITER);
+    return Grpc.newChannelBuilderForAddress(
+            "127.0.0.1",
+            server.getPort(),
+            TlsChannelCredentials.newBuilder()
+                .trustManager(files.caFile().toFile())
+                .keyManager(files.certificateFile().toFile(), files.keyFile().toFile())
+                .build())
+        .build();
+  }
+
+  private static void putEtcdKey(ManagedChannel channel, Duration timeout) {
+    var _ =
+        KVGrpc.newBlockingStub(channel)
+            .withDeadlineAfter(timeout)
+            .put(PutRequest.newBuilder().setKey(ByteString.copyFromUtf8("key")).build());
   }
 
   private static Environment offsetClock(Environment environment, AtomicLong offsetMillis) {

@@ -127,7 +127,7 @@ public final class Http2Call {
   }
 
   /** Closes the connection once its open calls have ended. */
-  void closeConnection() {
+  public void closeConnection() {
     var _ = context.channel().close();
   }
 

@@ -28,6 +28,7 @@ import io.revmirror.etcd.call.EtcdErrors;
 import io.revmirror.etcd.call.EtcdMessages;
 import io.revmirror.etcd.call.MonotonicRevision;
 import io.revmirror.etcd.call.UnaryResponder;
+import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.security.Role;
 import io.revmirror.server.service.StoreService;
 import io.revmirror.server.validation.CommitDraft;
@@ -59,12 +60,16 @@ public final class KvService implements BindableService {
   private final LeaderWrites writes;
 
   public KvService(
-      StoreService store, MonotonicRevision revisions, UnaryResponder responder, Executor readers) {
+      StoreService store,
+      MonotonicRevision revisions,
+      UnaryResponder responder,
+      Executor readers,
+      Environment environment) {
     this.store = store;
     this.revisions = revisions;
     this.responder = responder;
     this.readers = readers;
-    writes = new LeaderWrites(store, responder, this::executeWrite);
+    writes = new LeaderWrites(store, responder, environment, this::executeWrite);
     store.setLeaderHandler(writes::executeOnLeader);
     store.retainRowHistory(ROW_HISTORY_RETENTION);
   }

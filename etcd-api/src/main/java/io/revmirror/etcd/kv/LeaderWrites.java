@@ -15,6 +15,7 @@ import io.revmirror.etcd.call.Http2Call;
 import io.revmirror.etcd.call.UnaryResponder;
 import io.revmirror.etcd.call.WriteAdmission;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.server.commit.Procedure;
 import io.revmirror.server.commit.ProcedureResult;
 import io.revmirror.server.service.StoreService;
@@ -45,30 +46,62 @@ final class LeaderWrites {
 
   private final StoreService store;
   private final UnaryResponder responder;
+  private final Environment environment;
   private final BiFunction<TxnRequest, CommitDraft, EncodedTxnResponse.Builder> transactionExecutor;
+
+  /** The leader at the time of the last successful call. */
+  private volatile int lastReachedLeaderId;
 
   LeaderWrites(
       StoreService store,
       UnaryResponder responder,
+      Environment environment,
       BiFunction<TxnRequest, CommitDraft, EncodedTxnResponse.Builder> transactionExecutor) {
     this.transactionExecutor = transactionExecutor;
     this.store = store;
     this.responder = responder;
+    this.environment = environment;
   }
 
   /** Call it from the service method. */
   CompletableFuture<EncodedTxnResponse> submitRequest(LeaderRequest request) {
     Context context = Context.current();
-    return Http2Call.getCurrent()
-        .admitWrite()
-        .thenCompose(admission -> submitAdmitted(request, admission, context));
+    Http2Call call = Http2Call.getCurrent();
+    return call.admitWrite()
+        .thenCompose(admission -> submitAdmitted(request, admission, context, call));
+  }
+
+  /**
+   * Returns whether {@code error} shows that this node cannot forward until its certificate is
+   * renewed. A client cannot reconnect to such a node, so neither an election nor a timeout on a
+   * working connection to the leader counts.
+   */
+  private boolean isForwardingBlockedByExpiry(Throwable error) {
+    int leaderId = store.getTopology().leaderId();
+    return leaderId != 0
+        && leaderId != store.getNodeId()
+        && error.getCause() instanceof CommitException refusal
+        && (refusal.getCode() == ErrorCode.NO_QUORUM
+            || (refusal.getCode() == ErrorCode.TIMEOUT && leaderId != lastReachedLeaderId))
+        && environment
+            .getCertificateStatus()
+            .filter(status -> status.expiry().toEpochMilli() < environment.currentTimeMillis())
+            .isPresent();
   }
 
   /** {@code TIMEOUT} means that no leader has accepted the request, so it may be sent again. */
   private CompletableFuture<EncodedTxnResponse> submitAdmitted(
-      LeaderRequest request, WriteAdmission admission, Context context) {
+      LeaderRequest request, WriteAdmission admission, Context context, Http2Call call) {
     CompletableFuture<EncodedTxnResponse> response =
-        callLeader(request, KvService.SMALL_RESPONSE_BYTES, admission.deadline(), context);
+        callLeader(request, KvService.SMALL_RESPONSE_BYTES, admission.deadline(), context)
+            .whenComplete(
+                (_, error) -> {
+                  if (error == null) {
+                    lastReachedLeaderId = store.getTopology().leaderId();
+                  } else if (isForwardingBlockedByExpiry(error)) {
+                    call.closeConnection(); // gRPC selects another endpoint only after GOAWAY.
+                  }
+                });
     Supplier<CompletableFuture<WriteAdmission>> renewal = admission.renewal();
     return renewal == null
         ? response
@@ -78,7 +111,7 @@ final class LeaderWrites {
                         && refusal.getCode() == ErrorCode.TIMEOUT
                     ? renewal
                         .get()
-                        .thenCompose(renewed -> submitAdmitted(request, renewed, context))
+                        .thenCompose(renewed -> submitAdmitted(request, renewed, context, call))
                     : CompletableFuture.failedFuture(error));
   }
 
