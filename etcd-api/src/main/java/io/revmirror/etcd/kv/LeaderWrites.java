@@ -83,10 +83,7 @@ final class LeaderWrites {
         && error.getCause() instanceof CommitException refusal
         && (refusal.getCode() == ErrorCode.NO_QUORUM
             || (refusal.getCode() == ErrorCode.TIMEOUT && leaderId != lastReachedLeaderId))
-        && environment
-            .getCertificateStatus()
-            .filter(status -> status.expiry().toEpochMilli() < environment.currentTimeMillis())
-            .isPresent();
+        && environment.hasCertificateExpired();
   }
 
   /** {@code TIMEOUT} means that no leader has accepted the request, so it may be sent again. */

@@ -135,7 +135,7 @@ final class LeaderPlacement {
   }
 
   private void transferIfCertificateExpired() {
-    if (raft.isLeader() && hasCertificateExpired()) {
+    if (raft.isLeader() && environment.hasCertificateExpired()) {
       int successorId = matrix.findSuccessorByLag(raft.getMembership(), nodeId);
       if (successorId != Member.NONE && tryReplaceLeader(successorId)) {
         LOGGER.warn(
@@ -144,13 +144,6 @@ final class LeaderPlacement {
             successorId);
       }
     }
-  }
-
-  private boolean hasCertificateExpired() {
-    return environment
-        .getCertificateStatus()
-        .filter(status -> status.expiry().toEpochMilli() < environment.currentTimeMillis())
-        .isPresent();
   }
 
   private boolean tryReplaceLeader(int successorId) {
@@ -175,7 +168,8 @@ final class LeaderPlacement {
   private List<PeerPing.Delay> sampleDelays() {
     List<PeerPing.Delay> delays = new ArrayList<>();
     delays.add(
-        localLag.addSample(hasCertificateExpired() ? Long.MAX_VALUE : raft.getLocalLagNanos()));
+        localLag.addSample(
+            environment.hasCertificateExpired() ? Long.MAX_VALUE : raft.getLocalLagNanos()));
     links.values().forEach(link -> delays.add(link.sampleDelay()));
     return delays;
   }
