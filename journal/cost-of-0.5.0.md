@@ -14,6 +14,13 @@ of session outcomes, and the client's window. They were timed together, alternat
 No difference shows, and no answer was wrong. The workload records its read revision without `getRevision()`, which now costs a writing body a round trip.
 The peak rate and the etcd API were not timed.
 
+The same command at 631e438d, which adds the term of a floor, the commit hint, partial messages and shared cooldowns. The p99 is `p99_floors` times `floor_ms`.
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| Transaction p99, ms | 7.1, 5.8, 5.5 | 6.1, 5.5, 5.7 |
+| Cores of a mirror for 50,000 raw reads a second | 0.062, 0.059, 0.053 | 0.064, 0.056, 0.054 |
+
 `bin/revmirror bench reads --contenders MIRROR --records 1000000 --repeats 1 --seconds 1`, at dbad8cbe, in µs:
 
 | | 0.4.0 | 0.5.0 |

@@ -83,7 +83,7 @@ final class LeaderWrites {
         && error.getCause() instanceof CommitException refusal
         && (refusal.getCode() == ErrorCode.NO_QUORUM
             || (refusal.getCode() == ErrorCode.TIMEOUT && leaderId != lastReachedLeaderId))
-        && environment.hasCertificateExpired();
+        && Environment.hasCertificateExpired(environment);
   }
 
   /** {@code TIMEOUT} means that no leader has accepted the request, so it may be sent again. */

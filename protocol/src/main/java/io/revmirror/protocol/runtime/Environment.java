@@ -37,6 +37,13 @@ public interface Environment extends AutoCloseable {
     return getTlsReloader().map(TlsReloader::getStatus);
   }
 
+  static boolean hasCertificateExpired(Environment environment) {
+    return environment
+        .getCertificateStatus()
+        .filter(status -> status.expiry().toEpochMilli() < environment.currentTimeMillis())
+        .isPresent();
+  }
+
   /** Returns whether a thread has run out of memory, so that tasks and timers may be lost. */
   default boolean hasRunOutOfMemory() {
     return false;

@@ -135,7 +135,7 @@ final class LeaderPlacement {
   }
 
   private void transferIfCertificateExpired() {
-    if (raft.isLeader() && environment.hasCertificateExpired()) {
+    if (raft.isLeader() && Environment.hasCertificateExpired(environment)) {
       int successorId = matrix.findSuccessorByLag(raft.getMembership(), nodeId);
       if (successorId != Member.NONE && tryReplaceLeader(successorId)) {
         LOGGER.warn(
@@ -169,7 +169,9 @@ final class LeaderPlacement {
     List<PeerPing.Delay> delays = new ArrayList<>();
     delays.add(
         localLag.addSample(
-            environment.hasCertificateExpired() ? Long.MAX_VALUE : raft.getLocalLagNanos()));
+            Environment.hasCertificateExpired(environment)
+                ? Long.MAX_VALUE
+                : raft.getLocalLagNanos()));
     links.values().forEach(link -> delays.add(link.sampleDelay()));
     return delays;
   }
