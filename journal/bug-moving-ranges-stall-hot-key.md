@@ -18,3 +18,6 @@ wait there, one at a time, and then lock their own ranges. The writers now stall
 and some calls reach their timeout. In the simulation, readers of one fixed range already did so.
 
 **Test.** `OverlappingLeaseTest.slowReadersWithMovingBoundsStallWritersForAQuarterOfTheTime`. Its five cases with a moving start failed without the fix.
+
+**Unexplained.** A model that checked this fix ran four readers of 200 ms and one of 20 ms on a busy machine. The writer stalled for 53 to 94% of the time on a
+newly started cluster, and for 21% later.

@@ -18,6 +18,10 @@ A model that checked this fix found that commits kept uploading after their time
 up to the commit's deadline (`RpcConnectionTest.uploadProgressPostponesATimeoutOnlyUpToItsLimit`).
 It also kept a mirror stale for 15 s on a second slow follower beside a fast leader, so a mirror now tries every node first (`SlowTransferTest.mirrorLeavesEverySlowFollowerForAFastLeader`).
 That delays the recovery on a mirror's own slow link: from 11 to 13 s for one mirror, and from 19 to 27 s for 60, against transfers of 3.2 and 9.6 s.
+At 2 Mbit/s, 1 MB took 20 s instead of 7. All three exceed the finder's limit of twice the transfer plus 5 s.
 
 **Open.** For 30 s after two slow replies, a `StoreClient` read waits for one slow node. Without that memory, each read on a slow link would share it with a second copy.
 `SlowTransferTest.readLeavesOneSlowNodeAfterAllLinksWereSlow` is an expected failure.
+
+**Open.** A commit that times out behind a progressing upload closes their connection, as in 0.4.0. Keeping it while an earlier call is within its own deadline is untried.
+`QueuedCallTimeoutTest` is an expected failure.
