@@ -226,6 +226,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-restore-of-revoked-node](bug-restore-of-revoked-node.md): A restored cluster never started if a founding node had a revoked name, and `ready` named a false cause.
 - [bug-resumed-watches-exhaust-heap](bug-resumed-watches-exhaust-heap.md): Watches and subscribers that resumed from the log each held their own copy of it, and exhausted the heap of one node after another.
 - [bug-reverse-scan-retry-storm](bug-reverse-scan-retry-storm.md): Transactions that read with `reverse().limit(1)` and appended caused a retry storm.
+- [bug-revert-after-empty-etcd-delete](bug-revert-after-empty-etcd-delete.md): `revert --yes` restored a grant whose revocation through the etcd API had found no row.
 - [bug-revert-after-unrelated-delete](bug-revert-after-unrelated-delete.md): After a job deleted a whole table, one delete in the next table made `revert` skip every row.
 - [bug-revert-after-untraced-revocation](bug-revert-after-untraced-revocation.md): `revert --yes` restored a grant that had been revoked through an index query, through etcd, or by a 0.3.0 application.
 - [bug-revert-slow-beside-etcd-writers](bug-revert-slow-beside-etcd-writers.md): Open: steady etcd inserts slow a revert of deleted rows 25 to 100 times.

@@ -17,9 +17,8 @@ parses each selected value for each index, and looks up each created key if the 
 
 Still open, because the history is the same as without a revocation, or as after an unrelated write:
 
-- A revocation that finds no row.
+- A revocation by query that finds no row.
 - One that selects by a filter or a range of strings, and removes no adjacent row and no entry with the same first field.
-- An etcd delete of a key range that is no prefix and finds rows only in other tables.
 
 No rule in `revert` can close these. Take two runs in which a job deletes ann's only grant. In the first nothing follows, and the revert must
 restore the grant. In the second an application queries her grants to delete them, finds none and commits nothing. The log, the backup and the rows
@@ -30,10 +29,8 @@ Recording more does not close them either. These options were judged by reasonin
 | Option | Verdict |
 |---|---|
 | Record the reads of transactions without writes | An application that reads its mirror and starts no transaction for an empty result sends nothing. A permission check has the same reads, so each user whom the job locked out would count as revoked. |
-| Give an empty etcd delete a revision | etcd clients would get other revisions than from etcd. |
-| Replicate an empty etcd delete without a revision | It would close that one trigger and keep other reverts working. The stream, the backup and conflict detection identify every change by its revision, so it needs new replicated state and a new format. |
 | Restore absent rows only with `--plan` | `revert --yes` would no longer undo a job's deletes. The plan holds no more evidence than the preview. |
 
-In the original case, the grant that was revoked by an empty etcd delete is skipped only because another user's revocation deleted the adjacent key.
+An etcd delete does reach the leader, which [records its range](bug-revert-after-empty-etcd-delete.md).
 
 Tests: `PossiblyRevokedTest`, whose `revocationThatFindsNoRowIsKept` is an expected failure.

@@ -28,10 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job hides rows from a later revocation that records no key range, and is then reverted. */
 class PossiblyRevokedTest extends BackupFixture {
-  /**
-   * A prefix deletion of etcd or of a 0.3.0 client commits only the deletes of the rows that it
-   * finds.
-   */
+  /** A prefix deletion of a 0.3.0 client commits only the deletes of the rows that it finds. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void skipsDeletedRowsThatNoSurvivingRowSeparatesFromALaterDeletion(boolean isInSnapshot)
@@ -230,7 +227,7 @@ class PossiblyRevokedTest extends BackupFixture {
     }
   }
 
-  /** Such a revocation commits nothing, like the etcd API's delete of an absent key. */
+  /** Such a revocation commits nothing. */
   @Test
   void revocationThatFindsNoRowIsKept() {
     createIndex(IndexSpec.of("by_user", "g/", IndexField.ofJson("/u")));

@@ -6,20 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
-import io.grpc.Grpc;
-import io.grpc.InsecureChannelCredentials;
-import io.grpc.ManagedChannel;
 import io.revmirror.cli.CommandRun;
+import io.revmirror.cli.EtcdCalls;
 import io.revmirror.client.RejectedException;
 import io.revmirror.client.StoreClient;
 import io.revmirror.engine.model.Keys;
-import io.revmirror.etcd.EtcdServer;
-import io.revmirror.etcd.api.KVGrpc;
 import io.revmirror.etcd.api.PutRequest;
-import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
-import io.revmirror.protocol.runtime.Environment;
-import io.revmirror.protocol.runtime.SystemEnvironment;
 import io.revmirror.server.StoreNode;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import io.revmirror.server.quota.Quotas;
@@ -160,24 +153,9 @@ class QuotaTest {
     return CommandRun.start(cluster.getEndpoints(), arguments).waitForOutput();
   }
 
-  private static void assertEtcdPutIsRefused(StoreNode node) throws IOException {
-    try (Environment environment = SystemEnvironment.create(null);
-        EtcdServer server =
-            EtcdServer.start(new Endpoint("127.0.0.1", 0), node.getService().join(), environment)) {
-      ManagedChannel channel =
-          Grpc.newChannelBuilderForAddress(
-                  "127.0.0.1", server.getPort(), InsecureChannelCredentials.create())
-              .build();
-      try {
-        assertThatThrownBy(
-                () ->
-                    KVGrpc.newBlockingStub(channel)
-                        .put(
-                            PutRequest.newBuilder().setKey(ByteString.copyFromUtf8("new")).build()))
-            .hasMessage("RESOURCE_EXHAUSTED: etcdserver: mvcc: database space exceeded");
-      } finally {
-        channel.shutdownNow();
-      }
-    }
+  private static void assertEtcdPutIsRefused(StoreNode node) {
+    PutRequest request = PutRequest.newBuilder().setKey(ByteString.copyFromUtf8("new")).build();
+    assertThatThrownBy(() -> EtcdCalls.callNode(node, stub -> stub.put(request)))
+        .hasMessage("RESOURCE_EXHAUSTED: etcdserver: mvcc: database space exceeded");
   }
 }

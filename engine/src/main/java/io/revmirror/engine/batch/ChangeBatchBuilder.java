@@ -78,6 +78,12 @@ public final class ChangeBatchBuilder {
     return removeIndexMember(Keys.ROW_SPACE, encodedRange.toByteArray(), new byte[0]);
   }
 
+  public ChangeBatchBuilder addEtcdDeletion(EtcdDeletion deletion) {
+    ByteWriter encodedDeletion = new ByteWriter();
+    deletion.writeTo(encodedDeletion);
+    return removeIndexMember(Keys.ROW_SPACE, encodedDeletion.toByteArray(), new byte[0]);
+  }
+
   public ChangeBatchBuilder addIndexMember(int indexId, byte[] indexKey, byte[] key) {
     return writeMemberChange(ChangeType.ADD_INDEX_MEMBER, indexId, indexKey, key);
   }

@@ -81,7 +81,8 @@ public final class ChangeCursor {
       case PUT_ROW -> readRow();
       case DELETE_ROW -> readPosition(Keys.ROW_SPACE, 0);
       case ADD_INDEX_MEMBER -> readPosition(reader.readVarInt(), reader.readVarInt());
-      case REMOVE_INDEX_MEMBER, DELETE_ABSENT_KEY, DELETE_ABSENT_RANGE -> readRemoval();
+      case REMOVE_INDEX_MEMBER, DELETE_ABSENT_KEY, DELETE_ABSENT_RANGE, ETCD_DELETION ->
+          readRemoval();
       case PUT_INDEX -> {
         indexDefinition = IndexDefinition.readFrom(reader);
         indexId = indexDefinition.id();
@@ -105,12 +106,22 @@ public final class ChangeCursor {
   private void readRemoval() {
     readPosition(reader.readVarInt(), reader.readVarInt());
     if (indexId == Keys.ROW_SPACE) {
-      type = keyLength > 0 ? ChangeType.DELETE_ABSENT_KEY : ChangeType.DELETE_ABSENT_RANGE;
       // The encoded range is the value of the change, and no part of its position.
       valueOffset = getPositionOffset();
       valueLength = indexKeyLength;
       indexKeyLength = 0;
+      type = keyLength > 0 ? ChangeType.DELETE_ABSENT_KEY : readRangeType();
     }
+  }
+
+  private ChangeType readRangeType() {
+    ByteReader value = openValue();
+    var _ = KeyRange.readFrom(value);
+    return value.hasRemaining() ? ChangeType.ETCD_DELETION : ChangeType.DELETE_ABSENT_RANGE;
+  }
+
+  private ByteReader openValue() {
+    return new ByteReader(buffer, valueOffset, valueLength);
   }
 
   private void readPosition(int space, int prefixLength) {
@@ -154,8 +165,13 @@ public final class ChangeCursor {
   /** Returns the keys of a row change or an absent deletion. */
   public KeyRange copyKeyRange() {
     return type == ChangeType.DELETE_ABSENT_RANGE
-        ? KeyRange.readFrom(new ByteReader(buffer, valueOffset, valueLength))
+        ? KeyRange.readFrom(openValue())
         : KeyRange.ofKey(copyKey());
+  }
+
+  /** Returns the deletion of an ETCD_DELETION change. */
+  public EtcdDeletion copyEtcdDeletion() {
+    return EtcdDeletion.readFrom(openValue());
   }
 
   /** Reads the remaining changes of the current commit, and counts the rows that they delete. */

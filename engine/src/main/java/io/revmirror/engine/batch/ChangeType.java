@@ -1,8 +1,9 @@
 package io.revmirror.engine.batch;
 
 /**
- * The kinds of change in a commit. The ordinal is the encoding, except for the last two. Those are
- * encoded as the removal of an absent row from index 0, which every version applies as no change.
+ * The kinds of change in a commit. The ordinal is the encoding, except for the last three. Those
+ * are encoded as the removal of an absent row from index 0, which every version applies as no
+ * change.
  */
 public enum ChangeType {
   PUT_ROW,
@@ -16,5 +17,7 @@ public enum ChangeType {
   /** Records a delete of a key that had no row. */
   DELETE_ABSENT_KEY,
   /** Records a delete of each key in a range that has no row. Its own key is empty. */
-  DELETE_ABSENT_RANGE
+  DELETE_ABSENT_RANGE,
+  /** Records an {@link EtcdDeletion}, which precedes the commit's own changes. */
+  ETCD_DELETION
 }

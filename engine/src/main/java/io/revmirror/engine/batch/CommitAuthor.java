@@ -7,6 +7,7 @@ import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.CommitOrigin;
 import io.revmirror.engine.model.Keys;
 import java.time.Instant;
+import java.util.Arrays;
 
 /** The identity and reason of a commit, encoded once so that a batch only copies them. */
 public final class CommitAuthor {
@@ -15,7 +16,7 @@ public final class CommitAuthor {
 
   private final byte[] bytes;
 
-  private CommitAuthor(byte[] bytes) {
+  CommitAuthor(byte[] bytes) {
     this.bytes = bytes;
   }
 
@@ -26,6 +27,16 @@ public final class CommitAuthor {
   /** Returns this author, which must have no reason yet, with {@code reason}. */
   public CommitAuthor withReason(String reason) {
     return reason.isEmpty() ? this : new CommitAuthor(Keys.concat(bytes, reason.getBytes(UTF_8)));
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof CommitAuthor author && Arrays.equals(bytes, author.bytes);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(bytes);
   }
 
   byte[] getBytes() {

@@ -75,6 +75,16 @@ public record KeyRange(byte[] from, byte @Nullable [] toExclusive) {
     return end == null ? map.tailMap(from, true) : map.subMap(from, true, end, false);
   }
 
+  /** Returns a range of the same valid keys whose bounds are at most a byte longer than a key. */
+  public KeyRange truncateBounds() {
+    return new KeyRange(
+        truncateBound(from), toExclusive == null ? null : truncateBound(toExclusive));
+  }
+
+  private static byte[] truncateBound(byte[] bound) {
+    return Arrays.copyOf(bound, Math.min(bound.length, Limits.MAX_KEY_BYTES + 1));
+  }
+
   private boolean isBelowEnd(byte[] key) {
     return toExclusive == null || Arrays.compareUnsigned(key, toExclusive) < 0;
   }

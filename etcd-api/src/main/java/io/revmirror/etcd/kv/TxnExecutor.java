@@ -190,6 +190,9 @@ final class TxnExecutor {
     }
     List<StoredRow> deletedRows = new ArrayList<>();
     rows.scanRows(range, false, deletedRows::add);
+    if (deletedRows.isEmpty() || !request.getRangeEnd().isEmpty()) {
+      requireNonNull(draft).addEtcdDeletedRange(range);
+    }
     DeleteRangeResponse.Builder response =
         DeleteRangeResponse.newBuilder().setDeleted(deletedRows.size());
     for (StoredRow row : deletedRows) {

@@ -3,6 +3,7 @@ package io.revmirror.server.batch;
 import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.CommitAuthor;
+import io.revmirror.engine.batch.EtcdDeletion;
 import io.revmirror.engine.batch.OriginSection;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.TransactionId;
@@ -10,6 +11,7 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.server.state.BatchMark;
+import io.revmirror.server.state.EtcdDeletionSet;
 import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.state.SessionChange;
 import io.revmirror.server.validation.ChangeSet;
@@ -36,6 +38,7 @@ public final class Batcher {
   private final BatchSpacing spacing = new BatchSpacing();
   private final ByteWriter openBatchWriter = new ByteWriter();
   private final OriginSection origins = new OriginSection();
+  private final EtcdDeletionSet unrecordedDeletions = new EtcdDeletionSet();
   private PendingBatch open;
   private long appliedRevision;
   private long compactRevision;
@@ -57,6 +60,7 @@ public final class Batcher {
     this.appliedRevision = applied.getRevision();
     // As in etcd, revision 0 is valid for a first compaction. It changes no replicated state.
     this.compactRevision = state.getCompactRevision() == 0 ? -1 : state.getCompactRevision();
+    state.listUnrecordedDeletions().forEach(unrecordedDeletions::addDeletion);
   }
 
   public boolean hasCapacity() {
@@ -65,8 +69,20 @@ public final class Batcher {
 
   public void addCommit(TransactionId transactionId, CommitAuthor author, ChangeSet changes) {
     origins.addCommit(author);
-    open.addCommit(transactionId, changes);
+    open.addCommit(transactionId, unrecordedDeletions.removeAll(), changes);
     pending.addCommit(changes);
+  }
+
+  /**
+   * Replicates {@code deletion} in the open batch, and records it in the next commit. Returns false
+   * if an equal one already waits for that commit.
+   */
+  public boolean addEtcdDeletion(EtcdDeletion deletion) {
+    boolean isNew = unrecordedDeletions.addDeletion(deletion);
+    if (isNew) {
+      open.addEtcdDeletion(deletion);
+    }
+    return isNew;
   }
 
   public void addSessionChange(SessionChange change) {

@@ -2,10 +2,12 @@ package io.revmirror.server.batch;
 
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeBatchBuilder;
+import io.revmirror.engine.batch.EtcdDeletion;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.server.state.BatchMark;
 import io.revmirror.server.state.BatchMetadata;
+import io.revmirror.server.state.EtcdDeletionSet;
 import io.revmirror.server.state.SessionChange;
 import io.revmirror.server.validation.ChangeSet;
 import java.util.ArrayList;
@@ -16,6 +18,7 @@ final class PendingBatch {
   private final ChangeBatchBuilder builder;
   private final List<SessionChange> sessionChanges = new ArrayList<>();
   private final List<BatchWaiter> waiters = new ArrayList<>();
+  private final EtcdDeletionSet trailingDeletions = new EtcdDeletionSet();
   private BatchMark mark = BatchMark.NONE;
   private long compactRevision;
 
@@ -23,9 +26,17 @@ final class PendingBatch {
     builder = new ChangeBatchBuilder(baseRevision, baseHistoryHash, writer);
   }
 
-  void addCommit(TransactionId transactionId, ChangeSet changes) {
-    changes.writeTo(builder.beginCommit(transactionId));
+  void addCommit(
+      TransactionId transactionId, List<EtcdDeletion> precedingDeletions, ChangeSet changes) {
+    builder.beginCommit(transactionId);
+    precedingDeletions.forEach(builder::addEtcdDeletion);
+    trailingDeletions.removeAll();
+    changes.writeTo(builder);
     builder.endCommit();
+  }
+
+  void addEtcdDeletion(EtcdDeletion deletion) {
+    trailingDeletions.addDeletion(deletion);
   }
 
   void addSessionChange(SessionChange change) {
@@ -69,7 +80,13 @@ final class PendingBatch {
 
   ChangeBatch build(long clockMillis, byte[] originSection) {
     return builder.build(
-        new BatchMetadata(clockMillis, mark, compactRevision, sessionChanges)
+        new BatchMetadata(
+                clockMillis,
+                mark,
+                compactRevision,
+                sessionChanges,
+                null,
+                trailingDeletions.listDeletions())
             .encode(originSection));
   }
 }

@@ -51,6 +51,7 @@ final class CommitHandler {
   private final PendingSessions sessions;
   private final Batcher batcher;
   private final ReadValidator readValidator;
+  private final EtcdDeletionWindow etcdDeletions;
   private final LeaseManager leases;
   private final HotEntries hotEntries;
   private final int maxCommitBytes;
@@ -61,6 +62,7 @@ final class CommitHandler {
       PendingState pending,
       PendingSessions sessions,
       Batcher batcher,
+      EtcdDeletionWindow etcdDeletions,
       LeaseManager leases,
       HotEntries hotEntries,
       CommitConfig config,
@@ -69,6 +71,7 @@ final class CommitHandler {
     this.pending = pending;
     this.sessions = sessions;
     this.batcher = batcher;
+    this.etcdDeletions = etcdDeletions;
     this.leases = leases;
     this.hotEntries = hotEntries;
     this.readValidator = new ReadValidator(state, pending);
@@ -259,6 +262,7 @@ final class CommitHandler {
           estimatedNanos = CostMeter.estimateValidationNanos(request);
           return;
         }
+        etcdDeletions.validateRevert(request);
         changes = evaluated.get();
         pending.checkQuotas(changes);
       } catch (CommitException e) {

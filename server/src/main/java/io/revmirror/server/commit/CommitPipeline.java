@@ -59,6 +59,7 @@ public final class CommitPipeline {
   private final Environment environment;
   private final PendingState pending;
   private final Batcher batcher;
+  private final EtcdDeletionWindow etcdDeletions;
   private final PendingSessions sessions;
   private final LeaseManager leases;
   private final HotEntries hotEntries;
@@ -90,6 +91,7 @@ public final class CommitPipeline {
     this.pending = new PendingState(state.getEngine());
     this.batcher =
         new Batcher(state, pending, config.minCheckpointIntervalBytes(), environment, proposer);
+    this.etcdDeletions = new EtcdDeletionWindow(state, pending, batcher);
     this.sessions = new PendingSessions(state.copySessions(), pending, batcher, environment);
     this.pacer = new Pacer(mirrorLag, environment.nanoTime());
     this.scheduler =
@@ -102,7 +104,15 @@ public final class CommitPipeline {
     this.hotEntries = new HotEntries(pending);
     this.commitHandler =
         new CommitHandler(
-            state, pending, sessions, batcher, leases, hotEntries, config, environment::nanoTime);
+            state,
+            pending,
+            sessions,
+            batcher,
+            etcdDeletions,
+            leases,
+            hotEntries,
+            config,
+            environment::nanoTime);
     this.resolver = new OutcomeResolver(state, pending, sessions, batcher, history, coreLoop);
   }
 
@@ -165,6 +175,7 @@ public final class CommitPipeline {
             procedure,
             pending,
             batcher,
+            etcdDeletions,
             config.maxCommitBytes());
     scheduler.enqueue(clientId, call);
     return call.getFuture();

@@ -2,6 +2,8 @@ package io.revmirror.server.commit;
 
 import static java.util.Objects.requireNonNull;
 
+import io.revmirror.engine.batch.EtcdDeletion;
+import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.Failure;
 import io.revmirror.server.batch.BatchWaiter;
@@ -13,6 +15,7 @@ import io.revmirror.server.validation.CommitDraft;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.CostLimitException;
 import io.revmirror.server.validation.PendingState;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +28,13 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
   private final Procedure<T> procedure;
   private final PendingState pending;
   private final Batcher batcher;
+  private final EtcdDeletionWindow etcdDeletions;
   private final int maxCommitBytes;
   private final long clientId;
   private final int requestBytes;
   private final long submitNanos;
   private @Nullable T value;
+  private List<KeyRange> deletedRanges = List.of();
   private long evaluatedRevision;
   private Runnable completion = () -> {};
   private boolean hasChanges;
@@ -41,6 +46,7 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
       Procedure<T> procedure,
       PendingState pending,
       Batcher batcher,
+      EtcdDeletionWindow etcdDeletions,
       int maxCommitBytes) {
     this.submitNanos = submitNanos;
     this.clientId = clientId;
@@ -48,6 +54,7 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
     this.procedure = procedure;
     this.pending = pending;
     this.batcher = batcher;
+    this.etcdDeletions = etcdDeletions;
     this.maxCommitBytes = maxCommitBytes;
   }
 
@@ -102,6 +109,9 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
     }
     pending.requireUnlocked(changes);
     long revisionShift = pending.getRevision() - evaluatedRevision;
+    for (KeyRange range : deletedRanges) {
+      etcdDeletions.recordDeletion(new EtcdDeletion(range, procedure.getAuthor()));
+    }
     hasChanges = !changes.isEmpty();
     if (hasChanges) {
       batcher.addCommit(TransactionId.NONE, procedure.getAuthor(), changes);
@@ -133,6 +143,7 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
     evaluatedRevision = state.getRevision();
     CommitDraft draft = state.createDraft(maxCommitBytes);
     value = requireNonNull(procedure.execute(draft), "the procedure returned null");
+    deletedRanges = draft.getEtcdDeletedRanges();
     ChangeSet changes = draft.buildChangeSet();
     state.checkUniqueIndexes(changes);
     return changes;

@@ -1,6 +1,7 @@
 package io.revmirror.server.state;
 
 import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.batch.EtcdDeletion;
 import io.revmirror.engine.batch.OriginSection;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
@@ -15,18 +16,20 @@ import org.jspecify.annotations.Nullable;
  *     It never runs ahead of real time, whatever a wall clock does.
  * @param compactRevision a new {@link ReplicatedState#getCompactRevision}, or 0
  * @param skippedRange the revisions that the batch skips, if any
+ * @param etcdDeletions those that followed the batch's commits, and that a later commit must record
  */
 public record BatchMetadata(
     long clockMillis,
     BatchMark mark,
     long compactRevision,
     List<SessionChange> sessionChanges,
-    @Nullable SkippedRange skippedRange) {
+    @Nullable SkippedRange skippedRange,
+    List<EtcdDeletion> etcdDeletions) {
   private static final BatchMark[] MARKS = BatchMark.values();
 
   public BatchMetadata(
       long clockMillis, BatchMark mark, long compactRevision, List<SessionChange> sessionChanges) {
-    this(clockMillis, mark, compactRevision, sessionChanges, null);
+    this(clockMillis, mark, compactRevision, sessionChanges, null, List.of());
   }
 
   public static BatchMetadata decode(ChangeBatch batch) {
@@ -37,7 +40,8 @@ public record BatchMetadata(
             reader.readEnum(MARKS),
             reader.readVarLong(),
             reader.readList(SessionChange::readFrom),
-            batch.skipsRevisions() ? SkippedRange.readFrom(reader) : null);
+            batch.skipsRevisions() ? SkippedRange.readFrom(reader) : null,
+            reader.hasRemaining() ? reader.readList(EtcdDeletion::readFrom) : List.of());
     reader.requireEnd();
     return metadata;
   }
@@ -53,6 +57,9 @@ public record BatchMetadata(
             .writeList(sessionChanges, SessionChange::writeTo);
     if (skippedRange != null) {
       skippedRange.writeTo(writer);
+    }
+    if (!etcdDeletions.isEmpty()) {
+      writer.writeList(etcdDeletions, EtcdDeletion::writeTo);
     }
     return writer.toByteArray();
   }

@@ -63,6 +63,7 @@ public final class ConflictWindow {
           case ADD_INDEX_MEMBER, REMOVE_INDEX_MEMBER -> recordMemberChange(cursor, catalog);
           case PUT_INDEX -> catalog = catalog.withIndex(cursor.getIndexDefinition());
           case DROP_INDEX -> catalog = catalog.withoutIndex(cursor.getIndexId());
+          case ETCD_DELETION -> {}
         }
       }
     }

@@ -3,8 +3,6 @@ package io.revmirror.server.state;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.KeyRange;
-import io.revmirror.engine.model.Limits;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,16 +13,11 @@ final class DeletedRanges {
   /** No index has this id. It is also the hash of every record. */
   private static final int SPACE = -1;
 
-  /** Truncating a bound to this length changes its order relative to no valid key. */
-  private static final int MAX_BOUND_BYTES = Limits.MAX_KEY_BYTES + 1;
-
   private DeletedRanges() {}
 
   static void recordRange(ChangeRing ring, KeyRange range, long revision) {
-    byte[] end = range.toExclusive();
     ByteWriter writer = new ByteWriter();
-    new KeyRange(truncateBound(range.from()), end == null ? null : truncateBound(end))
-        .writeTo(writer);
+    range.truncateBounds().writeTo(writer);
     byte[] position = writer.toByteArray();
     ring.append(revision, SPACE, SPACE, position, 0, position.length);
   }
@@ -57,9 +50,5 @@ final class DeletedRanges {
 
   private static KeyRange readRange(byte[] buffer, int start, int end) {
     return KeyRange.readFrom(new ByteReader(buffer, start, end - start));
-  }
-
-  private static byte[] truncateBound(byte[] bound) {
-    return Arrays.copyOf(bound, Math.min(bound.length, MAX_BOUND_BYTES));
   }
 }

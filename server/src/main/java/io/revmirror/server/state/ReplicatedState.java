@@ -6,6 +6,7 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.batch.CommitAuthor;
+import io.revmirror.engine.batch.EtcdDeletion;
 import io.revmirror.engine.batch.OriginSection;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicatedState {
   private final Engine engine;
   private final SessionTable sessions;
+  private final EtcdDeletionSet unrecordedDeletions = new EtcdDeletionSet();
   private final long conflictWindowBytes;
   private final long initialRevision;
   private ConflictWindow window;
@@ -51,6 +53,9 @@ public final class ReplicatedState {
     this.sessions = new SessionTable(reader);
     this.skippedRanges =
         reader.hasRemaining() ? reader.readList(SkippedRange::readFrom) : List.of();
+    if (reader.hasRemaining()) {
+      reader.readList(EtcdDeletion::readFrom).forEach(unrecordedDeletions::addDeletion);
+    }
     reader.requireEnd();
     this.conflictWindowBytes = conflictWindowBytes;
     this.initialRevision = engine.getWriterView().getRevision();
@@ -66,7 +71,10 @@ public final class ReplicatedState {
       // A read at a skipped revision saw lost commits, so it must not pass validation.
       window = new ConflictWindow(conflictWindowBytes, batch.getRevision());
       skippedRanges = Stream.concat(skippedRanges.stream(), Stream.of(range)).toList();
+    } else if (batch.hasCommits()) {
+      unrecordedDeletions.removeAll();
     }
+    metadata.etcdDeletions().forEach(unrecordedDeletions::addDeletion);
     catalog = window.recordBatch(batch, catalog);
     if (window.getFloorRevision() > initialRevision) {
       rebuiltWindow = null;
@@ -95,7 +103,8 @@ public final class ReplicatedState {
     OriginSection origins = new OriginSection();
     origins.addCommit(CommitAuthor.STORE);
     BatchMetadata metadata =
-        new BatchMetadata(sessions.getClockMillis(), BatchMark.NONE, revision, List.of(), range);
+        new BatchMetadata(
+            sessions.getClockMillis(), BatchMark.NONE, revision, List.of(), range, List.of());
     try (EngineView view = engine.openView()) {
       return new ChangeBatchBuilder(view.getRevision(), view.getHistoryHash())
           .skipToRevision(revision)
@@ -113,13 +122,15 @@ public final class ReplicatedState {
   public Supplier<byte[]> captureAttachment(boolean isClusterUpgraded) {
     long capturedRevision = compactRevision;
     List<SkippedRange> capturedRanges = skippedRanges;
+    List<EtcdDeletion> capturedDeletions = listUnrecordedDeletions();
     SessionTable copy = sessions.createCopy();
     return () -> {
       ByteWriter writer = new ByteWriter().writeVarLong(capturedRevision);
       copy.writeTo(writer, isClusterUpgraded);
-      // Only an upgraded cluster skips revisions, so earlier versions never meet this list.
-      if (!capturedRanges.isEmpty()) {
+      // Only an upgraded cluster fills these lists, so earlier versions never meet them.
+      if (!capturedRanges.isEmpty() || !capturedDeletions.isEmpty()) {
         writer.writeList(capturedRanges, SkippedRange::writeTo);
+        writer.writeList(capturedDeletions, EtcdDeletion::writeTo);
       }
       return writer.toByteArray();
     };
@@ -133,6 +144,11 @@ public final class ReplicatedState {
   /** Returns the revisions that vouches have skipped. Thread-safe. */
   public List<SkippedRange> getSkippedRanges() {
     return skippedRanges;
+  }
+
+  /** Returns the etcd deletions since the last commit. */
+  public List<EtcdDeletion> listUnrecordedDeletions() {
+    return unrecordedDeletions.listDeletions();
   }
 
   public Engine getEngine() {

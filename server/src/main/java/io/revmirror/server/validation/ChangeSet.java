@@ -100,7 +100,7 @@ public record ChangeSet(
   }
 
   /** Returns the same changes as a commit at {@code newRevision}. */
-  ChangeSet withRevision(long newRevision) {
+  public ChangeSet withRevision(long newRevision) {
     List<RowChange> renumbered = new ArrayList<>(rowChanges.size());
     for (RowChange change : rowChanges) {
       renumbered.add(change.withRevision(revision, newRevision));

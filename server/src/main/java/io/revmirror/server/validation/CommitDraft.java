@@ -2,6 +2,7 @@ package io.revmirror.server.validation;
 
 import io.revmirror.engine.RowReader;
 import io.revmirror.engine.RowVisitor;
+import io.revmirror.engine.batch.EtcdDeletion;
 import io.revmirror.engine.extract.InvalidValueException;
 import io.revmirror.engine.extract.JsonIncrement;
 import io.revmirror.engine.model.KeyRange;
@@ -35,6 +36,7 @@ public final class CommitDraft implements RowReader {
   private final List<RowChange> replacedRows = new ArrayList<>();
 
   private final List<RowChange> rangeDeletions = new ArrayList<>(0);
+  private final List<KeyRange> etcdDeletedRanges = new ArrayList<>(0);
 
   CommitDraft(RowReader base, IndexDeriver deriver, int maxCommitBytes, CostMeter meter) {
     this.meter = meter;
@@ -112,6 +114,18 @@ public final class CommitDraft implements RowReader {
   void deleteAbsentKeys(KeyRange range) {
     chargeChange(RequestSizes.getRangeBytes(range));
     rangeDeletions.add(new RowChange(Write.DeleteAbsentKeys.getConflictKey(), null, 0, range));
+  }
+
+  /** Adds the keys of an {@link EtcdDeletion}. That is no write, so it takes no revision. */
+  public void addEtcdDeletedRange(KeyRange range) {
+    KeyRange truncated = range.truncateBounds();
+    if (!truncated.isEmpty()) {
+      etcdDeletedRanges.add(truncated);
+    }
+  }
+
+  public List<KeyRange> getEtcdDeletedRanges() {
+    return etcdDeletedRanges;
   }
 
   /** Deletes {@code row}, which this draft has returned and not changed since. */

@@ -19,6 +19,7 @@ import io.revmirror.client.internal.transaction.WriteValidation;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.batch.ChangeType;
+import io.revmirror.engine.batch.EtcdDeletion;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.row.RowSlice;
@@ -26,6 +27,7 @@ import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.protocol.ErrorCode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -155,6 +157,8 @@ public final class RevertPlan {
           detector.watchRow(row);
         } else if (row != null) {
           row.applyOtherChange(cursor.copyValue(), mayBeRevert, description);
+        } else if (cursor.getType() == ChangeType.ETCD_DELETION) {
+          applyEtcdDeletion(cursor);
         } else if (cursor.isAbsentDeletion()) {
           Collection<RevertedRow> rows = cursor.copyKeyRange().selectEntries(sortedRows).values();
           if (!rows.isEmpty() && !filter.matchesChange(cursor)) {
@@ -312,6 +316,20 @@ public final class RevertPlan {
 
   synchronized void markRejected(List<RowRestore> restores, String message) {
     restores.forEach(restore -> restore.row.skipRow(SkippedRow.Cause.REJECTED, message));
+  }
+
+  /** The range may enclose several deletes, or be the job's own last one, so it is no proof. */
+  private void applyEtcdDeletion(ChangeCursor cursor) {
+    EtcdDeletion deletion = cursor.copyEtcdDeletion();
+    if (!filter.matchesDeletion(cursor, deletion)) {
+      String identity = deletion.toOrigin(Instant.EPOCH).identity();
+      detector.applyEtcdDeletion(
+          deletion.range(),
+          "possibly revoked after revision "
+              + (cursor.getRevision() - 1)
+              + (identity.isEmpty() ? "" : " by " + identity)
+              + ", through an etcd delete");
+    }
   }
 
   private boolean isWithheld(RevertedRow row) {

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Marks the pending rows that a later commit may have revoked, had the selected changes not hidden
- * them from it. Only a native prefix deletion records its range, so the scope of any other commit
- * is inferred from what it removed:
+ * them from it. Only a native prefix deletion is known to consist of its recorded range, so the
+ * scope of any other commit is inferred from what it removed:
  *
  * <ul>
  *   <li>A deleted row stands for every prefix of its key, and every key range around it within its
@@ -127,7 +127,7 @@ final class RevocationDetector {
       case DELETE_ABSENT_RANGE -> hasRecordedRange = true;
       case PUT_INDEX -> putIndex(cursor.getIndexDefinition());
       case DROP_INDEX -> indexesById.remove(cursor.getIndexId());
-      case ADD_INDEX_MEMBER, DELETE_ABSENT_KEY -> {}
+      case ADD_INDEX_MEMBER, DELETE_ABSENT_KEY, ETCD_DELETION -> {}
     }
   }
 
@@ -149,6 +149,11 @@ final class RevocationDetector {
     deletedKeys.clear();
     removals.clear();
     hasRecordedRange = false;
+  }
+
+  /** Takes the keys of an etcd delete that is not selected. */
+  void applyEtcdDeletion(KeyRange range, String message) {
+    markAbsentRows(range.selectEntries(absentRows).values(), message);
   }
 
   /** Takes a range of unknown commits, after which {@code currentIndexes} exist. */
@@ -177,11 +182,16 @@ final class RevocationDetector {
     for (byte[] key : deletedKeys) {
       Collection<RevertedRow> adjacent = adjacentRows.selectAdjacent(absentRows, key).values();
       if (!adjacent.isEmpty()) {
-        String cause = message + ", which deleted the adjacent key " + Keys.toDisplayString(key);
-        adjacent.forEach(row -> row.markPossiblyRevoked(cause));
-        adjacent.clear();
+        markAbsentRows(
+            adjacent, message + ", which deleted the adjacent key " + Keys.toDisplayString(key));
       }
     }
+  }
+
+  /** {@code selectedRows} is a view of {@code absentRows}. */
+  private static void markAbsentRows(Collection<RevertedRow> selectedRows, String message) {
+    selectedRows.forEach(row -> row.markPossiblyRevoked(message));
+    selectedRows.clear();
   }
 
   /** The unmarked rows that a restore would add to entries of one index. */
