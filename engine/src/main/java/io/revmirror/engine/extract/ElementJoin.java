@@ -2,14 +2,11 @@ package io.revmirror.engine.extract;
 
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.JsonToken;
-import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
-import io.revmirror.engine.model.Limits;
-import io.revmirror.engine.model.NullEncoding;
 import io.revmirror.engine.model.StoredRow;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,6 +23,20 @@ final class ElementJoin {
   /** More entries than this exceed the default commit limit. */
   private static final int MAX_TUPLE_COUNT = 1 << 17;
 
+  /** The tuples that combine one value of each field. A field without values is null. */
+  private record TupleProduct(List<List<byte[]>> valuesByField, long tupleCount) {
+    /** Combines this product with one of disjoint fields. */
+    TupleProduct multiplyBy(TupleProduct other) {
+      List<List<byte[]>> combined = new ArrayList<>(valuesByField);
+      for (int fieldIndex = 0; fieldIndex < combined.size(); fieldIndex++) {
+        if (combined.get(fieldIndex).isEmpty()) {
+          combined.set(fieldIndex, other.valuesByField.get(fieldIndex));
+        }
+      }
+      return new TupleProduct(combined, tupleCount * other.tupleCount);
+    }
+  }
+
   private final IndexSpec spec;
   private final StoredRow row;
   private final ProductListener listener;
@@ -37,34 +48,33 @@ final class ElementJoin {
   }
 
   /** Returns the sorted, distinct keys. {@code valuesByField} supplies the key segments. */
-  List<byte[]> buildKeys(
+  IndexKeyList buildKeys(
       JsonValue root, List<FieldPath> paths, List<List<byte[]>> valuesByField, IndexRules rules) {
-    List<byte[][]> tuples = joinFields(root, paths);
+    List<TupleProduct> tuples = joinFields(root, paths);
     if (tuples.isEmpty() && rules == IndexRules.CURRENT) {
-      tuples = List.<byte[][]>of(new byte[spec.fields().size()][]);
+      tuples = List.of(new TupleProduct(createNullFields(), 1));
     }
-    List<byte[]> indexKeys = new ArrayList<>();
+    List<KeyProduct> keyProducts = new ArrayList<>(tuples.size());
     long memberBytes = 0;
-    for (byte[][] tuple : tuples) {
-      for (int fieldIndex = 0; fieldIndex < tuple.length; fieldIndex++) {
-        List<byte[]> values = valuesByField.get(fieldIndex);
-        if (spec.fields().get(fieldIndex) instanceof IndexField.KeySegment && !values.isEmpty()) {
-          tuple[fieldIndex] = values.getFirst();
+    for (TupleProduct product : tuples) {
+      List<List<byte[]>> fields = product.valuesByField();
+      for (int fieldIndex = 0; fieldIndex < fields.size(); fieldIndex++) {
+        if (spec.fields().get(fieldIndex) instanceof IndexField.KeySegment) {
+          fields.set(fieldIndex, valuesByField.get(fieldIndex));
         }
       }
-      if (tuple[0] != null) {
-        byte[] indexKey = encodeTuple(tuple);
-        memberBytes += indexKey.length + row.key().length;
-        KeyProduct.checkMemberBytes(memberBytes, Limits.MAX_COMMIT_BYTES);
-        listener.onProduct(1, indexKey.length + row.key().length);
-        indexKeys.add(indexKey);
+      if (!fields.getFirst().isEmpty()) {
+        KeyProduct keyProduct = KeyProduct.fromFields(spec, fields);
+        memberBytes += keyProduct.computeSize(row.key().length).byteCount();
+        KeyProduct.checkMemberBytes(memberBytes);
+        keyProducts.add(keyProduct);
       }
     }
-    return KeyProduct.sortDistinct(indexKeys);
+    return new IndexKeyList(keyProducts, row.key().length, listener);
   }
 
-  private List<byte[][]> joinFields(JsonValue value, List<FieldPath> paths) {
-    List<byte[][]> tuples = List.of();
+  private List<TupleProduct> joinFields(JsonValue value, List<FieldPath> paths) {
+    List<TupleProduct> tuples = List.of();
     List<FieldPath> traversingPaths = new ArrayList<>();
     Map<String, List<FieldPath>> pathsBySegment = new TreeMap<>();
     for (FieldPath path : paths) {
@@ -91,55 +101,57 @@ final class ElementJoin {
         : multiplyTuples(tuples, joinElements(value, traversingPaths));
   }
 
-  private List<byte[][]> joinElements(JsonValue array, List<FieldPath> paths) {
-    List<byte[][]> tuples = new ArrayList<>();
+  private List<TupleProduct> joinElements(JsonValue array, List<FieldPath> paths) {
+    List<TupleProduct> tuples = new ArrayList<>();
+    long tupleCount = 0;
     for (JsonValue element : array.children) {
       if (!element.children.isEmpty()) {
-        tuples.addAll(joinFields(element, paths));
-        checkTupleCount(tuples.size());
+        List<TupleProduct> elementTuples = joinFields(element, paths);
+        tupleCount += countTuples(elementTuples);
+        checkTupleCount(tupleCount);
+        tuples.addAll(elementTuples);
       }
     }
     return tuples;
   }
 
-  private List<byte[][]> readTuples(JsonValue value, FieldPath path) {
-    List<byte[][]> tuples = new ArrayList<>(1);
-    for (byte[] encoding : path.readValues(row.value(), value, IndexRules.CURRENT)) {
-      byte[][] tuple = new byte[spec.fields().size()][];
-      tuple[path.fieldIndex()] = encoding;
-      tuples.add(tuple);
+  private List<TupleProduct> readTuples(JsonValue value, FieldPath path) {
+    List<byte[]> encodings = path.readValues(row.value(), value, IndexRules.CURRENT);
+    if (encodings.isEmpty()) {
+      return List.of();
     }
-    return tuples;
+    List<List<byte[]>> fields = createNullFields();
+    fields.set(path.fieldIndex(), encodings);
+    return List.of(new TupleProduct(fields, encodings.size()));
   }
 
   /** Combines tuples of disjoint fields. An empty list leaves its fields null. */
-  private List<byte[][]> multiplyTuples(List<byte[][]> left, List<byte[][]> right) {
+  private List<TupleProduct> multiplyTuples(List<TupleProduct> left, List<TupleProduct> right) {
     if (left.isEmpty() || right.isEmpty()) {
       return left.isEmpty() ? right : left;
     }
-    checkTupleCount((long) left.size() * right.size());
-    listener.onProduct((long) left.size() * right.size(), 0);
-    List<byte[][]> product = new ArrayList<>(left.size() * right.size());
-    for (byte[][] leftTuple : left) {
-      for (byte[][] rightTuple : right) {
-        byte[][] tuple = new byte[leftTuple.length][];
-        Arrays.setAll(
-            tuple, index -> leftTuple[index] != null ? leftTuple[index] : rightTuple[index]);
-        product.add(tuple);
+    long tupleCount = countTuples(left) * countTuples(right);
+    checkTupleCount(tupleCount);
+    listener.onProduct(tupleCount, 0);
+    List<TupleProduct> products = new ArrayList<>(left.size() * right.size());
+    for (TupleProduct leftProduct : left) {
+      for (TupleProduct rightProduct : right) {
+        products.add(leftProduct.multiplyBy(rightProduct));
       }
     }
-    return product;
+    return products;
   }
 
-  private byte[] encodeTuple(byte[][] tuple) {
-    ByteWriter writer = new ByteWriter();
-    boolean hasNull = false;
-    for (int fieldIndex = 0; fieldIndex < tuple.length; fieldIndex++) {
-      byte[] encoding = tuple[fieldIndex];
-      hasNull |= encoding == null;
-      writer.writeRaw(encoding == null ? NullEncoding.encodeNull(spec, fieldIndex) : encoding);
+  private List<List<byte[]>> createNullFields() {
+    return new ArrayList<>(Collections.nCopies(spec.fields().size(), List.of()));
+  }
+
+  private static long countTuples(List<TupleProduct> products) {
+    long tupleCount = 0;
+    for (TupleProduct product : products) {
+      tupleCount += product.tupleCount();
     }
-    return hasNull ? NullEncoding.terminateKey(writer.toByteArray()) : writer.toByteArray();
+    return tupleCount;
   }
 
   private static void checkTupleCount(long tupleCount) {

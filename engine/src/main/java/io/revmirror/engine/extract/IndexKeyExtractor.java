@@ -46,7 +46,7 @@ public final class IndexKeyExtractor {
    *
    * @throws InvalidValueException if the index cannot interpret the row
    */
-  public List<byte[]> extractNewKeys(ParsedRow row) {
+  public IndexKeyList extractNewKeys(ParsedRow row) {
     boolean isLegacy = index.upgrade().phase() == Phase.PENDING;
     return extractKeys(row, isLegacy ? IndexRules.LEGACY : selectRules(row));
   }
@@ -57,7 +57,7 @@ public final class IndexKeyExtractor {
   }
 
   /** Returns the keys under which the index holds a stored row. */
-  public List<byte[]> extractStoredKeys(ParsedRow row) {
+  public IndexKeyList extractStoredKeys(ParsedRow row) {
     IndexUpgrade upgrade = index.upgrade();
     if (upgrade.phase() == Phase.PENDING || row.getRow().modRevision() > upgrade.startRevision()) {
       try {
@@ -82,8 +82,8 @@ public final class IndexKeyExtractor {
    *
    * @throws InvalidValueException if the row violates the index, and so keeps its legacy entries
    */
-  public List<byte[]> extractRepairedKeys(ParsedRow row) {
-    List<byte[]> indexKeys = extractKeys(row, selectRules(row));
+  public IndexKeyList extractRepairedKeys(ParsedRow row) {
+    IndexKeyList indexKeys = extractKeys(row, selectRules(row));
     long memberBytes = KeyProduct.sumMemberBytes(indexKeys, row.getRow().key().length);
     if (memberBytes > MAX_REPAIRED_BYTES
         && row.getRow().modRevision() <= index.upgrade().startRevision()
@@ -99,19 +99,9 @@ public final class IndexKeyExtractor {
     return index.omitsEmptyJoin(row.getRow().key()) ? IndexRules.V0_4_0 : IndexRules.CURRENT;
   }
 
-  private List<byte[]> extractKeys(ParsedRow row, IndexRules rules) {
+  private IndexKeyList extractKeys(ParsedRow row, IndexRules rules) {
     try {
-      List<byte[]> indexKeys = combineFields(row, readFields(row, rules), rules);
-      for (byte[] indexKey : indexKeys) {
-        if (indexKey.length > Limits.MAX_INDEX_KEY_BYTES) {
-          throw new InvalidValueException(
-              "an index key has "
-                  + indexKey.length
-                  + " bytes, limit "
-                  + Limits.MAX_INDEX_KEY_BYTES);
-        }
-      }
-      return indexKeys;
+      return combineFields(row, readFields(row, rules), rules);
     } catch (InvalidValueException e) {
       throw createFailure(row, e);
     }
@@ -134,31 +124,30 @@ public final class IndexKeyExtractor {
     return valuesByField;
   }
 
-  private List<byte[]> combineFields(
+  private IndexKeyList combineFields(
       ParsedRow row, List<List<byte[]>> valuesByField, IndexRules rules) {
-    if (valuesByField.size() == 1 && valuesByField.getFirst().size() == 1) {
-      return valuesByField.getFirst();
+    if (rules == IndexRules.LEGACY
+        || valuesByField.size() == 1
+        || valuesByField.getFirst().isEmpty()) {
+      return valuesByField.contains(List.of())
+          ? IndexKeyList.createEmpty()
+          : multiplyFields(row, valuesByField);
     }
-    byte[] key = row.getRow().key();
-    boolean hasNull = valuesByField.contains(List.of());
-    if (rules == IndexRules.LEGACY || valuesByField.getFirst().isEmpty()) {
-      return hasNull
-          ? List.of()
-          : KeyProduct.multiplyFields(valuesByField, key.length, row.getListener());
-    }
-    checkReservedPrefixes(key, valuesByField);
+    checkReservedPrefixes(row.getRow().key(), valuesByField);
     if (hasSharedArray(row)) {
       return new ElementJoin(spec, row.getRow(), row.getListener())
           .buildKeys(row.getRoot(), paths, valuesByField, rules);
     }
-    for (int fieldIndex = 1; fieldIndex < valuesByField.size(); fieldIndex++) {
-      if (valuesByField.get(fieldIndex).isEmpty()) {
-        valuesByField.set(fieldIndex, List.of(NullEncoding.encodeNull(spec, fieldIndex)));
-      }
-    }
-    List<byte[]> indexKeys =
-        KeyProduct.multiplyFields(valuesByField, key.length, row.getListener());
-    return hasNull ? indexKeys.stream().map(NullEncoding::terminateKey).toList() : indexKeys;
+    return multiplyFields(row, valuesByField);
+  }
+
+  private IndexKeyList multiplyFields(ParsedRow row, List<List<byte[]>> valuesByField) {
+    boolean hasCombinations =
+        valuesByField.size() > 1 && valuesByField.stream().anyMatch(values -> values.size() > 1);
+    return new IndexKeyList(
+        List.of(KeyProduct.fromFields(spec, valuesByField)),
+        row.getRow().key().length,
+        hasCombinations ? row.getListener() : ProductListener.NONE);
   }
 
   private boolean hasSharedArray(ParsedRow row) {

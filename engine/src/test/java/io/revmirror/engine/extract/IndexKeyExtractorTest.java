@@ -248,6 +248,39 @@ class IndexKeyExtractorTest {
         .hasMessageContaining("index entries exceed");
   }
 
+  /** Each of the 128 * 128 members has 512 bytes and a terminator. Such a row can be stored. */
+  @Test
+  void nullTerminatorsDoNotCountTowardTheLimitOfAProduct() {
+    String value = "{\"a\":%1$s,\"b\":%1$s}".formatted(IntStream.range(0, 128).boxed().toList());
+    IndexSpec spec = createIntegerSpec("/a /b /c");
+    int indexKeyLength =
+        extractKeys(spec, new byte[1], Keys.fromString("{\"a\":1,\"b\":1}")).getFirst().length;
+    int rowKeyLength = 513 - indexKeyLength;
+
+    StoredRow row = new StoredRow(new byte[rowKeyLength], Keys.fromString(value), 2, 2, 1);
+    assertThat(
+            new IndexKeyExtractor(IndexDefinition.ofReady(1, spec))
+                .extractStoredKeys(new RowParser(List.of(spec)).openIndexedRow(row)))
+        .hasSize(128 * 128);
+    assertThatThrownBy(() -> extractKeys(spec, new byte[rowKeyLength + 1], Keys.fromString(value)))
+        .hasMessageContaining("index entries exceed");
+  }
+
+  @Test
+  void limitsOnlyKeysThatExistAndReportsTheFirst() {
+    IndexSpec spec =
+        IndexSpec.of("pair", "d/", IndexField.ofJson("/e/a"), IndexField.ofJson("/e/b"));
+    String text = "\"" + "x".repeat(3000) + "\"";
+    String separate = "{\"e\":[{\"a\":%1$s,\"b\":\"\"},{\"a\":\"\",\"b\":%1$s}]}".formatted(text);
+    String combined =
+        "{\"e\":[{\"a\":%2$s,\"b\":%2$s},{\"a\":[\"\",%1$s,%2$s],\"b\":[\"\",%1$s,%2$s]}]}"
+            .formatted(text, "\"" + "y".repeat(4000) + "\"");
+
+    assertThat(extractValues(spec, "d/1", separate)).hasSize(2);
+    assertThatThrownBy(() -> extractValues(spec, "d/1", combined))
+        .hasMessageContaining("an index key has 6004 bytes");
+  }
+
   @Test
   void rejectsAKeyThatWouldSortAmongNulls() {
     IndexSpec spec = createIntegerSpec("/a /b");

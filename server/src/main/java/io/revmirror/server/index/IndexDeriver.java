@@ -1,6 +1,7 @@
 package io.revmirror.server.index;
 
 import io.revmirror.engine.extract.IndexKeyExtractor;
+import io.revmirror.engine.extract.IndexKeyList;
 import io.revmirror.engine.extract.InvalidValueException;
 import io.revmirror.engine.extract.ParsedRow;
 import io.revmirror.engine.extract.ProductListener;
@@ -16,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +69,8 @@ public final class IndexDeriver {
    * absent row. An entry that both rows belong to does not change: if its index is ready, it goes
    * to {@code updateSink}.
    *
+   * @param sizeCheck receives the old and new keys of each index before they are built, and may
+   *     throw
    * @throws InvalidValueException if an index cannot interpret {@code newRow}, even if its backfill
    *     has yet to reach the key
    */
@@ -76,7 +80,8 @@ public final class IndexDeriver {
       @Nullable StoredRow newRow,
       Consumer<MemberChange> sink,
       Consumer<MemberChange> updateSink,
-      ProductListener listener) {
+      ProductListener listener,
+      BiConsumer<IndexKeyList, IndexKeyList> sizeCheck) {
     IndexGroup group = findGroup(key);
     if (group == null) {
       return;
@@ -85,10 +90,12 @@ public final class IndexDeriver {
     ParsedRow newParsed = newRow == null ? null : group.parser().openNewRow(newRow, listener);
     for (IndexKeyExtractor extractor : group.extractors()) {
       IndexDefinition index = extractor.getIndex();
-      List<byte[]> newKeys = newParsed == null ? List.of() : extractor.extractNewKeys(newParsed);
+      IndexKeyList newKeys =
+          newParsed == null ? IndexKeyList.createEmpty() : extractor.extractNewKeys(newParsed);
       if (index.hasIndexed(key)) {
-        List<byte[]> oldKeys =
-            oldParsed == null ? List.of() : extractor.extractStoredKeys(oldParsed);
+        IndexKeyList oldKeys =
+            oldParsed == null ? IndexKeyList.createEmpty() : extractor.extractStoredKeys(oldParsed);
+        sizeCheck.accept(oldKeys, newKeys);
         emitDifference(index, oldKeys, newKeys, key, -1, sink);
         for (byte[] indexKey : newKeys) {
           if (Collections.binarySearch(oldKeys, indexKey, Keys.ORDER) < 0) {

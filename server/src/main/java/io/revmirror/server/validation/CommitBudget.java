@@ -1,5 +1,6 @@
 package io.revmirror.server.validation;
 
+import io.revmirror.engine.extract.IndexKeyList;
 import io.revmirror.engine.model.Limits;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.protocol.ErrorCode;
@@ -31,7 +32,18 @@ final class CommitBudget {
 
   /** Throws if {@code changeCount} more changes cannot fit, however small they are. */
   void requireRoom(long changeCount) {
-    if (writtenBytes + changeCount * (CHANGE_OVERHEAD_BYTES + 1) > maxCommitBytes) {
+    requireBytes(changeCount * (CHANGE_OVERHEAD_BYTES + 1));
+  }
+
+  /**
+   * Throws if the sizes alone show that replacing {@code oldKeys} with {@code newKeys} cannot fit.
+   */
+  void requireRoomForDifference(IndexKeyList oldKeys, IndexKeyList newKeys) {
+    requireBytes(newKeys.getMinDifferenceBytes(oldKeys, CHANGE_OVERHEAD_BYTES));
+  }
+
+  private void requireBytes(long byteCount) {
+    if (writtenBytes + byteCount > maxCommitBytes) {
       throw new CommitException(
           ErrorCode.COMMIT_TOO_LARGE,
           "the commit with its index changes exceeds the limit of " + maxCommitBytes + " bytes");

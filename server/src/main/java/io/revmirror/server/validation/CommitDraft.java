@@ -183,7 +183,13 @@ public final class CommitDraft implements RowReader {
         deriver.countIndexes(replaced.key()));
     try {
       deriver.deriveChanges(
-          replaced.key(), replaced.row(), newRow, sink, updateSink, meter::chargeProduct);
+          replaced.key(),
+          replaced.row(),
+          newRow,
+          sink,
+          updateSink,
+          meter::chargeProduct,
+          budget::requireRoomForDifference);
     } catch (InvalidValueException e) {
       throw new CommitException(e);
     }

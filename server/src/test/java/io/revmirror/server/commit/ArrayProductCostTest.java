@@ -13,6 +13,7 @@ import io.revmirror.protocol.Message;
 import io.revmirror.protocol.commit.Committed;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -72,14 +73,39 @@ class ArrayProductCostTest {
 
   @Test
   void workerRejectsRowWithoutBuildingItsKeys() {
-    long initialBytes = threads.getCurrentThreadAllocatedBytes();
-    Message reply = awaitResult(createPut(50).submit());
-    long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - initialBytes;
+    assertRejectedWithoutKeys(createPut(50));
+  }
 
-    TestTransaction.assertFailure(reply, ErrorCode.COMMIT_TOO_LARGE);
-    ExpectedFailure.assertFails(
-        "allocatedBytes",
-        () -> assertThat(allocatedBytes).as("allocatedBytes").isLessThan(4 << 20));
+  @Test
+  void workerRejectsManyElementsOfASharedArrayWithoutBuildingTheirKeys() {
+    List<Integer> numbers = IntStream.range(0, 50).boxed().toList();
+    List<String> elements =
+        numbers.stream()
+            .map(number -> "{\"a\":%1$d,\"b\":%2$s,\"c\":%2$s}".formatted(number, numbers))
+            .toList();
+    TestTransaction put = session.beginTransaction().putRow("p/1", "{\"e\":" + elements + "}");
+
+    ExpectedFailure.assertFails("allocatedBytes", () -> assertRejectedWithoutKeys(put));
+  }
+
+  @Test
+  void onlyChangedEntriesCountTowardTheLimit() {
+    for (int elementCount : new int[] {ELEMENT_COUNT, 46, 50, 50, 46}) {
+      assertThat(awaitResult(createPut(elementCount).submit())).isInstanceOf(Committed.class);
+    }
+
+    assertRejectedWithoutKeys(createPut(5));
+    assertThat(awaitResult(createPut(ELEMENT_COUNT).submit())).isInstanceOf(Committed.class);
+    assertRejectedWithoutKeys(createPut(50));
+  }
+
+  @Test
+  void duplicateEntriesDoNotCountTowardTheLimit() {
+    String value = "{\"e\":[%1$s,%1$s]}".formatted(formatFields(ELEMENT_COUNT));
+
+    assertThat(awaitResult(session.beginTransaction().putRow("p/1", value).submit()))
+        .isInstanceOf(Committed.class);
+    assertThat(awaitResult(createPut(1).submit())).isInstanceOf(Committed.class);
   }
 
   @Test
@@ -109,6 +135,15 @@ class ArrayProductCostTest {
     assertThat(leader.getValue("p/1")).isEqualTo(value);
   }
 
+  private void assertRejectedWithoutKeys(TestTransaction transaction) {
+    long initialBytes = threads.getCurrentThreadAllocatedBytes();
+    Message reply = awaitResult(transaction.submit());
+    long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - initialBytes;
+
+    TestTransaction.assertFailure(reply, ErrorCode.COMMIT_TOO_LARGE);
+    assertThat(allocatedBytes).as("allocatedBytes").isLessThan(4 << 20);
+  }
+
   /** Measures the second run of {@code submission}, because the first one also loads classes. */
   private <T> T assertRunsOnWorker(Runnable setup, Supplier<CompletableFuture<T>> submission) {
     setup.run();
@@ -136,9 +171,12 @@ class ArrayProductCostTest {
   }
 
   private String formatValue(int elementCount) {
-    String fields =
-        "{\"a\":%1$s,\"b\":%1$s,\"c\":%1$s}"
-            .formatted(IntStream.range(0, elementCount).boxed().toList());
+    String fields = formatFields(elementCount);
     return "{\"e\":" + (hasSharedArray ? "[" + fields + "]" : fields) + "}";
+  }
+
+  private static String formatFields(int elementCount) {
+    return "{\"a\":%1$s,\"b\":%1$s,\"c\":%1$s}"
+        .formatted(IntStream.range(0, elementCount).boxed().toList());
   }
 }
