@@ -22,6 +22,7 @@ At 2 Mbit/s, 1 MB took 20 s instead of 7. All three exceed the finder's limit of
 
 **Open.** For 30 s after two slow replies, a `StoreClient` read waits for one slow node. Without that memory, each read on a slow link would share it with a second copy.
 `SlowTransferTest.readLeavesOneSlowNodeAfterAllLinksWereSlow` is an expected failure.
+Until it requests a second copy, the client sees the same in that test as in `readRequestsNoFurtherCopyWhileRepliesArrive`, which forbids the copy.
+So no rule on `isReceivingMessage` passes both. It would take a measurement of each link's rate, which was not tried.
 
-**Open.** A commit that times out behind a progressing upload closes their connection, as in 0.4.0. Keeping it while an earlier call is within its own deadline is untried.
-`QueuedCallTimeoutTest` is an expected failure.
+The limit on upload progress let [a queued commit restart an upload](bug-queued-commit-restarts-upload.md).

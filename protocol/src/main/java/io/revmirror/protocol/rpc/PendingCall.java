@@ -7,11 +7,15 @@ import io.revmirror.protocol.rpc.RpcException.Delivery;
 import io.revmirror.protocol.runtime.Cancellable;
 import java.util.concurrent.CompletableFuture;
 
-/** A request that was sent and has neither been answered nor timed out. */
+/**
+ * A request that was sent and has neither been answered nor timed out.
+ *
+ * @param maxUploadNanos the time that remained for its upload when {@code timer} started
+ */
 record PendingCall<T extends Message>(
-    Class<T> replyType, CompletableFuture<T> future, Cancellable timer) {
-  PendingCall<T> withTimer(Cancellable newTimer) {
-    return new PendingCall<>(replyType, future, newTimer);
+    Class<T> replyType, CompletableFuture<T> future, Cancellable timer, long maxUploadNanos) {
+  PendingCall<T> withTimer(Cancellable newTimer, long newMaxUploadNanos) {
+    return new PendingCall<>(replyType, future, newTimer, newMaxUploadNanos);
   }
 
   void completeWith(Message reply) {

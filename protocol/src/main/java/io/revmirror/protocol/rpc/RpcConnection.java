@@ -125,7 +125,8 @@ public final class RpcConnection {
    * answered or the other side reported upload progress during it, and no later request was
    * answered. The request is then still queued or in transit, and not lost.
    *
-   * @param maxUploadNanos the time after which upload progress no longer counts
+   * @param maxUploadNanos the time after which upload progress counts only while an earlier
+   *     unanswered call is within its own {@code maxUploadNanos}
    */
   public <T extends Message> CompletableFuture<T> callWithIdleTimeout(
       Message request, Class<T> replyType, long timeoutNanos, long maxUploadNanos) {
@@ -247,7 +248,8 @@ public final class RpcConnection {
       return;
     }
     Cancellable timer = startTimer(requestId, timeout);
-    pendingCalls.put(requestId, new PendingCall<>(replyType, future, timer));
+    pendingCalls.put(
+        requestId, new PendingCall<>(replyType, future, timer, timeout.maxUploadNanos()));
   }
 
   private Cancellable startTimer(long requestId, CallTimeout timeout) {
@@ -261,14 +263,23 @@ public final class RpcConnection {
                   timeout.nanos(), timeout.isIdle(), timeout.maxUploadNanos() - timeout.nanos());
           boolean hasProgressed =
               hasReplyAfter(initialAnsweredId)
-                  || (uploadProgressCount > initialProgressCount && next.maxUploadNanos() > 0);
+                  || (uploadProgressCount > initialProgressCount
+                      && (next.maxUploadNanos() > 0 || hasUnexpiredUploadBefore(requestId)));
           if (timeout.isIdle() && hasProgressed && !hasReplyAfter(requestId)) {
             pendingCalls.computeIfPresent(
-                requestId, (_, call) -> call.withTimer(startTimer(requestId, next)));
+                requestId,
+                (_, call) -> call.withTimer(startTimer(requestId, next), next.maxUploadNanos()));
           } else {
             expireCall(requestId, timeout.nanos());
           }
         });
+  }
+
+  /** Such a call may be the one in transit, and its own timer enforces its limit. */
+  private boolean hasUnexpiredUploadBefore(long requestId) {
+    return pendingCalls.entrySet().stream()
+        .takeWhile(entry -> entry.getKey() < requestId)
+        .anyMatch(entry -> entry.getValue().maxUploadNanos() > 0);
   }
 
   private void expireCall(long requestId, long timeoutNanos) {

@@ -9,7 +9,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.revmirror.client.Mirror;
+import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.StoreClient;
+import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.UnavailableException;
 import io.revmirror.client.View;
 import io.revmirror.client.internal.api.DefaultClientProvider;
@@ -40,6 +42,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -114,6 +117,37 @@ class SlowTransferTest {
       client.put(TEXT, KEY, VALUE);
 
       assertThat(readText(fixture.connectStoreClient(), KEY)).contains(VALUE);
+    }
+  }
+
+  @Test
+  void commitThatTimesOutBehindAnUploadNeitherRestartsItNorTakesEffect() throws IOException {
+    try (ClientFixture fixture = new ClientFixture(directory, 1);
+        StoreClient client =
+            fixture
+                .configureBuilder(StoreClient.builder())
+                .provider(new DefaultClientProvider(environment))
+                .connect()) {
+      AtomicInteger attemptCount = new AtomicInteger();
+      CompletableFuture<?> largeCommit =
+          client.transactAsync(
+              transaction -> {
+                transaction.put(TEXT, KEY, VALUE);
+                return attemptCount.incrementAndGet();
+              });
+      await().atMost(TIMEOUT).until(() -> environment.transferredBytes.get() > VALUE.length() / 20);
+
+      assertThatThrownBy(
+              () ->
+                  client.write(
+                      TransactionOptions.DEFAULT.withTimeout(Duration.ofMillis(500)),
+                      transaction -> transaction.put(TEXT, "small", "value")))
+          .isInstanceOf(RevmirrorException.class);
+
+      assertThat(largeCommit).succeedsWithin(TIMEOUT);
+      assertThat(attemptCount).hasValue(1);
+      client.put(TEXT, "later", "value");
+      assertThat(readText(client, "small")).isEmpty();
     }
   }
 
@@ -233,6 +267,7 @@ class SlowTransferTest {
 
   /** Limits the bandwidth of each outbound connection, in both directions. */
   private final class SlowLinkEnvironment extends ForwardingEnvironment {
+    final AtomicLong transferredBytes = new AtomicLong();
     volatile boolean acceptsConnections = true;
 
     SlowLinkEnvironment() {
@@ -240,7 +275,10 @@ class SlowTransferTest {
       proxies.addSlowdown(
           new ProxyNetwork.Slowdown(
               new ProxyNetwork.Partition(Set.of("client"), Set.of("server"), false),
-              byteCount -> TRANSFER_TIME.multipliedBy(byteCount).dividedBy(VALUE.length())));
+              byteCount -> {
+                transferredBytes.addAndGet(byteCount);
+                return TRANSFER_TIME.multipliedBy(byteCount).dividedBy(VALUE.length());
+              }));
     }
 
     @Override

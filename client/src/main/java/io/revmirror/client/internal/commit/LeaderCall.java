@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * abandons when the leader changes. Loop-confined.
  */
 abstract class LeaderCall<T> {
-  private static final long REPLY_TIMEOUT_NANOS = SECONDS.toNanos(4);
+  static final long REPLY_TIMEOUT_NANOS = SECONDS.toNanos(4);
 
   final CompletableFuture<T> future;
   final long deadlineNanos;
@@ -45,7 +45,8 @@ abstract class LeaderCall<T> {
 
   /**
    * Sends {@code request}. A timeout closes the connection, which may be half-open, unless a later
-   * request was answered. That also discards an upload that has outlasted {@code maxUploadNanos}.
+   * request was answered. That also discards an upload that has outlasted {@code maxUploadNanos},
+   * unless it is queued behind one that still progresses within its own limit.
    */
   static <R extends Message> CompletableFuture<R> callLeader(
       RpcConnection leader, Message request, Class<R> replyType, long maxUploadNanos) {
