@@ -432,10 +432,11 @@ class UnwrittenMemberCheckTest {
 
   @Test
   void refusesAChangeOfAnIgnoredFieldThatASubclassDecodes() {
-    JsonCodec<DecodedPassword> codec = createCodec(DecodedPassword.class);
-    Throwable failure =
-        catchThrowable(() -> updateRow(codec, "{'password':'p'}", user -> user.setPassword("q")));
-    ExpectedFailure.assertFails("not to be null", () -> assertThat(failure).isNotNull());
+    assertRefused(
+        createCodec(DecodedPassword.class),
+        "{'password':'p'}",
+        user -> user.setPassword("q"),
+        "/password");
   }
 
   static class OpaqueToken {
@@ -487,9 +488,12 @@ class UnwrittenMemberCheckTest {
   }
 
   @Test
-  void refusesAChangeOfAScalarThatOnlyAGetterShows() throws IOException {
-    assertRefusalIsExpectedFailure(
-        Credentials.class, "{'token':'old'}", value -> value.token = new Token("new"));
+  void refusesAChangeOfAScalarThatOnlyAGetterShows() {
+    assertRefused(
+        createCodec(Credentials.class),
+        "{'token':'old'}",
+        value -> value.token = new Token("new"),
+        "/token");
   }
 
   static final class CachingToken {
@@ -556,9 +560,12 @@ class UnwrittenMemberCheckTest {
   }
 
   @Test
-  void refusesAChangeOfAnIgnoredObject() throws IOException {
-    assertRefusalIsExpectedFailure(
-        Employee.class, "{'departmentId':'1'}", value -> value.setDepartment("2"));
+  void refusesAChangeOfAnIgnoredObject() {
+    assertRefused(
+        createCodec(Employee.class),
+        "{'departmentId':'1'}",
+        value -> value.setDepartment("2"),
+        "/departmentId");
   }
 
   static final class IgnoredOwnerItem extends Item {
@@ -603,8 +610,8 @@ class UnwrittenMemberCheckTest {
   }
 
   @Test
-  void refusesAChangeOfAMemberThatABuilderDecodes() throws IOException {
-    assertRefusalIsExpectedFailure(BuiltUser.class, "{'pin':'1'}", user -> user.pin = "2");
+  void refusesAChangeOfAMemberThatABuilderDecodes() {
+    assertRefused(createCodec(BuiltUser.class), "{'pin':'1'}", user -> user.pin = "2", "/pin");
   }
 
   static final class RenamedParameterUser {
@@ -621,20 +628,21 @@ class UnwrittenMemberCheckTest {
   }
 
   @Test
-  void refusesAChangeOfAnIgnoredFieldWhoseParameterHasAnotherName() throws IOException {
-    assertRefusalIsExpectedFailure(
-        RenamedParameterUser.class, "{'password_hash':'p'}", user -> user.passwordHash = "q");
+  void refusesAChangeOfAnIgnoredFieldWhoseParameterHasAnotherName() {
+    assertRefused(
+        createCodec(RenamedParameterUser.class),
+        "{'password_hash':'p'}",
+        user -> user.passwordHash = "q",
+        "/password_hash");
   }
 
   @Test
-  void refusesAChangeOfAFieldWhoseParameterHasAnotherJavaName() throws IOException {
-    String stored = "{'secret':'s'}";
-    Consumer<RenamedParameterUser> edit = user -> user.secret = "t";
-    if (version == JacksonVersion.JACKSON_2) {
-      assertRefused(createCodec(RenamedParameterUser.class), stored, edit, "/secret");
-    } else {
-      assertRefusalIsExpectedFailure(RenamedParameterUser.class, stored, edit);
-    }
+  void refusesAChangeOfAFieldWhoseParameterHasAnotherJavaName() {
+    assertRefused(
+        createCodec(RenamedParameterUser.class),
+        "{'secret':'s'}",
+        user -> user.secret = "t",
+        "/secret");
   }
 
   static final class UnlinkedFieldUser {
@@ -654,26 +662,29 @@ class UnwrittenMemberCheckTest {
   }
 
   @Test
-  void refusesAChangeOfATransientIgnoredField() throws IOException {
-    assertRefusalIsExpectedFailure(
-        UnlinkedFieldUser.class, "{'password':'p'}", user -> user.setPassword("q"));
+  void refusesAChangeOfATransientIgnoredField() {
+    assertRefused(
+        createCodec(UnlinkedFieldUser.class),
+        "{'password':'p'}",
+        user -> user.setPassword("q"),
+        "/password");
   }
 
   @Test
-  void refusesAChangeOfAnIgnoredFieldWithAPrefix() throws IOException {
-    assertRefusalIsExpectedFailure(
-        UnlinkedFieldUser.class, "{'admin':true}", user -> user.setAdmin(false));
+  void refusesAChangeOfAnIgnoredFieldWithAPrefix() {
+    JsonCodec<UnlinkedFieldUser> codec = createCodec(UnlinkedFieldUser.class);
+    Throwable failure =
+        catchThrowable(() -> updateRow(codec, "{'admin':true}", user -> user.setAdmin(false)));
+    ExpectedFailure.assertFails("not to be null", () -> assertThat(failure).isNotNull());
   }
 
   @Test
   void refusesAChangeOfAValueWithoutAGetter() {
-    JsonCodec<Credentials> codec = createCodec(Credentials.class);
-    Throwable failure =
-        catchThrowable(
-            () ->
-                updateRow(
-                    codec, "{'opaque':'old'}", value -> value.opaque = new OpaqueToken("new")));
-    ExpectedFailure.assertFails("not to be null", () -> assertThat(failure).isNotNull());
+    assertRefused(
+        createCodec(Credentials.class),
+        "{'opaque':'old'}",
+        value -> value.opaque = new OpaqueToken("new"),
+        "/opaque");
   }
 
   static final class SaltedUser {
@@ -761,15 +772,11 @@ class UnwrittenMemberCheckTest {
 
   @Test
   void refusesAChangeOfAMemberWhoseFieldHasAnUnrelatedName() {
-    JsonCodec<Account> codec = createCodec(Account.class);
-    Throwable failure =
-        catchThrowable(
-            () ->
-                updateRow(
-                    codec,
-                    "{'name':'a','email':'x'}",
-                    account -> account.setEmail(account.address + "y")));
-    ExpectedFailure.assertFails("not to be null", () -> assertThat(failure).isNotNull());
+    assertRefused(
+        createCodec(Account.class),
+        "{'name':'a','email':'x'}",
+        account -> account.setEmail(account.address + "y"),
+        "/email");
   }
 
   static class DetachedOwner {
@@ -793,15 +800,6 @@ class UnwrittenMemberCheckTest {
 
   private <T> JsonCodec<T> createCodec(Class<T> type) {
     return TestCodecs.createCodec(version, type);
-  }
-
-  private <T> void assertRefusalIsExpectedFailure(Class<T> type, String stored, Consumer<T> edit)
-      throws IOException {
-    JsonCodec<T> codec = createCodec(type);
-    T value = readRow(codec, stored);
-    edit.accept(value);
-    Throwable failure = catchThrowable(() -> mergeRow(codec, stored, value));
-    ExpectedFailure.assertFails("not to be null", () -> assertThat(failure).isNotNull());
   }
 
   private static <T> void assertRefused(
