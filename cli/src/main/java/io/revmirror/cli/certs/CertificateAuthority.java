@@ -171,7 +171,7 @@ public final class CertificateAuthority {
         signCertificate(builder, PemDecoder.readPrivateKey(authority.keyFile())));
   }
 
-  private static void validateName(String name) {
+  static void validateName(String name) {
     if (!NAME.matcher(name).matches()) {
       throw new UsageException(
           "name '" + name + "' must be 1 to 64 letters, digits or the characters _.@-");

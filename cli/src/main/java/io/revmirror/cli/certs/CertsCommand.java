@@ -1,5 +1,6 @@
 package io.revmirror.cli.certs;
 
+import io.revmirror.cli.command.CommandException;
 import io.revmirror.cli.command.Subcommand;
 import io.revmirror.cli.command.UsageException;
 import io.revmirror.protocol.security.Identity;
@@ -138,8 +139,22 @@ public final class CertsCommand {
 
     @Override
     protected void run() throws IOException, GeneralSecurityException {
-      for (String name : names) {
-        CertificateAuthority.open(directory).renewCertificate(name, getValidity());
+      Duration validity = getValidity();
+      names.forEach(CertificateAuthority::validateName);
+      for (int index = 0; index < names.size(); index++) {
+        try {
+          CertificateAuthority.open(directory).renewCertificate(names.get(index), validity);
+        } catch (IOException | GeneralSecurityException | RuntimeException e) {
+          if (index == 0) {
+            throw e;
+          }
+          throw CommandException.wrapWithDetail(
+              e,
+              "renewed: %s; not renewed: %s"
+                  .formatted(
+                      String.join(" ", names.subList(0, index)),
+                      String.join(" ", names.subList(index, names.size()))));
+        }
       }
       printDirectories(names);
     }

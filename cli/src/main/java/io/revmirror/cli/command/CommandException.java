@@ -13,6 +13,15 @@ public final class CommandException extends RuntimeException {
     this.code = code;
   }
 
+  /** Returns a failure with the code of {@code cause}, and {@code detail} after its message. */
+  public static CommandException wrapWithDetail(Exception cause, String detail) {
+    CommandError error = CommandError.fromException(cause);
+    CommandException exception =
+        new CommandException(error.error(), "%s (%s)".formatted(error.message(), detail));
+    exception.initCause(cause);
+    return exception;
+  }
+
   public ErrorCode getCode() {
     return code;
   }

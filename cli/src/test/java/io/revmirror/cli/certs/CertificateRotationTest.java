@@ -11,6 +11,7 @@ import io.grpc.ConnectivityState;
 import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.grpc.TlsChannelCredentials;
+import io.revmirror.cli.Main;
 import io.revmirror.client.Mirror;
 import io.revmirror.client.MirrorState;
 import io.revmirror.client.StoreClient;
@@ -40,6 +41,8 @@ import io.revmirror.server.NodeConfig;
 import io.revmirror.server.StoreNode;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -112,6 +115,30 @@ class CertificateRotationTest {
     assertThatThrownBy(() -> authority.renewCertificate("app", VALIDITY))
         .hasMessageContaining("has identity 'admin', expected 'app'");
     assertThat(files.keyFile()).hasContent(keyPem);
+  }
+
+  @Test
+  void failedRenewalNamesTheRenewedCertificates() throws Exception {
+    Path firstKeyFile = issueCertificate("first", Role.READER).keyFile();
+    Path lastKeyFile = issueCertificate("last", Role.READER).keyFile();
+    String firstKeyPem = Files.readString(firstKeyFile);
+    String lastKeyPem = Files.readString(lastKeyFile);
+    StringWriter text = new StringWriter();
+    PrintWriter output = new PrintWriter(text);
+    String directoryOption = "--dir=" + directory;
+
+    assertThat(Main.runCommand(output, output, "certs", "renew", directoryOption, "first", "a/b"))
+        .isEqualTo(2);
+    assertThat(firstKeyFile).hasContent(firstKeyPem);
+
+    assertThat(
+            Main.runCommand(
+                output, output, "certs", "renew", directoryOption, "first", "absent", "last"))
+        .isOne();
+    assertThat(text.toString())
+        .contains("absent/cert.pem", "(renewed: first; not renewed: absent last)");
+    assertThat(firstKeyFile).content().isNotEqualTo(firstKeyPem);
+    assertThat(lastKeyFile).hasContent(lastKeyPem);
   }
 
   @Test
