@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvGenerator;
+import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import io.revmirror.cli.command.Json;
 import io.revmirror.cli.command.OutputFile;
 import io.revmirror.cli.command.ProgressTimer;
@@ -136,6 +137,8 @@ final class ExportCommand extends Subcommand {
     }
     writer.write('\uFEFF'); // Without the byte order mark, Excel does not read the file as UTF-8.
     JsonGenerator generator = CSV_FACTORY.createGenerator(writer);
+    generator.setSchema(
+        CsvSchema.emptySchema().withColumnSeparator(FileFormat.selectDelimiter(format, file)));
     writeCells(generator, CsvMapping.EXPORT_COLUMNS.toArray(String[]::new));
     return generator;
   }

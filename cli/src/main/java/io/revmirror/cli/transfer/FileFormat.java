@@ -18,4 +18,9 @@ enum FileFormat {
     }
     return file.toString().matches("(?i).*\\.[ct]sv") ? CSV : JSONL;
   }
+
+  /** Returns the delimiter of a CSV export. {@code selectedFormat} overrides the file's name. */
+  static char selectDelimiter(@Nullable FileFormat selectedFormat, Path file) {
+    return selectedFormat == null && file.toString().matches("(?i).*\\.tsv") ? '\t' : ',';
+  }
 }

@@ -43,6 +43,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -74,7 +75,7 @@ class ImportExportTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"jsonl", "csv"})
+  @ValueSource(strings = {"jsonl", "csv", "tsv"})
   void exportAndImportPreserveEveryByte(String extension) {
     List<byte[]> samples = new ArrayList<>(List.of(new byte[] {0, -1, -2}));
     Stream.of(
@@ -553,6 +554,20 @@ class ImportExportTest {
     assertThatThrownBy(() -> new PipeEndCheck(closedPipe, false).read())
         .isInstanceOf(ClosedByInterruptException.class);
     assertThat(Thread.interrupted()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"rows.tsv, '\t'", "rows.TSV, '\t'", "rows.csv, ','", "rows.tsv --format=csv, ','"})
+  void exportDelimiterFollowsTheFileName(String words, String delimiter) {
+    client.put(Table.ofStrings("delimiter/"), "a", "b,c");
+
+    CommandRun.startWithJson(
+            cluster.getEndpoints(), "export --prefix=delimiter/ " + directory + "/" + words)
+        .waitForOutput();
+
+    assertThat(directory.resolve(words.split(" ", 2)[0]))
+        .content()
+        .endsWith("\"delimiter/a\"|\"b,c\"|\"\"|\"\"\n".replace("|", delimiter));
   }
 
   @Test
