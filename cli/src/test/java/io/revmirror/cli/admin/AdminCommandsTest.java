@@ -1,15 +1,19 @@
 package io.revmirror.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.revmirror.cli.CommandRun;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;
+import io.revmirror.server.disk.DataDirectory;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -54,6 +58,36 @@ class AdminCommandsTest {
 
     cluster.close();
     assertThat(runForError("status")).isEqualTo("UNAVAILABLE");
+  }
+
+  @Test
+  void backupAndCompactReportWhyTheCheckpointIsMissing() throws IOException {
+    // A checkpoint cannot be renamed to the path of a non-empty directory.
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      for (int fileNumber = 1; fileNumber <= 200; fileNumber++) {
+        Path path =
+            cluster
+                .getDataDirectory(nodeId)
+                .resolve(DataDirectory.CHECKPOINT_PREFIX + "%012d".formatted(fileNumber));
+        if (!Files.exists(path)) {
+          Files.createDirectories(path.resolve("entry"));
+        }
+      }
+    }
+    runForJson("put key value");
+
+    for (String words : List.of("compact", "backup " + directory.resolve("backup"))) {
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(
+              () ->
+                  assertThat(
+                          CommandRun.startWithJson(cluster.getEndpoints(), words + " --timeout 1")
+                              .waitForJson(1)
+                              .get("message")
+                              .asText())
+                      .contains("checkpoints failed"));
+    }
   }
 
   @Test

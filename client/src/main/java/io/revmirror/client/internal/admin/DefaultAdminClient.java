@@ -3,10 +3,12 @@ package io.revmirror.client.internal.admin;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.admin.ClusterStatus;
 import io.revmirror.client.admin.NodeReport;
 import io.revmirror.client.internal.Failures;
+import io.revmirror.client.internal.Futures;
 import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.engine.snapshot.ZstdLibrary;
 import io.revmirror.protocol.Endpoint;
@@ -42,6 +44,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** The implementation of {@link AdminClient}. */
 public final class DefaultAdminClient extends AdminClient {
@@ -263,7 +266,28 @@ public final class DefaultAdminClient extends AdminClient {
     return retryWithStatus(
         caller.getDeadlineNanos(timeout),
         callLeader((_, _) -> request, Committed.class, timeout).thenApply(Committed::revision),
-        step);
+        (status, revision) ->
+            CompletableFuture.completedFuture(status)
+                .thenCompose(_ -> step.apply(status, revision))
+                .exceptionallyCompose(
+                    exception ->
+                        CompletableFuture.failedFuture(appendNodeDetails(exception, status))));
+  }
+
+  /** Only a node's status tells why its checkpoint is missing, such as a full disk. */
+  private static Throwable appendNodeDetails(Throwable exception, ClusterStatus status) {
+    if (!(Futures.unwrapFailure(exception) instanceof RevmirrorException failure)
+        || (failure.getCode() != ErrorCode.NOT_READY
+            && failure.getCode() != ErrorCode.SNAPSHOT_UNAVAILABLE)) {
+      return exception;
+    }
+    return Failures.fromCode(
+        failure.getCode(),
+        failure.getMessage()
+            + status.nodes().stream()
+                .filter(node -> !node.detail().isEmpty())
+                .map(node -> "; " + node)
+                .collect(Collectors.joining()));
   }
 
   private CompletableFuture<Success> promoteLearner(Member voter, Duration timeout) {
