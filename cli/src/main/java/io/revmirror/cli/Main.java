@@ -44,7 +44,7 @@ public final class Main {
     try {
       exitCode = runCommand(output, errorOutput, arguments);
     } finally {
-      ShutdownDelay.removeHandler(exitCode);
+      setSignalExitCode(exitCode);
     }
     System.exit(exitCode);
   }
@@ -56,9 +56,13 @@ public final class Main {
           new CommandRunner(invocation, selectCommandTypes(arguments), output, errorOutput)
               .runProcessArguments(arguments);
       int exitCode = flushOutput(output, errorOutput, commandExitCode);
-      ShutdownDelay.setStopAction(() -> exitCode);
+      setSignalExitCode(exitCode);
       return exitCode;
     }
+  }
+
+  private static void setSignalExitCode(int exitCode) {
+    ShutdownDelay.setStopAction(() -> exitCode);
   }
 
   /** Returns {@code exitCode}, or 1 if the result of a successful command was not written. */

@@ -10,7 +10,6 @@ import io.revmirror.cli.cluster.JavaProcess;
 import io.revmirror.cli.cluster.LocalCluster;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
-import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.server.disk.DataDirectory;
 import io.revmirror.server.embedded.EmbeddedCluster;
@@ -23,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -147,7 +147,7 @@ class SignalTest {
   @Test
   void stoppedServerWritesItsFlightRecording(@TempDir Path directory) throws Exception {
     LocalCluster store = createStore(directory);
-    // The recorder's shutdown hook races with the halt, so one recording may be complete.
+    // An exit that aborts the recorder's shutdown hook may still leave one complete recording.
     List<Long> sizes = new ArrayList<>();
     while (sizes.size() < 20 && !sizes.contains(0L)) {
       Path recording = directory.resolve(sizes.size() + ".jfr");
@@ -161,7 +161,50 @@ class SignalTest {
       sizes.add(Files.size(recording));
     }
 
-    ExpectedFailure.assertFails("not to contain", () -> assertThat(sizes).doesNotContain(0L));
+    assertThat(sizes).doesNotContain(0L);
+  }
+
+  @Test
+  void blockedShutdownHookDoesNotPreventTheExit() throws Exception {
+    Process process =
+        startMainClass(
+            BlockedHookMain.class,
+            "watch unchanged/ --json " + CommandRun.formatEndpointsOption(cluster.getEndpoints()));
+    assertThat(process.errorReader().lines().anyMatch(line -> line.startsWith("watching after")))
+        .isTrue();
+
+    assertThat(terminateProcess(process)).isOne();
+    assertThat(readResult(process).get("error").asText()).isEqualTo("CLOSED");
+    assertThat(process.errorReader().lines()).contains("hook started");
+  }
+
+  /** Runs a command in a JVM with a shutdown hook that never returns. */
+  static final class BlockedHookMain {
+    private BlockedHookMain() {}
+
+    public static void main(String[] arguments) {
+      Runtime.getRuntime()
+          .addShutdownHook(
+              new Thread(
+                  () -> {
+                    System.err.println("hook started");
+                    new CompletableFuture<Void>().join();
+                  }));
+      Main.main(arguments);
+    }
+  }
+
+  @Test
+  void demoThatFormatsItsNodesRemovesItsDirectory(@TempDir Path directory) throws Exception {
+    Process process = startJvm("demo", "-Djava.io.tmpdir=" + directory);
+    await()
+        .atMost(TIMEOUT)
+        .pollInterval(Duration.ofMillis(1))
+        .untilAsserted(
+            () -> assertThat(directory).isDirectoryContaining("glob:**/revmirror-demo*"));
+
+    assertThat(terminateProcess(process)).isOne();
+    assertThat(directory).isDirectoryNotContaining("glob:**/revmirror-demo*");
   }
 
   @Test
@@ -225,10 +268,15 @@ class SignalTest {
   }
 
   private Process startJvm(String words, String... javaOptions) throws IOException {
+    return startMainClass(Main.class, words, javaOptions);
+  }
+
+  private Process startMainClass(Class<?> mainClass, String words, String... javaOptions)
+      throws IOException {
     List<String> options = new ArrayList<>(List.of(javaOptions));
     options.add("-Xmx256m");
     List<String> arguments = List.of(words.split(" "));
-    processes.add(JavaProcess.createBuilder(options, Main.class.getName(), arguments).start());
+    processes.add(JavaProcess.createBuilder(options, mainClass.getName(), arguments).start());
     return processes.getLast();
   }
 

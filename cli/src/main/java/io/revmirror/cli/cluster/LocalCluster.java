@@ -2,6 +2,7 @@ package io.revmirror.cli.cluster;
 
 import io.revmirror.cli.command.CommandException;
 import io.revmirror.cli.command.Polling;
+import io.revmirror.cli.command.ShutdownDelay;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.admin.NodeReport;
 import io.revmirror.client.internal.admin.DefaultNodeReport;
@@ -56,6 +57,10 @@ public final class LocalCluster implements AutoCloseable {
       throws IOException {
     ClusterLayout layout = new ClusterLayout(UUID.randomUUID(), nodeCount, basePort);
     layout.requireFreePorts();
+    return ShutdownDelay.runAtomically(() -> formatNodes(directory, layout));
+  }
+
+  private static LocalCluster formatNodes(Path directory, ClusterLayout layout) throws IOException {
     LocalCluster cluster = new LocalCluster(Files.createDirectories(directory), layout);
     for (int nodeId : layout.getNodeIds()) {
       NodeConfig config =
@@ -184,7 +189,8 @@ public final class LocalCluster implements AutoCloseable {
   private void startNodes(List<Integer> nodeIds) throws IOException {
     List<Integer> stoppedIds = nodeIds.stream().filter(id -> !isRunning(id)).toList();
     for (int nodeId : stoppedIds) {
-      getProcess(nodeId).start(getServerOptions(nodeId), isDetached);
+      ShutdownDelay.runAtomically(
+          () -> getProcess(nodeId).start(getServerOptions(nodeId), isDetached));
     }
     stoppedIds.forEach(this::waitUntilAnswering);
   }

@@ -45,7 +45,7 @@ final class NodeProcess {
   }
 
   /** If {@code isDetached}, signals to the caller's terminal or process group miss the node. */
-  void start(List<String> serverOptions, boolean isDetached) throws IOException {
+  Process start(List<String> serverOptions, boolean isDetached) throws IOException {
     Files.createDirectories(directory);
     List<String> arguments =
         new ArrayList<>(List.of("server", "--data-dir", getDataDirectory().toString()));
@@ -63,6 +63,7 @@ final class NodeProcess {
     child = process;
     process.getOutputStream().close();
     Files.writeString(directory.resolve("pid"), process.pid() + "\n");
+    return process;
   }
 
   /** Returns the node's process. A stale pid that now belongs to another program does not count. */

@@ -33,8 +33,8 @@ public final class OutputFile implements Closeable {
       throw new NoSuchFileException(directory.toString());
     }
     temporaryPath = SnapshotFileWriter.generateTemporaryPath(path);
-    disk.openForWriting(temporaryPath).close();
     ShutdownDelay.addCleanupAction(cleanupAction);
+    ShutdownDelay.runAtomically(() -> disk.openForWriting(temporaryPath)).close();
   }
 
   /** Returns the empty file that the caller writes or replaces. */

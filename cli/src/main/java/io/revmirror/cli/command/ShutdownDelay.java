@@ -18,19 +18,17 @@ import picocli.CommandLine.ExitCode;
  * flight is interrupted, and prints their outcomes. Any other fails with {@code CLOSED}: at once,
  * or after a grace period if it has begun to print its result.
  *
- * <p>Only halting replaces the JVM's exit code of 130 or 143. That aborts other shutdown hooks, so
- * use {@link #addCleanupAction} instead. The static methods have no effect on a thread without
- * {@link #installHandler}.
+ * <p>The static methods have no effect on a thread without {@link #installHandler}.
  */
 public final class ShutdownDelay {
   private static final int OUTPUT_TIMEOUT_SECONDS = 3;
+  private static final int SHUTDOWN_HOOK_TIMEOUT_SECONDS = 20;
   private static final String MESSAGE =
       "the command was interrupted; a change that it had begun may still take effect";
   private static final ThreadLocal<ShutdownDelay> CURRENT =
       ThreadLocal.withInitial(ShutdownDelay::new);
 
   private final Thread commandThread = Thread.currentThread();
-  private final Thread hook = new Thread(this::handleSignal, "shutdown");
   private final CompletableFuture<Boolean> signal = new CompletableFuture<>();
 
   // Guarded by this. The handler exits within the lock, so that no output or commit starts then.
@@ -40,13 +38,20 @@ public final class ShutdownDelay {
   private @Nullable PrintWriter delayNoticeOutput;
   private @Nullable IntSupplier stopAction;
 
+  /** An operation that creates files or processes. */
+  @FunctionalInterface
+  public interface AtomicStep<T> {
+    T run() throws IOException;
+  }
+
   private ShutdownDelay() {}
 
   /** Handles signals for the commands of this thread, which must print to the returned writer. */
   public static Writer installHandler(Writer output, boolean isJson) {
     setJsonOutput(isJson);
     ShutdownDelay delay = CURRENT.get();
-    Runtime.getRuntime().addShutdownHook(delay.hook);
+    TerminationSignals.setHandler(delay::handleSignal);
+    blockDuringJvmShutdown();
     return new Writer() {
       @Override
       public void write(char[] characters, int offset, int length) throws IOException {
@@ -68,13 +73,22 @@ public final class ShutdownDelay {
     };
   }
 
-  /** Call it before the process exits. After a signal, it exits with {@code exitCode}. */
-  public static void removeHandler(int exitCode) {
-    ShutdownDelay delay = CURRENT.get();
+  /** A signal before {@link #installHandler} starts the JVM's shutdown, which cannot be delayed. */
+  private static void blockDuringJvmShutdown() {
     try {
-      Runtime.getRuntime().removeShutdownHook(delay.hook);
+      Runtime.getRuntime().removeShutdownHook(Thread.currentThread());
     } catch (IllegalStateException _) {
-      delay.haltProcess(exitCode);
+      System.exit(ExitCode.SOFTWARE); // Blocks, because a shutdown is in progress.
+    }
+  }
+
+  /**
+   * Runs {@code step} completely before the cleanup actions of a signal, or not at all. The exit
+   * waits for it, so it must be short.
+   */
+  public static <T> T runAtomically(AtomicStep<T> step) throws IOException {
+    synchronized (CURRENT.get()) {
+      return step.run();
     }
   }
 
@@ -95,6 +109,7 @@ public final class ShutdownDelay {
 
   /** Delays any shutdown until the command on this thread has ended. A signal interrupts it. */
   public static void beginDelay(PrintWriter errorOutput) {
+    blockDuringJvmShutdown();
     ShutdownDelay delay = CURRENT.get();
     synchronized (delay) {
       requireNoSignal();
@@ -108,7 +123,7 @@ public final class ShutdownDelay {
     synchronized (delay) {
       delay.stopAction = stopAction;
       if (delay.signal.isDone()) {
-        delay.haltProcess(stopAction.getAsInt());
+        delay.exitProcess(stopAction.getAsInt());
       }
     }
   }
@@ -157,14 +172,16 @@ public final class ShutdownDelay {
     }
   }
 
-  /** Never returns: this thread or the command's halts the JVM. */
+  /** After the first signal, this thread or the command's exits. Later signals have no effect. */
   private void handleSignal() {
     CompletableFuture<Boolean> gracePeriodEnd = new CompletableFuture<>();
     synchronized (this) {
-      signal.complete(true);
+      if (!signal.complete(true)) {
+        return;
+      }
       PrintWriter noticeOutput = delayNoticeOutput;
       if (stopAction != null) {
-        haltProcess(stopAction.getAsInt());
+        exitProcess(stopAction.getAsInt());
       } else if (noticeOutput != null) {
         commandThread.interrupt();
         printWithTimeout(
@@ -179,13 +196,25 @@ public final class ShutdownDelay {
     exitWithFailure();
   }
 
-  private synchronized void haltProcess(int exitCode) {
+  private synchronized void exitProcess(int exitCode) {
     try {
       cleanupActions.forEach(Runnable::run);
     } catch (RuntimeException e) {
       printWithTimeout(() -> System.err.println(CommandError.fromException(e).toText()));
     } finally {
-      Runtime.getRuntime().halt(exitCode);
+      exitJvm(exitCode);
+    }
+  }
+
+  /**
+   * A shutdown hook that blocks, as on a stalled disk or a full pipe, must not prevent the exit.
+   */
+  private static void exitJvm(int exitCode) {
+    try {
+      CompletableFuture.delayedExecutor(SHUTDOWN_HOOK_TIMEOUT_SECONDS, SECONDS, Runnable::run)
+          .execute(() -> Runtime.getRuntime().halt(exitCode));
+    } finally {
+      System.exit(exitCode);
     }
   }
 
@@ -198,7 +227,7 @@ public final class ShutdownDelay {
       String line = error.toText();
       printWithTimeout(() -> System.err.println(line));
     }
-    haltProcess(ExitCode.SOFTWARE);
+    exitProcess(ExitCode.SOFTWARE);
   }
 
   /** A pipe that nobody reads must not keep the process running. */

@@ -32,7 +32,7 @@ public final class DemoCommand extends Subcommand {
   @Override
   protected void run() throws IOException {
     printStep("Starting %d store nodes...".formatted(NODE_COUNT));
-    try (DemoFleet fleet = new DemoFleet(NODE_COUNT)) {
+    try (DemoFleet fleet = DemoFleet.create(NODE_COUNT)) {
       fleet.getCluster().startAll();
       fleet.getCluster().waitUntilReady();
       try (StoreClient writer =

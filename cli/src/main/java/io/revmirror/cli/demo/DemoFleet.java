@@ -18,9 +18,13 @@ final class DemoFleet implements AutoCloseable {
   private final LocalCluster cluster;
   private final List<Process> mirrors = new CopyOnWriteArrayList<>();
 
-  DemoFleet(int nodeCount) throws IOException {
+  private DemoFleet(int nodeCount) throws IOException {
     cluster = LocalCluster.create(Files.createTempDirectory("revmirror-demo"), nodeCount);
     ShutdownDelay.addCleanupAction(this::close);
+  }
+
+  static DemoFleet create(int nodeCount) throws IOException {
+    return ShutdownDelay.runAtomically(() -> new DemoFleet(nodeCount));
   }
 
   LocalCluster getCluster() {
@@ -33,7 +37,8 @@ final class DemoFleet implements AutoCloseable {
         JavaProcess.createBuilder(
             List.of("-XX:+UseSerialGC"), DemoMirror.class.getName(), endpoints);
     for (int index = 0; index < mirrorCount; index++) {
-      mirrors.add(builder.redirectError(Redirect.INHERIT).start());
+      ShutdownDelay.runAtomically(
+          () -> mirrors.add(builder.redirectError(Redirect.INHERIT).start()));
     }
     for (Process mirror : mirrors) {
       readLine(mirror);
