@@ -162,6 +162,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-computing-listeners-delay-others](bug-computing-listeners-delay-others.md): Change listeners that computed on every processor delayed the other listeners and made asynchronous calls time out.
 - [bug-count-guard-on-recreated-index](bug-count-guard-on-recreated-index.md): A count guard from a lagging mirror failed with `INDEX_NOT_FOUND` for an index that had been dropped and created again.
 - [bug-csv-title-becomes-header](bug-csv-title-becomes-header.md): Open: a CSV title that names the key column can become the header, and wrong rows are saved with exit code 0.
+- [bug-demo-signal-during-format](bug-demo-signal-during-format.md): A signal while `demo` formatted its nodes left its temporary directory.
 - [bug-demo-signal](bug-demo-signal.md): Ctrl-C on `demo` without `--json` printed `UNAVAILABLE` instead of `CLOSED`.
 - [bug-distant-etcd-client](bug-distant-etcd-client.md): An etcd client could not write if its round trip exceeded 1 s or half its timeout, and hung if it had no deadline.
 - [bug-distant-mirror-starves](bug-distant-mirror-starves.md): Open: a mirror 100 to 200 ms away fails many of its transactions on hot keys.
@@ -179,7 +180,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-expired-leader-certificate](bug-expired-leader-certificate.md): A leader with an expired certificate stayed leader, so no new client could write although a majority had valid certificates.
 - [bug-expiry-keeps-damaged-snapshot](bug-expiry-keeps-damaged-snapshot.md): A continuous backup expired its last good snapshot, kept a damaged one and reported no loss.
 - [bug-failed-export-ends-within-a-row](bug-failed-export-ends-within-a-row.md): An export to standard output whose node died ended with invalid JSON.
-- [bug-flight-recording-after-signal](bug-flight-recording-after-signal.md): Open: A flight recording of `-XX:StartFlightRecording` is empty after SIGTERM.
+- [bug-flight-recording-after-signal](bug-flight-recording-after-signal.md): A flight recording of `-XX:StartFlightRecording` was empty after SIGTERM.
 - [bug-floor-after-failed-wait](bug-floor-after-failed-wait.md): Not reproduced: a saved commit might skip the revision floor and keep its window slot if the wait for its mirror failed.
 - [bug-foreign-half-of-endpoints](bug-foreign-half-of-endpoints.md): A client used a foreign cluster if half of its endpoints were foreign and the others were down.
 - [bug-format-with-restored-id](bug-format-with-restored-id.md): `format` accepted the id of a restored cluster, which could then start empty.
@@ -208,12 +209,14 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-lost-revision-looked-confirmed](bug-lost-revision-looked-confirmed.md): After a `vouch` skipped the lost revisions, a process that had seen one continued, and a barrier or `readAtLeast` for one succeeded.
 - [bug-many-unknown-outcomes-expire](bug-many-unknown-outcomes-expire.md): A client's oldest unknown outcomes expired early once it had more than 262,144.
 - [bug-merge-alters-ignored-data](bug-merge-alters-ignored-data.md): A merge moved skipped array elements to the end, and gave a replacement object the read-only member of its predecessor.
+- [bug-missing-checkpoint-cause](bug-missing-checkpoint-cause.md): `backup` and `compact` did not name a node's full disk as the cause of their failure.
 - [bug-moving-ranges-stall-hot-key](bug-moving-ranges-stall-hot-key.md): Slow readers of ranges with moving bounds stalled a hot key for two thirds of the time.
 - [bug-no-headroom-at-default-disk-quota](bug-no-headroom-at-default-disk-quota.md): At the default disk quota there was no headroom, so the documented revocation was refused
 - [bug-old-node-blocks-following-a-restore](bug-old-node-blocks-following-a-restore.md): Open: a running client does not follow a restore while one node of the old cluster answers.
 - [bug-one-invalid-node-certificate](bug-one-invalid-node-certificate.md): One node with an expired certificate made every administrative command fail, `identity revoke` and `backup` included.
 - [bug-overlapping-backups](bug-overlapping-backups.md): `backup FILE` reported success for a file that could not be restored, if a second backup to FILE overlapped.
 - [bug-partial-message-as-silence](bug-partial-message-as-silence.md): A partly received message counted as silence, so one large commit kept mirrors on a slow link `STALE` for good.
+- [bug-partial-renewal-not-reported](bug-partial-renewal-not-reported.md): `certs renew A B` did not report that it had renewed A when B failed.
 - [bug-pinned-snapshot-stale](bug-pinned-snapshot-stale.md): A `StoreClient` pinned a snapshot that could be more than 2 s stale if the node's reply was delayed.
 - [bug-prefix-deletion-ignores-leases](bug-prefix-deletion-ignores-leases.md): Repeated deletions of an empty prefix kept the readers of an enclosing range from committing.
 - [bug-queued-commit-restarts-upload](bug-queued-commit-restarts-upload.md): A commit that timed out behind the same client's slow upload closed their connection, so the upload never finished.
@@ -255,6 +258,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-stream-ignores-new-members](bug-stream-ignores-new-members.md): A watch ended and a continuous backup stalled once all of their endpoints had been replaced.
 - [bug-stream-revoked-backup-retries](bug-stream-revoked-backup-retries.md): A revoked continuous backup kept retrying while a removed node was running.
 - [bug-timed-out-id-expires](bug-timed-out-id-expires.md): An id that `orTimeout` reported as unknown resolved to `OUTCOME_EXPIRED` within minutes instead of 24 hours.
+- [bug-tsv-export-has-commas](bug-tsv-export-has-commas.md): `export x.tsv` wrote commas.
 - [bug-tutorial-revocation-at-quota](bug-tutorial-revocation-at-quota.md): The tutorial's `revokeUser` failed at a quota.
 - [bug-two-common-names](bug-two-common-names.md): A certificate with the subject `CN=alice,CN=Users,...` got the name `Users`, so revoking `alice` had no effect.
 - [bug-typed-absent-computed-member](bug-typed-absent-computed-member.md): Under `NON_NULL`, a typed read accepted a row that lacked an indexed computed member, so a query missed it.
