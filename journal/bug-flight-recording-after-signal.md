@@ -7,6 +7,6 @@ It now handles SIGHUP, SIGINT and SIGTERM with `sun.misc.Signal` and calls `Syst
 
 javac warns of that API, and the lint profile fails on warnings. `@SuppressWarnings` has no effect on this one, nor has `-XDignore.symbol.file` together
 with `--release`, and no dependency wraps the API. So its one user, `TerminationSignals`, has its own source directory and compiler execution.
-Spotless and the errors of Error Prone and NullAway apply to it; only its warnings do not fail the build.
+Spotless and the errors of Error Prone and NullAway apply to it; only its warnings do not fail the build. The sources jar of `revmirror-cli` omits it.
 
 Tests: `SignalTest.stoppedServerWritesItsFlightRecording` and `blockedShutdownHookDoesNotPreventTheExit`.
