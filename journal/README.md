@@ -186,7 +186,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-format-with-restored-id](bug-format-with-restored-id.md): `format` accepted the id of a restored cluster, which could then start empty.
 - [bug-former-hosts-form-a-cluster](bug-former-hosts-form-a-cluster.md): Open: former hosts can form a second cluster after half of the voters moved at once, as can rolled-back disks with an old `members`.
 - [bug-full-session-table-blocks-resolution](bug-full-session-table-blocks-resolution.md): An id without an outcome could not be resolved while the session table or its session was full.
-- [bug-guard-matches-abandoned-write](bug-guard-matches-abandoned-write.md): Open: after a `vouch`, a guard on a lost commit's mod revision matches an abandoned write of the same key and revision.
+- [bug-guard-matches-abandoned-write](bug-guard-matches-abandoned-write.md): After a `vouch`, a guard on a lost commit's mod revision matched an abandoned write of the same key and revision.
 - [bug-health-checks-ignore-stalled-disk](bug-health-checks-ignore-stalled-disk.md): `safe-to-stop` and `ready` counted a follower whose disk synced nothing, and the approved stop ended all commits.
 - [bug-held-history-counts-against-quota](bug-held-history-counts-against-quota.md): History that a slow reader held counted against the disk quota, so writes were refused early
 - [bug-id-before-empty-commit-expires](bug-id-before-empty-commit-expires.md): An acknowledged id resolved to `OUTCOME_EXPIRED` although the history was whole, if it or a later commit of its session had changed nothing.

@@ -1,20 +1,21 @@
-# Open: after a `vouch`, a guard on a lost commit's mod revision matches an abandoned write of the same key and revision.
+# After a `vouch`, a guard on a lost commit's mod revision matched an abandoned write of the same key and revision.
 
 A model testing vouches found it on real processes, also in 0.4.0. A caller read a revocation with mod revision 4. A vouch lost it, and committed [an abandoned put](bug-vouch-commits-abandoned-tail.md)
 of that key as revision 4. `requireModRevision` and an etcd comparison with 4 then succeeded.
 
 **Cause.** A guard has only the number. A caller that read the lost row and one that reads the kept row send the same request, so no check of it can separate them.
 
-**Failed attempt.** Rejecting each guard on an ambiguous revision rejects the outdated caller, but also one that has just read the row. A compare-and-swap loop on it could never end.
-`VouchedTailTest.guardOnAFreshlyReadRowOfTheTailSucceeds` failed with that change.
+**Fix.** If a condition would take a row with an ambiguous revision as unchanged, the leader first commits a put of the row's own value, and evaluates the request again.
+That covers guards, and etcd comparisons of mod and create revisions; a read-only etcd transaction asks the leader for it. No format changes, and a new leader has nothing to resume.
+`revert` ignores these commits. A vouch with a rolled-back disk [stays open](bug-vouch-applies-abandoned-write.md).
 
-**Not tried.** The rows of the tail need a new mod revision, before any guard is evaluated.
+**Cost.** After most disks were destroyed, the first condition on a row of the tail fails also for a caller that has just read it, and listeners see a put that no client made.
 
-| Option | Obstacle |
+| Rejected option | Why |
 |---|---|
-| Rewrite them in the batch that skips revisions | The format defines that batch as without changes. After a power loss, the tail reaches back to the checkpoint and can exceed a batch. |
-| Rewrite them in later commits, and reject such guards until then | The rewrite must resume after a leader change, and pass the quotas. |
+| Reject each guard on an ambiguous revision | Tried. A compare-and-swap loop on such a row could never end. |
+| Run such a read-only transaction on the leader | Tried. A comparison of a large range exceeded the read limit of a commit. |
+| Renumber the whole tail at the vouch | It can exceed a batch, and would have to resume after a leader change. |
+| Replace a create revision by a delete and a put | The version would return to 1, and an outdated comparison of it would match. |
 
-With both, listeners see changes that nobody made, and `revert` would have to tell them from those of another writer.
-
-**Test.** An expected failure: `VouchedTailTest.guardOnTheModRevisionOfAReplacedCommitFails`.
+**Tests.** `VouchedTailTest.guardOnTheModRevisionOfAReplacedCommitFails`, `RowRenumbererTest`, `EtcdAmbiguousRevisionTest`, `RenumberedRowsTest`.

@@ -104,6 +104,15 @@ abstract class BackupFixture {
     cluster.startNode(1).getService().join();
   }
 
+  /** Vouches for {@code diskCopy} with its whole log as the tail, and returns a new revision. */
+  long vouchAndCommit(Path diskCopy) throws IOException {
+    Files.deleteIfExists(diskCopy.resolve("commit-hint"));
+    restoreDisk(diskCopy, cluster.getDataDirectory(1));
+    runCommand("vouch").waitForJson(0);
+    reconnectClient();
+    return commitWrites("", "key=new");
+  }
+
   void reconnectClient() {
     cluster.waitUntilReady();
     client.close();

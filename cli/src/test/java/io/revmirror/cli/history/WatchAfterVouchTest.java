@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 
 import io.revmirror.cli.CommandRun;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -79,14 +78,5 @@ class WatchAfterVouchTest extends BackupFixture {
     CommandRun watch = CommandRun.start(cluster.getEndpoints(), "watch", "--limit", maxChangeCount);
     await().atMost(TIMEOUT).until(() -> watch.errorOutput().toString().contains("watching"));
     return watch;
-  }
-
-  /** Vouches for {@code diskCopy} with its whole log as the tail, and returns a new revision. */
-  private long vouchAndCommit(Path diskCopy) throws IOException {
-    Files.deleteIfExists(diskCopy.resolve("commit-hint"));
-    restoreDisk(diskCopy, cluster.getDataDirectory(1));
-    runCommand("vouch").waitForJson(0);
-    reconnectClient();
-    return commitWrites("", "key=new");
   }
 }

@@ -17,6 +17,14 @@ public record CommitOrigin(Instant time, String identity, String reason) {
   /** The limit on the UTF-8 length of a reason. */
   public static final int MAX_REASON_BYTES = 256;
 
+  /** The reason of a commit for which {@link #isRenumbering} holds. */
+  public static final String RENUMBERING_REASON = "renumber rows after a vouch";
+
+  /** Returns whether the store put rows with their own values, to replace ambiguous revisions. */
+  public boolean isRenumbering() {
+    return identity.isEmpty() && reason.equals(RENUMBERING_REASON);
+  }
+
   /** Returns whether {@code reason} is within {@link #MAX_REASON_BYTES}. */
   public static boolean isValidReason(String reason) {
     return reason.length() <= MAX_REASON_BYTES / 3

@@ -5,8 +5,11 @@ import io.revmirror.engine.RowReader;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.etcd.api.Compare;
 import io.revmirror.etcd.call.EtcdMessages;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
+import io.revmirror.protocol.read.SkippedRange;
+import io.revmirror.server.validation.AmbiguousRevisionException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 
 /** Evaluates the conditions of a transaction. */
 final class Comparisons {
@@ -14,28 +17,45 @@ final class Comparisons {
 
   private Comparisons() {}
 
-  /** Every row of the range must match. Without a row, the numbers are 0 and no value matches. */
-  static boolean evaluateComparison(Compare compare, RowReader rows) {
-    StoredRow row =
-        compare.getRangeEnd().isEmpty()
-            ? rows.getRow(compare.getKey().toByteArray())
-            : findDecidingRow(compare, rows);
-    return row != null
-        ? matchesRow(compare, row)
-        : compare.getTarget() != Compare.CompareTarget.VALUE && matchesRow(compare, ABSENT_ROW);
+  /**
+   * Returns whether all {@code compares} hold.
+   *
+   * @throws AmbiguousRevisionException also for those after a failed one, so that a single retry
+   *     succeeds
+   */
+  static boolean evaluateComparisons(
+      List<Compare> compares, RowReader rows, List<SkippedRange> skippedRanges) {
+    AmbiguousRowCollector collector = new AmbiguousRowCollector(skippedRanges);
+    boolean succeeded = true;
+    for (Compare compare : compares) {
+      if (succeeded || collector.mayReferToLostCommit(compare)) {
+        succeeded &= evaluateComparison(compare, rows, collector);
+      }
+    }
+    collector.requireNoRows();
+    return succeeded;
   }
 
-  /** Returns the first row that does not match, or else the last row of the range. */
-  private static @Nullable StoredRow findDecidingRow(Compare compare, RowReader rows) {
-    AtomicReference<@Nullable StoredRow> lastRow = new AtomicReference<>();
+  /** Every row of the range must match. Without a row, the numbers are 0 and no value matches. */
+  private static boolean evaluateComparison(
+      Compare compare, RowReader rows, AmbiguousRowCollector collector) {
+    Predicate<StoredRow> matcher =
+        row -> collector.collectRow(compare, row) || matchesRow(compare, row);
+    boolean matchesWithoutRow =
+        compare.getTarget() != Compare.CompareTarget.VALUE && matchesRow(compare, ABSENT_ROW);
+    if (compare.getRangeEnd().isEmpty()) {
+      StoredRow row = rows.getRow(compare.getKey().toByteArray());
+      return row == null ? matchesWithoutRow : matcher.test(row);
+    }
+    AtomicBoolean matches = new AtomicBoolean(matchesWithoutRow);
     rows.scanRows(
         EtcdMessages.toKeyRange(compare.getKey(), compare.getRangeEnd()),
         false,
         row -> {
-          lastRow.set(row);
-          return matchesRow(compare, row);
+          matches.setPlain(matcher.test(row));
+          return matches.getPlain();
         });
-    return lastRow.get();
+    return matches.getPlain();
   }
 
   private static boolean matchesRow(Compare compare, StoredRow row) {

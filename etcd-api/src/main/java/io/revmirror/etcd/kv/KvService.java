@@ -31,6 +31,7 @@ import io.revmirror.etcd.call.UnaryResponder;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.security.Role;
 import io.revmirror.server.service.StoreService;
+import io.revmirror.server.validation.AmbiguousRevisionException;
 import io.revmirror.server.validation.CommitDraft;
 import io.revmirror.server.validation.CostLimitException;
 import io.revmirror.server.validation.CostMeter;
@@ -182,28 +183,40 @@ public final class KvService implements BindableService {
     return switch (TxnValidator.validateRequest(request, caller.identity())) {
       case WRITE -> {
         responder.requireCapacity(caller.clientId(), 0);
-        yield submitWrite(
-            LeaderRequest.newBuilder()
-                .setClientId(caller.clientId())
-                .setTxn(request)
-                .setIdentity(caller.identity().name())
-                .addAllAliases(caller.identity().aliases())
-                .setReason(caller.reason())
-                .build());
+        yield submitWrite(createLeaderRequest(caller, request));
       }
-      case LINEARIZABLE_READ -> runRead(caller, request, memory, store.openLinearizableView());
+      case LINEARIZABLE_READ ->
+          runRead(caller, request, memory, Context.current(), store.openLinearizableView());
       case LOCAL_READ ->
-          runRead(caller, request, memory, revisions.openLocalView(caller.identity()));
+          runRead(
+              caller,
+              request,
+              memory,
+              Context.current(),
+              revisions.openLocalView(caller.identity()));
     };
   }
 
-  /** A read that proves expensive starts again in its client's turn, on a view at least as new. */
+  private static LeaderRequest createLeaderRequest(Caller caller, TxnRequest request) {
+    return LeaderRequest.newBuilder()
+        .setClientId(caller.clientId())
+        .setTxn(request)
+        .setIdentity(caller.identity().name())
+        .addAllAliases(caller.identity().aliases())
+        .setReason(caller.reason())
+        .build();
+  }
+
+  /**
+   * A read that proves expensive starts again in its client's turn, on a view at least as new. One
+   * that compares ambiguous revisions starts again once the leader has renumbered the rows.
+   */
   private CompletableFuture<EncodedTxnResponse> runRead(
       Caller caller,
       TxnRequest request,
       ResponseMemory memory,
+      Context context,
       CompletableFuture<EngineView> firstView) {
-    Context context = Context.current();
     Supplier<EncodedTxnResponse> expensiveRead =
         () -> {
           EtcdErrors.requireCondition(!context.isCancelled(), Status.CANCELLED);
@@ -219,6 +232,24 @@ public final class KvService implements BindableService {
                   ? CompletableFuture.supplyAsync(
                       expensiveRead, store.getReadExecutor(caller.clientId()))
                   : CompletableFuture.failedFuture(error);
+            })
+        .exceptionallyCompose(
+            error -> {
+              if (!(error.getCause() instanceof AmbiguousRevisionException ambiguity)) {
+                return CompletableFuture.failedFuture(error);
+              }
+              TxnRequest renumbering =
+                  AmbiguousRowCollector.createRenumberingRequest(ambiguity.getRows());
+              return writes
+                  .submitRead(createLeaderRequest(caller, renumbering), context)
+                  .thenCompose(
+                      _ ->
+                          runRead(
+                              caller,
+                              request,
+                              memory,
+                              context,
+                              CompletableFuture.completedFuture(store.openLocalView())));
             });
   }
 
@@ -236,7 +267,13 @@ public final class KvService implements BindableService {
     try (EngineView view = store.openLocalView();
         ResponseMemory memory = new ResponseMemory(MAX_WRITE_RESPONSE_BYTES)) {
       return new TxnExecutor(
-              view, draft, revisions.getCompactRevision(), pageCounts, draft.getMeter(), memory)
+              view,
+              draft,
+              revisions.getCompactRevision(),
+              store.getSkippedRanges(),
+              pageCounts,
+              draft.getMeter(),
+              memory)
           .executeTransaction(request);
     }
   }
@@ -253,6 +290,7 @@ public final class KvService implements BindableService {
                   view,
                   null,
                   revisions.getCompactRevision(),
+                  store.getSkippedRanges(),
                   pageCounts,
                   new CostMeter(maxCostNanos),
                   memory)

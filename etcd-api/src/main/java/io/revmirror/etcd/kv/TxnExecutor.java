@@ -22,6 +22,8 @@ import io.revmirror.etcd.api.ResponseHeader;
 import io.revmirror.etcd.api.TxnRequest;
 import io.revmirror.etcd.call.EtcdMessages;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.read.SkippedRange;
+import io.revmirror.server.validation.AmbiguousRevisionException;
 import io.revmirror.server.validation.CommitDraft;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.CostMeter;
@@ -34,7 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Executes one validated transaction. It fails only with {@link CommitException}, which keeps its
- * code and message when the leader returns it to another node.
+ * code and message when the leader returns it to another node, or with {@link
+ * AmbiguousRevisionException}, which only the leader can handle.
  */
 final class TxnExecutor {
 
@@ -47,6 +50,7 @@ final class TxnExecutor {
   private final RowReader rows;
   private final CostMeter meter;
   private final long compactRevision;
+  private final List<SkippedRange> skippedRanges;
   private final ResponseMemory memory;
   private final Deque<Boolean> branchChoices = new ArrayDeque<>();
 
@@ -61,6 +65,7 @@ final class TxnExecutor {
       EngineView view,
       @Nullable CommitDraft draft,
       long compactRevision,
+      List<SkippedRange> skippedRanges,
       PageCounts pageCounts,
       CostMeter meter,
       ResponseMemory memory) {
@@ -69,6 +74,7 @@ final class TxnExecutor {
     this.view = view;
     this.draft = draft;
     this.compactRevision = compactRevision;
+    this.skippedRanges = skippedRanges;
     rows = draft != null ? draft : new MeteredRows(view, meter);
     this.memory = memory;
   }
@@ -85,8 +91,7 @@ final class TxnExecutor {
   /** As in etcd, nested comparisons and all checks see the state before the first write. */
   private void chooseBranches(TxnRequest request) {
     boolean succeeded =
-        request.getCompareList().stream()
-            .allMatch(compare -> Comparisons.evaluateComparison(compare, rows));
+        Comparisons.evaluateComparisons(request.getCompareList(), rows, skippedRanges);
     branchChoices.addLast(succeeded);
     for (RequestOp operation : getBranch(request, succeeded)) {
       if (operation.hasRequestTxn()) {

@@ -13,6 +13,7 @@ import io.revmirror.server.commit.ProcedureResult;
 import io.revmirror.server.validation.CommitDraft;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.PendingState;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -64,7 +65,13 @@ class TxnRevisionsTest {
     return state.readState(
         () ->
             new TxnExecutor(
-                    engine.getWriterView(), draft, 0, new PageCounts(), draft.getMeter(), memory)
+                    engine.getWriterView(),
+                    draft,
+                    0,
+                    List.of(),
+                    new PageCounts(),
+                    draft.getMeter(),
+                    memory)
                 .executeTransaction(request)
                 .build());
   }

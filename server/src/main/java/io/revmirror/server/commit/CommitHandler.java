@@ -21,6 +21,7 @@ import io.revmirror.server.session.PendingSessions;
 import io.revmirror.server.state.RecentChange;
 import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.state.Session;
+import io.revmirror.server.validation.AmbiguousRevisionException;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.CommitException;
 import io.revmirror.server.validation.CostMeter;
@@ -54,6 +55,7 @@ final class CommitHandler {
   private final EtcdDeletionWindow etcdDeletions;
   private final LeaseManager leases;
   private final HotEntries hotEntries;
+  private final RowRenumberer renumberer;
   private final int maxCommitBytes;
   private final LongSupplier nanoClock;
 
@@ -65,6 +67,7 @@ final class CommitHandler {
       EtcdDeletionWindow etcdDeletions,
       LeaseManager leases,
       HotEntries hotEntries,
+      RowRenumberer renumberer,
       CommitConfig config,
       LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
@@ -74,6 +77,7 @@ final class CommitHandler {
     this.etcdDeletions = etcdDeletions;
     this.leases = leases;
     this.hotEntries = hotEntries;
+    this.renumberer = renumberer;
     this.readValidator = new ReadValidator(state, pending);
     this.maxCommitBytes = config.maxCommitBytes();
   }
@@ -179,6 +183,9 @@ final class CommitHandler {
     private boolean hasRedeemedLease;
     private boolean heldLease;
 
+    /** Whether the last evaluation returned a renumbering instead of the request's changes. */
+    private boolean isRenumbering;
+
     /** Serves one decision, because its cost grows with the changes since its creation. */
     private @Nullable ReadScan readScan;
 
@@ -264,6 +271,10 @@ final class CommitHandler {
         }
         etcdDeletions.validateRevert(request);
         changes = evaluated.get();
+        if (isRenumbering) {
+          renumberer.commitAndRequeue(changes, this);
+          return;
+        }
         pending.checkQuotas(changes);
       } catch (CommitException e) {
         sessions.fence(request.transactionId());
@@ -311,8 +322,14 @@ final class CommitHandler {
     }
 
     private ChangeSet validateWrites(PendingState state, @Nullable PreparedWrites current) {
-      return new WriteValidator(state, maxCommitBytes)
-          .validateWrites(request.guards(), request.writes(), current);
+      isRenumbering = false;
+      try {
+        return new WriteValidator(state, maxCommitBytes)
+            .validateWrites(request.guards(), request.writes(), current);
+      } catch (AmbiguousRevisionException e) {
+        isRenumbering = true;
+        return renumberer.buildChangeSet(state, e.getRows());
+      }
     }
   }
 }

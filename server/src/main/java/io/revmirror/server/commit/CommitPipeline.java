@@ -63,6 +63,7 @@ public final class CommitPipeline {
   private final PendingSessions sessions;
   private final LeaseManager leases;
   private final HotEntries hotEntries;
+  private final RowRenumberer renumberer;
   private final CommitHandler commitHandler;
   private final OutcomeResolver resolver;
 
@@ -89,6 +90,7 @@ public final class CommitPipeline {
     this.config = config;
     this.environment = environment;
     this.pending = new PendingState(state.getEngine());
+    pending.setSkippedRanges(state.getSkippedRanges());
     this.batcher =
         new Batcher(state, pending, config.minCheckpointIntervalBytes(), environment, proposer);
     this.etcdDeletions = new EtcdDeletionWindow(state, pending, batcher);
@@ -102,6 +104,7 @@ public final class CommitPipeline {
     this.leases =
         new LeaseManager(pending, batcher, environment, coreLoop, scheduler::enqueueWithPriority);
     this.hotEntries = new HotEntries(pending);
+    this.renumberer = new RowRenumberer(pending, batcher, scheduler, config.maxCommitBytes());
     this.commitHandler =
         new CommitHandler(
             state,
@@ -111,6 +114,7 @@ public final class CommitPipeline {
             etcdDeletions,
             leases,
             hotEntries,
+            renumberer,
             config,
             environment::nanoTime);
     this.resolver = new OutcomeResolver(state, pending, sessions, batcher, history, coreLoop);
@@ -176,6 +180,7 @@ public final class CommitPipeline {
             pending,
             batcher,
             etcdDeletions,
+            renumberer,
             config.maxCommitBytes());
     scheduler.enqueue(clientId, call);
     return call.getFuture();

@@ -10,6 +10,7 @@ import io.revmirror.server.batch.BatchWaiter;
 import io.revmirror.server.batch.Batcher;
 import io.revmirror.server.batch.DeferredReply;
 import io.revmirror.server.scheduler.WriteOperation;
+import io.revmirror.server.validation.AmbiguousRevisionException;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.CommitDraft;
 import io.revmirror.server.validation.CommitException;
@@ -29,6 +30,7 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
   private final PendingState pending;
   private final Batcher batcher;
   private final EtcdDeletionWindow etcdDeletions;
+  private final RowRenumberer renumberer;
   private final int maxCommitBytes;
   private final long clientId;
   private final int requestBytes;
@@ -39,6 +41,9 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
   private Runnable completion = () -> {};
   private boolean hasChanges;
 
+  /** Whether the last evaluation returned a renumbering instead of the procedure's changes. */
+  private boolean isRenumbering;
+
   ProcedureCall(
       long clientId,
       int requestBytes,
@@ -47,6 +52,7 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
       PendingState pending,
       Batcher batcher,
       EtcdDeletionWindow etcdDeletions,
+      RowRenumberer renumberer,
       int maxCommitBytes) {
     this.submitNanos = submitNanos;
     this.clientId = clientId;
@@ -55,6 +61,7 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
     this.pending = pending;
     this.batcher = batcher;
     this.etcdDeletions = etcdDeletions;
+    this.renumberer = renumberer;
     this.maxCommitBytes = maxCommitBytes;
   }
 
@@ -84,7 +91,13 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
 
   @Override
   public ChangeSet evaluate(PendingState state) {
-    return state.readState(() -> evaluateProcedure(state));
+    isRenumbering = false;
+    try {
+      return state.readState(() -> evaluateProcedure(state));
+    } catch (AmbiguousRevisionException e) {
+      isRenumbering = true;
+      return renumberer.buildChangeSet(state, e.getRows());
+    }
   }
 
   @Override
@@ -98,13 +111,19 @@ final class ProcedureCall<T> implements WriteOperation, BatchWaiter {
     ChangeSet changes;
     try {
       changes = evaluated.get();
-      pending.checkQuotas(changes);
+      if (!isRenumbering) {
+        pending.checkQuotas(changes);
+      }
       procedure.checkAdmission();
     } catch (CostLimitException e) {
       throw e;
     } catch (RuntimeException e) {
       completion = () -> future.completeExceptionally(e);
       batcher.awaitOpenBatch(this);
+      return;
+    }
+    if (isRenumbering) {
+      renumberer.commitAndRequeue(changes, this);
       return;
     }
     pending.requireUnlocked(changes);

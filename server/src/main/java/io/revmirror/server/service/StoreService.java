@@ -10,6 +10,7 @@ import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.commit.Committed;
+import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.server.admin.AdminService;
@@ -24,6 +25,7 @@ import io.revmirror.server.scheduler.MemoryBudget;
 import io.revmirror.server.stream.ChangeFeed;
 import io.revmirror.server.validation.CommitException;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -242,6 +244,11 @@ public final class StoreService {
           driver -> driver.getReplica().waitForRevision(revision, () -> result.complete(null)));
     }
     return result;
+  }
+
+  /** Returns the revisions that vouches have skipped, at least up to every opened view. */
+  public List<SkippedRange> getSkippedRanges() {
+    return raft.getSkippedRanges();
   }
 
   /** Returns the revision below which adapters refuse to read history, or 0. */

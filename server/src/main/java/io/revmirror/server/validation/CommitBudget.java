@@ -21,6 +21,10 @@ final class CommitBudget {
     this.maxCommitBytes = maxCommitBytes;
   }
 
+  long getWrittenBytes() {
+    return writtenBytes;
+  }
+
   void raiseLimitToMaximum() {
     maxCommitBytes = Limits.MAX_COMMIT_BYTES;
   }

@@ -79,6 +79,11 @@ public final class CommitDraft implements RowReader {
     return rows.countRows(range);
   }
 
+  /** Returns what the writes so far count toward the commit limit. */
+  public long getWrittenBytes() {
+    return budget.getWrittenBytes();
+  }
+
   public CostMeter getMeter() {
     return meter;
   }
@@ -99,9 +104,21 @@ public final class CommitDraft implements RowReader {
     chargeChange(key.length + value.length);
     StoredRow current = getRow(key);
     long createRevision = current == null ? commitRevision : current.createRevision();
-    long version =
-        current == null ? 1 : current.version() + (current.modRevision() < commitRevision ? 1 : 0);
+    long version = current == null ? 1 : getNextVersion(current);
     replaceRow(key, current, new StoredRow(key, value, createRevision, commitRevision, version));
+  }
+
+  /**
+   * Puts the value of {@code row}, which this draft has returned and not changed since. Its version
+   * grows even if {@code replacesCreateRevision}, or an earlier version could match again.
+   */
+  public void renumberRow(StoredRow row, boolean replacesCreateRevision) {
+    chargeChange(RowChange.getDataBytes(row));
+    long createRevision = replacesCreateRevision ? commitRevision : row.createRevision();
+    replaceRow(
+        row.key(),
+        row,
+        new StoredRow(row.key(), row.value(), createRevision, commitRevision, getNextVersion(row)));
   }
 
   /** Deletes the row with {@code key}. The delete of an absent key is a write too. */
@@ -198,6 +215,10 @@ public final class CommitDraft implements RowReader {
   private void chargeChange(int payloadBytes) {
     meter.chargeChange(payloadBytes);
     budget.chargeChange(payloadBytes);
+  }
+
+  private long getNextVersion(StoredRow row) {
+    return row.version() + (row.modRevision() < commitRevision ? 1 : 0);
   }
 
   private static long getValueBytes(@Nullable StoredRow row) {

@@ -19,6 +19,7 @@ import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.WireVersion;
+import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.server.index.IndexDeriver;
 import io.revmirror.server.index.MemberChange;
 import io.revmirror.server.state.ConflictWindow;
@@ -57,6 +58,7 @@ public final class PendingState {
   private Consumer<ChangeSet> commitObserver = _ -> {};
   private WireVersion clusterVersion = WireVersion.CURRENT;
   private List<String> revokedNames = List.of();
+  private List<SkippedRange> skippedRanges = List.of();
   private final HeadroomUsage headroomUsage = new HeadroomUsage();
   private WriteRestriction writeRestriction = WriteRestriction.NONE;
 
@@ -87,6 +89,7 @@ public final class PendingState {
     this.memberWindow = source.memberWindow;
     this.backfillQueue = source.backfillQueue.createSnapshot();
     this.clusterVersion = source.clusterVersion;
+    this.skippedRanges = source.skippedRanges;
   }
 
   /** Returns the meter to which reads and drafts of this state are charged. */
@@ -113,6 +116,14 @@ public final class PendingState {
 
   public void setRevokedNames(List<String> sortedNames) {
     revokedNames = sortedNames;
+  }
+
+  List<SkippedRange> getSkippedRanges() {
+    return skippedRanges;
+  }
+
+  public void setSkippedRanges(List<SkippedRange> ranges) {
+    skippedRanges = ranges;
   }
 
   public void setClusterVersion(WireVersion version) {

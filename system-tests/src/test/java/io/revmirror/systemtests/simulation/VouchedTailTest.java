@@ -162,6 +162,8 @@ class VouchedTailTest {
         runTask(() -> catchThrowable(() -> writer.waitForPropagation(lostRevision)));
     // A known issue: journal/bug-vouch-applies-abandoned-write.md.
     ExpectedFailure.assertFails("not to be null", () -> assertThat(refusal).isNotNull());
+    Throwable guardFailure = runTask(() -> catchThrowable(() -> putWithGuard(lostRevision)));
+    ExpectedFailure.assertFails("not to be null", () -> assertThat(guardFailure).isNotNull());
   }
 
   @Test
@@ -188,25 +190,39 @@ class VouchedTailTest {
     assertThat(readValue(writer)).contains("abandoned");
 
     Throwable refusal = runTask(() -> catchThrowable(() -> putWithGuard(lostRevision)));
-    // A known issue: journal/bug-guard-matches-abandoned-write.md.
-    ExpectedFailure.assertFails(
-        "not to be null",
-        () -> assertThat(refusal).isNotNull().asString().contains("GUARD_FAILED"));
+    assertThat(refusal).isNotNull().asString().contains("GUARD_FAILED");
+    assertRefused("expected at modRevision", () -> putWithGuard(lostRevision));
+    assertThat(readValue(writer)).contains("abandoned");
   }
 
   @Test
-  void guardOnAFreshlyReadRowOfTheTailSucceeds() throws IOException {
+  void guardOnAFreshlyReadRowOfTheTailSucceedsAfterOneRetry() throws IOException {
     abandonPut();
     restartWithEmptyDisks(followerIds);
     vouchWithout(List.of());
 
-    long modRevision =
-        runTask(() -> writer.readFresh(view -> view.find(ROWS.selectAll())))
-            .value()
-            .getFirst()
-            .modRevision();
+    long ambiguousRevision = readModRevision();
+    assertRefused("expected at modRevision", () -> putWithGuard(ambiguousRevision));
+    long modRevision = readModRevision();
     runTask(() -> putWithGuard(modRevision));
     assertThat(readValue(writer)).contains("edited");
+  }
+
+  @Test
+  void guardOnTheTailSucceedsAtOnceWithAnIntactMajority() throws IOException {
+    NODE_IDS.forEach(id -> fleet.getNodeMachine(id).losePower());
+    startNodes(followerIds);
+    vouchWithout(List.of(leaderId));
+
+    runTask(() -> putWithGuard(saved.revision()));
+    assertThat(readValue(writer)).contains("edited");
+  }
+
+  private long readModRevision() {
+    return runTask(() -> writer.readFresh(view -> view.find(ROWS.selectAll())))
+        .value()
+        .getFirst()
+        .modRevision();
   }
 
   private long putWithGuard(long modRevision) {

@@ -20,6 +20,7 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.batch.ChangeType;
 import io.revmirror.engine.batch.EtcdDeletion;
+import io.revmirror.engine.model.CommitOrigin;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.row.RowSlice;
@@ -152,7 +153,9 @@ public final class RevertPlan {
                     ByteBuffer.wrap(
                         cursor.getBuffer(), cursor.getKeyOffset(), cursor.getKeyLength()))
                 : null;
-        if (row != null && filter.matchesChange(cursor)) {
+        if (row != null && cursor.getOrigin().filter(CommitOrigin::isRenumbering).isPresent()) {
+          row.modRevision = cursor.getRevision();
+        } else if (row != null && filter.matchesChange(cursor)) {
           row.applySelectedChange(cursor.getRevision(), cursor.copyValue());
           detector.watchRow(row);
         } else if (row != null) {
@@ -366,7 +369,7 @@ public final class RevertPlan {
           "the history since its deletion at revision " + row.revision + " has a gap");
     } else if (stored == null) {
       row.applyOtherChange(null, () -> true, () -> "deleted after revision " + row.revision);
-    } else if (stored.modRevision() != row.revision
+    } else if (stored.modRevision() != row.modRevision
         || !Arrays.equals(stored.value(), row.currentValue)) {
       row.applyOtherChange(
           stored.value(), () -> true, () -> "changed at revision " + stored.modRevision());

@@ -28,6 +28,9 @@ final class RevertedRow {
   /** The revision of the last selected change. */
   long revision;
 
+  /** The revision of the last selected change, or of the store's renumbering after it. */
+  long modRevision;
+
   @Nullable SkippedRow skip;
 
   /** Why a commit since the first of the selected changes may have revoked the row, or null. */
@@ -45,6 +48,7 @@ final class RevertedRow {
     state = State.PENDING;
     currentValue = value;
     revision = changeRevision;
+    modRevision = changeRevision;
   }
 
   /** {@code mayBeRevert} is whether a run of the same revert may have made the change. */

@@ -47,7 +47,7 @@ final class RowRestore {
       transaction.requireAbsent(row.key);
       ((RangeDeletions) transaction).validateRangeDeletions();
     } else {
-      transaction.requireModRevision(row.key, expectedRevision);
+      transaction.requireModRevision(row.key, row.modRevision);
     }
     if (targetValue == null) {
       transaction.delete(row.key);

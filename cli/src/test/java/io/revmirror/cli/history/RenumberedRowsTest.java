@@ -1,0 +1,53 @@
+package io.revmirror.cli.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.revmirror.client.TransactionOptions;
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A job's rows are in the tail of a vouched log, so the first guard on each renumbers it. */
+class RenumberedRowsTest extends BackupFixture {
+  @BeforeEach
+  void vouchForJob() throws IOException {
+    commitWrites("", "a=old", "b=old");
+    assertThat(commitWrites("job", "a=job", "b=job", "c=job")).isEqualTo(3);
+    waitUntilSaved();
+    vouchAndCommit(copyDisk(cluster.getDataDirectory(1)));
+  }
+
+  @Test
+  void revertSkipsOnlyTheRowOfAnotherWriter() {
+    commitWrites("renumber rows after a vouch", "b=job");
+
+    JsonNode result =
+        runOnBackup("revert --yes --with-reason=job --from-revision=3 --to-revision=3")
+            .waitForJson(0);
+
+    assertThat(result.get("skipped_causes")).map(JsonNode::asText).containsExactly("CHANGED");
+    assertThat(readRows()).isEqualTo(Map.of("a", "old", "b", "job", "key", "new"));
+    waitUntilSaved();
+    assertThat(runOnBackup("history a").waitForJson(0).get("changes"))
+        .filteredOn(change -> change.get("reason").asText().equals("renumber rows after a vouch"))
+        .map(change -> change.get("value").asText())
+        .containsExactly("job");
+  }
+
+  @Test
+  void bodyThatGuardsTheRevisionOfItsOwnReadRunsAgain() {
+    var result =
+        client.write(
+            TransactionOptions.DEFAULT,
+            transaction -> {
+              long modRevision = transaction.find(ROWS.selectAll()).getFirst().modRevision();
+              transaction.requireModRevision(ROWS, "a", modRevision);
+              transaction.put(ROWS, "a", "edited");
+            });
+
+    assertThat(result.attemptCount()).isEqualTo(2);
+    assertThat(readRows()).containsEntry("a", "edited");
+  }
+}

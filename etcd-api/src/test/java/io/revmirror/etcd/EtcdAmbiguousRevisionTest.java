@@ -1,0 +1,161 @@
+package io.revmirror.etcd;
+
+import static io.revmirror.etcd.EtcdConnection.toBytes;
+import static io.revmirror.etcd.api.Compare.CompareResult.EQUAL;
+import static io.revmirror.etcd.api.Compare.CompareResult.GREATER;
+import static io.revmirror.etcd.api.Compare.CompareResult.LESS;
+import static io.revmirror.etcd.api.Compare.CompareResult.NOT_EQUAL;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.client.admin.AdminClient;
+import io.revmirror.etcd.api.Compare;
+import io.revmirror.etcd.api.KeyValue;
+import io.revmirror.etcd.api.PutRequest;
+import io.revmirror.etcd.api.RangeRequest;
+import io.revmirror.etcd.api.RequestOp;
+import io.revmirror.etcd.api.TxnRequest;
+import io.revmirror.etcd.api.TxnResponse;
+import io.revmirror.server.embedded.EmbeddedCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Comparisons on rows of the tail of a vouched log, through a follower. */
+class EtcdAmbiguousRevisionTest extends ThreeNodeFixture {
+  private static final List<Integer> NODE_IDS = List.of(1, 2, 3);
+
+  /** Together above the read limit of a commit. */
+  private static final int LARGE_ROW_COUNT = 18;
+
+  private final Map<String, Long> revisionsByKey = new HashMap<>();
+
+  @BeforeEach
+  void vouchForTail() throws IOException {
+    List.of("a", "b", "c", "d").forEach(key -> revisionsByKey.put(key, etcd.putRow(key, "tail")));
+    for (int index = 0; index < LARGE_ROW_COUNT; index++) {
+      revisionsByKey.put("large/", etcd.putRow("large/" + index, "x".repeat(1_000_000)));
+    }
+    EmbeddedCluster store = cluster.getStore();
+    NODE_IDS.forEach(cluster::stopNode);
+    Files.deleteIfExists(store.getDataDirectory(1).resolve("commit-hint"));
+    for (int nodeId : NODE_IDS) {
+      if (nodeId != 1) {
+        Files.move(store.getDataDirectory(nodeId), directory.resolve("lost-" + nodeId));
+      }
+      store.startNode(nodeId);
+    }
+    for (int nodeId : NODE_IDS) {
+      cluster.restartServer(nodeId);
+    }
+    try (AdminClient admin = AdminClient.create(store.getEndpoints(), null)) {
+      admin.vouch(List.of()).join();
+    }
+    etcd.close();
+    etcd = new EtcdConnection(cluster.getAddress(cluster.getFollowerId()));
+  }
+
+  @Test
+  void compareAndSwapFailsAndReturnsARevisionThatSucceeds() {
+    TxnResponse failure = putIf(compareMod("a", EQUAL, revisionsByKey.get("a")));
+
+    assertThat(failure.getSucceeded()).isFalse();
+    KeyValue row = failure.getResponses(0).getResponseRange().getKvs(0);
+    assertThat(row.getValue()).isEqualTo(toBytes("tail"));
+    assertThat(row.getCreateRevision()).isEqualTo(revisionsByKey.get("a"));
+    assertThat(putIf(compareMod("a", EQUAL, revisionsByKey.get("a"))).getSucceeded()).isFalse();
+    assertThat(putIf(compareMod("a", EQUAL, row.getModRevision())).getSucceeded()).isTrue();
+  }
+
+  @Test
+  void createRevisionIsReplacedWithoutRepeatingAVersion() {
+    etcd.putRow("a", "later");
+
+    assertThat(putIf(compareCreate("a", revisionsByKey.get("a"))).getSucceeded()).isFalse();
+    KeyValue row = readRow("a");
+    assertThat(row.getValue()).isEqualTo(toBytes("later"));
+    assertThat(row.getVersion()).isEqualTo(3);
+    assertThat(putIf(compareCreate("a", row.getCreateRevision())).getSucceeded()).isTrue();
+  }
+
+  @Test
+  void everyOperatorOfAReadOnlyTransactionReportsAChange() {
+    assertThat(isTrue(compareMod("a", NOT_EQUAL, revisionsByKey.get("a")))).isTrue();
+    assertThat(isTrue(compareMod("b", GREATER, revisionsByKey.get("b")))).isTrue();
+    assertThat(isTrue(compareMod("d", LESS, revisionsByKey.get("d") + 1))).isFalse();
+    TxnRequest.Builder nested =
+        TxnRequest.newBuilder()
+            .addCompare(compareMod("c", EQUAL, revisionsByKey.get("c")))
+            .addFailure(
+                RequestOp.newBuilder().setRequestRange(selectKey("c").setSerializable(true)));
+    TxnRequest request =
+        TxnRequest.newBuilder().addSuccess(RequestOp.newBuilder().setRequestTxn(nested)).build();
+    assertThat(etcd.getKv().txn(request).getResponses(0).getResponseTxn().getSucceeded()).isFalse();
+  }
+
+  @Test
+  void rangeComparisonWithALostRevisionReportsEveryRowAsChanged() {
+    long lostRevision = revisionsByKey.get("large/") + 5;
+
+    assertThat(isTrue(compareMod("large/", GREATER, lostRevision).setRangeEnd(toBytes("large0"))))
+        .isTrue();
+    assertThat(readRow("d").getModRevision()).isEqualTo(revisionsByKey.get("d"));
+  }
+
+  @Test
+  void otherComparisonsWriteNothing() {
+    long revision = etcd.putRow("marker", "1");
+
+    assertThat(isTrue(compareCreate("a", 0))).isFalse();
+    assertThat(isTrue(compareMod("a", GREATER, 0))).isTrue();
+    assertThat(isTrue(compareMod("a", LESS, revision + 1))).isTrue();
+    assertThat(isTrue(compareMod("a", EQUAL, revisionsByKey.get("b")))).isFalse();
+    assertThat(isTrue(compareMod("b", LESS, revisionsByKey.get("b")))).isFalse();
+    assertThat(isTrue(compareMod("absent", EQUAL, revisionsByKey.get("a")))).isFalse();
+    assertThat(etcd.putRow("marker", "2")).isEqualTo(revision + 1);
+  }
+
+  private boolean isTrue(Compare.Builder compare) {
+    return etcd.getKv().txn(TxnRequest.newBuilder().addCompare(compare).build()).getSucceeded();
+  }
+
+  private TxnResponse putIf(Compare.Builder compare) {
+    PutRequest.Builder put =
+        PutRequest.newBuilder().setKey(compare.getKey()).setValue(toBytes("edited"));
+    RangeRequest.Builder range = selectKey(compare.getKey().toStringUtf8());
+    return etcd.getKv()
+        .txn(
+            TxnRequest.newBuilder()
+                .addCompare(compare)
+                .addSuccess(RequestOp.newBuilder().setRequestPut(put))
+                .addFailure(RequestOp.newBuilder().setRequestRange(range))
+                .build());
+  }
+
+  private KeyValue readRow(String key) {
+    return etcd.getKv().range(selectKey(key).build()).getKvs(0);
+  }
+
+  private static RangeRequest.Builder selectKey(String key) {
+    return RangeRequest.newBuilder().setKey(toBytes(key));
+  }
+
+  private static Compare.Builder compareMod(
+      String key, Compare.CompareResult result, long revision) {
+    return Compare.newBuilder()
+        .setKey(toBytes(key))
+        .setTarget(Compare.CompareTarget.MOD)
+        .setResult(result)
+        .setModRevision(revision);
+  }
+
+  private static Compare.Builder compareCreate(String key, long revision) {
+    return Compare.newBuilder()
+        .setKey(toBytes(key))
+        .setTarget(Compare.CompareTarget.CREATE)
+        .setCreateRevision(revision);
+  }
+}

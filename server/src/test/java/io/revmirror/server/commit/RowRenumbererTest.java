@@ -1,0 +1,96 @@
+package io.revmirror.server.commit;
+
+import static io.revmirror.protocol.ErrorCode.GUARD_FAILED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.Keys;
+import io.revmirror.protocol.commit.Guard;
+import io.revmirror.protocol.read.SkippedRange;
+import io.revmirror.server.validation.WriteRestriction;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RowRenumbererTest {
+  private static final long VOUCH_REVISION = 1000;
+
+  @AutoClose private final TestLeader leader = new TestLeader(TestLeader.CONFIG);
+  private final TestSession session = new TestSession(leader);
+
+  @Test
+  void oneRetrySucceedsAtAQuotaAlthoughTheRowsExceedACommit() {
+    List<String> keys = IntStream.range(0, 12).mapToObj(index -> "key" + index).toList();
+    String value = "x".repeat(1 << 20);
+    keys.forEach(key -> session.beginTransaction().putRow(key, value).expectCommit());
+    vouchForWholeLog();
+    leader.getPipeline().setWriteRestriction(new WriteRestriction("full", -1, 0, 0));
+
+    createGuardedDelete(keys).expectFailure(GUARD_FAILED);
+    assertThat(keys).allMatch(key -> value.equals(leader.getValue(key)));
+    createGuardedDelete(keys).expectCommit();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void guardFailsWhetherOrNotTheRenumberingSurvivesItsLeader(int survivorCount) {
+    session.beginTransaction().putRow("key", "tail").expectCommit();
+    vouchForWholeLog();
+    TestTransaction interrupted = createGuardedDelete(List.of("key"));
+    TestTransaction repeated = createGuardedDelete(List.of("key"));
+
+    var _ = interrupted.submit();
+    leader.changeLeader(survivorCount);
+
+    assertThat(leader.getView().getRevision()).isEqualTo(VOUCH_REVISION + survivorCount);
+    repeated.expectFailure(GUARD_FAILED);
+    assertThat(getModRevision("key")).isEqualTo(VOUCH_REVISION + 1);
+  }
+
+  @Test
+  void renumberingChangesOnlyTheGuardedRowAndConflictsWithItsReaders() {
+    IndexDefinition index =
+        session.createIndex(IndexSpec.of("by_tag", "d/", IndexField.ofJson("/tag")));
+    long revision =
+        session
+            .beginTransaction()
+            .putRow("d/1", "{'tag':'a'}")
+            .putRow("d/2", "{'tag':'a'}")
+            .expectCommit();
+    vouchForWholeLog();
+    leader.restartFromCheckpoint();
+    TestTransaction rowReader = session.beginTransaction().readRows(index, "a").putRow("x", "");
+    TestTransaction entryReader = session.beginTransaction().readEntry(index, "a").putRow("y", "");
+
+    createGuardedDelete(List.of("d/1")).expectFailure(GUARD_FAILED);
+
+    assertThat(getModRevision("d/2")).isEqualTo(revision);
+    entryReader.expectCommit();
+    rowReader.expectConflict();
+  }
+
+  private void vouchForWholeLog() {
+    SkippedRange.Tail tail = new SkippedRange.Tail(1, 2, 3, /* hasIntactMajority= */ false);
+    SkippedRange range = new SkippedRange(leader.getView().getRevision(), VOUCH_REVISION, tail);
+    leader.inheritBatch(leader.copyState().createSkippingBatch(range, 0));
+  }
+
+  private TestTransaction createGuardedDelete(List<String> keys) {
+    TestTransaction transaction = session.beginTransaction();
+    for (String key : keys) {
+      transaction
+          .addGuard(new Guard.ModRevisionEquals(Keys.fromString(key), getModRevision(key)))
+          .deleteRow(key);
+    }
+    return transaction;
+  }
+
+  private long getModRevision(String key) {
+    return leader.getView().getModRevision(Keys.fromString(key));
+  }
+}
