@@ -68,7 +68,8 @@ public final class BackupDriver {
                 directory,
                 clusterId,
                 BackupSchedule.DEFAULT,
-                new BackupClock(System::currentTimeMillis, System::nanoTime, _ -> true));
+                new BackupClock(
+                    System::currentTimeMillis, System::nanoTime, _ -> true, () -> true));
         Engine empty = OffHeapEngine.createEmpty(1, 0);
         EngineView view = empty.openView()) {
       Path downloadPath = writer.beginDownload();

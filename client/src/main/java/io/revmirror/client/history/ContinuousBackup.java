@@ -121,9 +121,13 @@ public final class ContinuousBackup implements AutoCloseable {
     UUID clusterId = findClusterId(endpoints, tlsConfig, expectedClusterId, directory);
     DefaultAdminClient admin =
         new DefaultAdminProvider().createClient(endpoints, tlsConfig, clusterId);
+    ClockSurvey survey = new ClockSurvey(admin);
     BackupClock clock =
         new BackupClock(
-            System::currentTimeMillis, System::nanoTime, new ClockSurvey(admin)::verifyClocks);
+            System::currentTimeMillis,
+            System::nanoTime,
+            survey::verifyClocks,
+            survey::verifyLocalClock);
     ArchiveWriter writer;
     try {
       writer = ArchiveWriter.open(new LocalDisk(), directory, clusterId, schedule, clock);

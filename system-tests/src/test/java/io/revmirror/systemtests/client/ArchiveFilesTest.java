@@ -317,6 +317,38 @@ class ArchiveFilesTest {
   }
 
   @Test
+  void fastClockOfAnIdleBackupConfirmsNoLaterTime() throws IOException {
+    SimulatedDisk disk = createBackup();
+    localSkewMillis = TWO_DAYS_MILLIS;
+    try (ArchiveWriter writer = openWriter(disk)) {
+      confirmRevision(writer, 13);
+      writer.saveCatalog();
+    }
+    assertThatThrownBy(() -> findRevisionAt(disk, 20_000))
+        .hasMessageContaining("complete only up to");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void slowClockGivesNoSnapshotAnEarlierTime(boolean isCorrectedFirst) throws IOException {
+    SimulatedDisk disk = new SimulatedDisk(1);
+    localSkewMillis = -TWO_DAYS_MILLIS;
+    try (ArchiveWriter writer = openWriter(disk);
+        Engine engine = OffHeapEngine.createEmpty(1, 0)) {
+      localSkewMillis = isCorrectedFirst ? 0 : localSkewMillis;
+      addSnapshot(disk, writer, engine);
+      localSkewMillis = 0;
+      elapsedMillis = 3000;
+      writer.appendBatch(createBatch(1, 0));
+      confirmRevision(writer, 3);
+      writer.saveCatalog();
+    }
+    assertThatThrownBy(() -> findRevisionAt(disk, -10_000))
+        .hasMessageContaining(isCorrectedFirst ? "before the backup's start" : "no member's clock");
+    assertThat(findRevisionAt(disk, 3000)).isEqualTo(3);
+  }
+
+  @Test
   void rightClocksIdentifyTheRevisionsOfAnOutageOfTheBackup() throws IOException {
     SimulatedDisk disk = catchUpAfterOutage(0, 0, true);
     assertThat(findRevisionAt(disk, 39_999)).isEqualTo(13);
@@ -375,7 +407,7 @@ class ArchiveFilesTest {
             directory,
             original.getClusterId(),
             schedule,
-            new BackupClock(() -> 0, () -> 0, _ -> true))) {
+            new BackupClock(() -> 0, () -> 0, _ -> true, () -> true))) {
       writer.expireHistory();
       writer.saveCatalog();
     }
@@ -507,7 +539,8 @@ class ArchiveFilesTest {
         new BackupClock(
             () -> START_MILLIS + elapsedMillis + localSkewMillis,
             () -> 1_000_000 * elapsedMillis,
-            _ -> haveMemberClocksAgreed);
+            _ -> haveMemberClocksAgreed,
+            () -> localSkewMillis == 0);
     return ArchiveWriter.open(disk, DIRECTORY, CLUSTER_ID, schedule, clock);
   }
 

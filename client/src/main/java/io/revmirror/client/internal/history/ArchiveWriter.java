@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -72,7 +73,11 @@ public final class ArchiveWriter implements Closeable {
   private Closeable lock;
   private volatile Catalog savedCatalog;
   private long confirmedTimeMillis;
-  private long downloadTimeMillis;
+
+  /** Like {@code confirmedTimeMillis}, but also from a local clock that no other agrees with. */
+  private long localConfirmationMillis;
+
+  private long downloadUptimeMillis;
   private @Nullable RevokedIdentities revocations;
   private long term;
   private long nextRecheckMillis;
@@ -102,6 +107,7 @@ public final class ArchiveWriter implements Closeable {
     snapshots = new ArrayList<>(catalog.snapshots());
     segments = new ArrayList<>(catalog.segments());
     confirmedTimeMillis = catalog.confirmedTimeMillis();
+    localConfirmationMillis = confirmedTimeMillis;
     revocations = catalog.revocations();
     term = catalog.term();
   }
@@ -135,6 +141,7 @@ public final class ArchiveWriter implements Closeable {
                 .formatted(directory, catalog.clusterId(), clusterId));
       }
       ArchiveWriter writer = new ArchiveWriter(disk, directory, lock, catalog, schedule, clock);
+      clock.verifyLocalClock();
       writer.verifyLastRevision();
       writer.isLastTimeVerified = writer.createReader().isLastTimeVerified();
       writer.deleteUnlistedFiles();
@@ -153,7 +160,7 @@ public final class ArchiveWriter implements Closeable {
 
   /** Returns the file that {@link #addSnapshot} takes. Call it before requesting the snapshot. */
   public synchronized Path beginDownload() {
-    downloadTimeMillis = clock.getTimeMillis();
+    downloadUptimeMillis = getUptimeMillis();
     return downloadPath;
   }
 
@@ -183,7 +190,7 @@ public final class ArchiveWriter implements Closeable {
     isLastTimeVerified =
         timeMillis > 0
             && clock.verifyCommitTime(
-                batch.getRevision(), timeMillis, confirmedTimeMillis, isLastTimeVerified);
+                batch.getRevision(), timeMillis, localConfirmationMillis, isLastTimeVerified);
     if (timeMillis > 0) {
       blockTimesMillis.accept(timeMillis);
     }
@@ -223,11 +230,10 @@ public final class ArchiveWriter implements Closeable {
     if (manifest.revision() <= getRevision() && createReader().contradictsSnapshot(manifest)) {
       throw createMismatchFailure(manifest.revision());
     }
+    long timeMillis = clock.verifyLocalClock() ? clock.getTimeMillis() : SnapshotEntry.UNKNOWN_TIME;
     SnapshotEntry entry;
     try (DiskFile file = disk.openForReading(downloadPath)) {
-      entry =
-          new SnapshotEntry(
-              manifest.revision(), clock.getTimeMillis(), file.getSize(), getUptimeMillis());
+      entry = new SnapshotEntry(manifest.revision(), timeMillis, file.getSize(), getUptimeMillis());
     }
     disk.rename(downloadPath, directory.resolve(entry.getFileName()));
     disk.syncDirectory(directory);
@@ -237,7 +243,7 @@ public final class ArchiveWriter implements Closeable {
     corruptFileNames.remove(entry.getFileName());
     if (manifest.revision() > getRevision()) {
       segments.add(Segment.createEmpty(manifest.revision(), manifest.historyHash()));
-      confirmedTimeMillis = downloadTimeMillis;
+      confirmTime(() -> clock.getTimeMillis() - (getUptimeMillis() - downloadUptimeMillis));
       revocations = RevokedIdentities.fromBackup(manifest);
     } else if (segments.getLast().fileBytes() > 0) {
       startSegment();
@@ -246,8 +252,17 @@ public final class ArchiveWriter implements Closeable {
 
   public synchronized void recordConfirmation(BatchStream.Confirmation confirmation) {
     if (confirmation.revision() <= getRevision()) {
-      confirmedTimeMillis = clock.toTimeMillis(confirmation.sendNanos());
+      confirmTime(() -> clock.toTimeMillis(confirmation.sendNanos()));
       recordTerm(confirmation.term());
+    }
+  }
+
+  /** Reads {@code timeMillis} after the verification, which may accept a step of the clock. */
+  private void confirmTime(LongSupplier timeMillis) {
+    boolean isVerified = clock.verifyNotAhead();
+    localConfirmationMillis = timeMillis.getAsLong();
+    if (isVerified) {
+      confirmedTimeMillis = localConfirmationMillis;
     }
   }
 

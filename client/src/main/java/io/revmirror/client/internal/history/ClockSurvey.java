@@ -5,9 +5,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.admin.ClusterStatus;
-import io.revmirror.client.admin.NodeReport;
 import io.revmirror.client.internal.admin.DefaultNodeReport;
 import io.revmirror.protocol.admin.NodeStatus;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 
 /**
@@ -38,7 +39,7 @@ public final class ClockSurvey {
    */
   public boolean verifyClocks(long revision) {
     if (System.nanoTime() - expiryNanos >= 0 && (!hasAgreement || revision > surveyedRevision)) {
-      hasAgreement = compareClocks();
+      hasAgreement = verifyAllClocks();
       expiryNanos =
           System.nanoTime()
               + (hasAgreement ? AGREEMENT_VALIDITY_NANOS : DISAGREEMENT_VALIDITY_NANOS);
@@ -46,22 +47,40 @@ public final class ClockSurvey {
     return hasAgreement;
   }
 
-  private boolean compareClocks() {
+  /** Returns whether the clock of at least one member agrees. */
+  public boolean verifyLocalClock() {
+    // A silent member delays the status of the others by up to two timeouts.
+    return compareClocks(3 * TIMEOUT_MILLIS).stream().anyMatch(Optional::isPresent);
+  }
+
+  private boolean verifyAllClocks() {
+    List<Optional<NodeStatus>> statuses = compareClocks(TIMEOUT_MILLIS);
+    for (Optional<NodeStatus> status : statuses) {
+      if (status.isEmpty()) {
+        return false;
+      }
+      surveyedRevision = Math.max(surveyedRevision, status.get().replica().revision());
+    }
+    return !statuses.isEmpty();
+  }
+
+  /** Returns each member's status if its clock agrees, or an empty list if the query fails. */
+  private List<Optional<NodeStatus>> compareClocks(long timeoutMillis) {
     long minMillis = System.currentTimeMillis() - BackupClock.MAX_SKEW_MILLIS;
     ClusterStatus cluster;
     try {
-      cluster = admin.getStatus().copy().orTimeout(TIMEOUT_MILLIS, MILLISECONDS).join();
+      cluster = admin.getStatus().copy().orTimeout(timeoutMillis, MILLISECONDS).join();
     } catch (CompletionException _) {
-      return false;
+      return List.of();
     }
     long maxMillis = System.currentTimeMillis() + BackupClock.MAX_SKEW_MILLIS;
-    for (NodeReport node : cluster.nodes()) {
-      NodeStatus status = DefaultNodeReport.getStatus(node);
-      if (status == null || status.timeMillis() < minMillis || status.timeMillis() > maxMillis) {
-        return false;
-      }
-      surveyedRevision = Math.max(surveyedRevision, status.replica().revision());
-    }
-    return true;
+    return cluster.nodes().stream()
+        .map(
+            node ->
+                Optional.ofNullable(DefaultNodeReport.getStatus(node))
+                    .filter(
+                        status ->
+                            status.timeMillis() >= minMillis && status.timeMillis() <= maxMillis))
+        .toList();
   }
 }

@@ -7,10 +7,14 @@ import java.util.Locale;
 /**
  * The catalog's description of a snapshot file.
  *
- * @param timeMillis the local time at which its download ended
+ * @param timeMillis the local time at which its download ended, or {@link #UNKNOWN_TIME} if no
+ *     member's clock agreed
  * @param uptimeMillis the {@link Catalog#uptimeMillis} at that time
  */
 public record SnapshotEntry(long revision, long timeMillis, long fileBytes, long uptimeMillis) {
+  /** Is later than every requested time. */
+  static final long UNKNOWN_TIME = Long.MAX_VALUE;
+
   static SnapshotEntry readFrom(ByteReader reader, boolean isVersion1) {
     return new SnapshotEntry(
         reader.readVarLong(),

@@ -76,13 +76,24 @@ record TimeSearch(ArchiveReader reader, Instant time) {
         }
       }
     }
-    if (catalog.snapshots().stream()
-        .noneMatch(entry -> entry.revision() == revision && !isLater(entry.timeMillis()))) {
-      throw Failures.fromCode(
-          ErrorCode.COMPACTED,
-          "%s is before the backup's start at %s, or in a gap"
-              .formatted(time, Instant.ofEpochMilli(catalog.snapshots().getFirst().timeMillis())));
+    for (SnapshotEntry entry : catalog.snapshots()) {
+      if (entry.revision() == revision && entry.timeMillis() == SnapshotEntry.UNKNOWN_TIME) {
+        throw createClockFailure(
+            "no member's clock agreed with the backup's at the snapshot of revision " + revision);
+      }
+      if (entry.revision() == revision && !isLater(entry.timeMillis())) {
+        return;
+      }
     }
+    long startMillis = catalog.snapshots().getFirst().timeMillis();
+    throw Failures.fromCode(
+        ErrorCode.COMPACTED,
+        "%s is before the backup's start%s, or in a gap"
+            .formatted(
+                time,
+                startMillis == SnapshotEntry.UNKNOWN_TIME
+                    ? ""
+                    : " at " + Instant.ofEpochMilli(startMillis)));
   }
 
   /** Returns the first batch after {@code baseRevision} with a verified time that matches. */
