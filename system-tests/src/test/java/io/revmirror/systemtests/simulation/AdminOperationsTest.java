@@ -147,6 +147,20 @@ class AdminOperationsTest {
   }
 
   @Test
+  void checksThroughARemovedNodeCoverTheCurrentMembers() throws IOException {
+    NodeReport leader = waitForResult(admin.waitForLeader(TIMEOUT));
+    waitForResult(admin.removeMember(leader.id(), TIMEOUT));
+    Endpoint endpoint = fleet.addEmptyNode(6);
+    fleet.startNode(6);
+    waitForResult(admin.addMember(new Member(6, endpoint, true), TIMEOUT));
+    fleet.getNodeMachine(6).killProcess();
+
+    AdminClient outdated = new DefaultAdminClient(List.of(leader.endpoint()), adminProcess);
+    assertThat(waitForResult(outdated.getStatus()).nodes()).extracting(NodeReport::id).contains(6);
+    assertFails(outdated.waitUntilReady(TIMEOUT), ErrorCode.NOT_READY);
+  }
+
+  @Test
   void additionsThatTimeOutDoNotPreventAnElection() {
     for (int nodeId : List.of(6, 7)) {
       assertFails(

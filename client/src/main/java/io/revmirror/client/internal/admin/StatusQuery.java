@@ -142,17 +142,39 @@ final class StatusQuery {
                             "the endpoint belongs to cluster " + toAnswer(report).clusterId())
                         : report)
             .toList();
-    return ownReports.stream()
+    return findNewestStatus(ownReports)
+        .map(newest -> queryMembersOf(newest, ownReports))
+        .orElseGet(() -> CompletableFuture.completedFuture(ownReports));
+  }
+
+  /** {@code source} may be a removed node's, so its members may know a later membership. */
+  private CompletableFuture<List<NodeReport>> queryMembersOf(
+      NodeStatus source, List<NodeReport> knownReports) {
+    List<Member> members = source.topology().members();
+    return NodeCaller.collectResults(
+            members.stream()
+                .map(member -> queryMember(source.clusterId(), member, knownReports))
+                .toList())
+        .thenCompose(
+            reports ->
+                findNewestStatus(reports)
+                    .filter(
+                        newest ->
+                            RECENCY.compare(newest, source) > 0
+                                && !newest.topology().members().equals(members))
+                    .map(
+                        newest ->
+                            queryMembersOf(
+                                newest,
+                                Stream.concat(knownReports.stream(), reports.stream()).toList()))
+                    .orElseGet(() -> CompletableFuture.completedFuture(reports)));
+  }
+
+  private static Optional<NodeStatus> findNewestStatus(List<NodeReport> reports) {
+    return reports.stream()
         .flatMap(report -> Stream.ofNullable(DefaultNodeReport.getStatus(report)))
         .filter(status -> !status.topology().members().isEmpty())
-        .max(RECENCY)
-        .map(
-            newest ->
-                NodeCaller.collectResults(
-                    newest.topology().members().stream()
-                        .map(member -> queryMember(newest.clusterId(), member, ownReports))
-                        .toList()))
-        .orElseGet(() -> CompletableFuture.completedFuture(ownReports));
+        .max(RECENCY);
   }
 
   private static boolean isForeign(NodeReport report, UUID clusterId) {
@@ -163,7 +185,7 @@ final class StatusQuery {
   private CompletableFuture<NodeReport> queryMember(
       UUID clusterId, Member member, List<NodeReport> reports) {
     return reports.stream()
-        .filter(report -> report.id() == member.id())
+        .filter(report -> report.id() == member.id() && DefaultNodeReport.getStatus(report) != null)
         .max(
             Comparator.comparing(
                 report -> requireNonNull(DefaultNodeReport.getStatus(report)), RECENCY))
