@@ -2,7 +2,6 @@ package io.revmirror.etcd.kv;
 
 import io.revmirror.engine.RowReader;
 import io.revmirror.engine.model.KeyRange;
-import io.revmirror.engine.model.Limits;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +12,11 @@ import org.jspecify.annotations.Nullable;
 final class PageCounts {
   private static final int MAX_ENTRY_COUNT = 1024;
 
-  private record VersionedRange(long revision, KeyRange range) {}
+  private record VersionedRange(long revision, KeyRange range) {
+    VersionedRange {
+      range = range.truncateBounds();
+    }
+  }
 
   private final LinkedHashMap<VersionedRange, Long> rowCounts = new LinkedHashMap<>();
 
@@ -23,10 +26,6 @@ final class PageCounts {
   }
 
   synchronized void recordCount(long revision, KeyRange range, long rowCount) {
-    byte[] end = range.toExclusive();
-    if (end != null && end.length > Limits.MAX_KEY_BYTES) {
-      return;
-    }
     rowCounts.put(new VersionedRange(revision, range), rowCount);
     if (rowCounts.size() > MAX_ENTRY_COUNT) {
       rowCounts.pollFirstEntry();
