@@ -15,6 +15,7 @@ import io.revmirror.server.state.SessionChange;
 import io.revmirror.server.state.SessionTable;
 import io.revmirror.server.validation.ChangeSet;
 import io.revmirror.server.validation.PendingState;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,12 @@ public final class PendingSessions {
 
   /** From this size on, no outcome is newly retained, and no resolution adds one. */
   private static final long MAX_TABLE_BYTES = 64 << 20;
+
+  /**
+   * A client may use a session for 45 minutes after its last commit, without reaching the store.
+   */
+  private static final long MAX_IDLE_MILLIS =
+      SessionTable.RETENTION_MILLIS + Duration.ofMinutes(50).toMillis();
 
   private final SessionTable table;
   private final PendingState pending;
@@ -172,8 +179,7 @@ public final class PendingSessions {
 
   private boolean isExpired(Session leastRecentlyActive) {
     long idleMillis = table.getClockMillis() - leastRecentlyActive.getLastActiveMillis();
-    return idleMillis > SessionTable.RETENTION_MILLIS
-        || table.getSessionCount() > MAX_SESSION_COUNT;
+    return idleMillis > MAX_IDLE_MILLIS || table.getSessionCount() > MAX_SESSION_COUNT;
   }
 
   private void recordChange(SessionChange.Type type, TransactionId id) {

@@ -148,6 +148,17 @@ class CommitOutcomeTest {
     other.beginTransaction().putRow("c", "").expectCommit();
   }
 
+  @Test
+  void idThatWasNeverSentResolvesForADayAfterTheClientsIdleLimit() {
+    session.beginTransaction().putRow("a", "").expectCommit();
+    TransactionId unsentId = session.beginTransaction().getId();
+    leader.advanceTime(Duration.ofHours(24).plusMinutes(45));
+
+    assertThat(leader.resolveOutcome(unsentId))
+        .isInstanceOfSatisfying(
+            Resolved.class, outcome -> assertThat(outcome.committed()).isFalse());
+  }
+
   private void raiseWatermark(TransactionId... unresolved) {
     for (int index = 0; index < PendingSessions.WATERMARK_STEP; index++) {
       session.beginTransaction();

@@ -38,6 +38,7 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
   private record Registration(ClientSession session, TransactionId transactionId) {}
 
   private final LongSupplier revisionFloor;
+  private final LongSupplier nanoClock;
   private final SessionOpener sessionOpener;
   private final StreamedOutcomes streamedOutcomes;
   private final LeaderWindow window;
@@ -52,6 +53,8 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
   private boolean isAnnouncing;
   private boolean mayCommit;
 
+  private long commitSendNanos;
+
   /** The highest revision that the process had seen before the first request. */
   private long minRevision;
 
@@ -65,6 +68,7 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
       CompletableFuture<AttemptResult> future) {
     super(context, cluster, submission.deadlineNanos(), future);
     this.revisionFloor = cluster::getRevisionFloor;
+    this.nanoClock = context::getNanoTime;
     this.sessionOpener = sessionOpener;
     this.streamedOutcomes = streamedOutcomes;
     this.window = window;
@@ -161,6 +165,7 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
         session.createRequest(
             transactionId, payload, minRevision, grantToken, isStreamed, admission);
     sentRequest = request;
+    commitSendNanos = nanoClock.getAsLong();
     mayCommit = true;
     sendRequest(
         leader,
@@ -174,6 +179,7 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
     CommitRequest request = requireNonNull(sentRequest);
     if (reply instanceof Committed committed) {
       session.onCommitted(request);
+      sessionOpener.onCommitted(session, commitSendNanos);
       finishAttempt(
           new AttemptResult.Saved(
               request.transactionId(), committed.revision(), committed.deletedCount()));

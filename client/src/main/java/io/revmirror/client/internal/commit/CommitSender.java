@@ -27,7 +27,7 @@ public final class CommitSender {
   private final ClusterConnections cluster;
   private final StreamedOutcomes streamedOutcomes;
   private final Set<LeaderCall<?>> pendingCalls = new LinkedHashSet<>();
-  private final SessionOpener sessionOpener = new SessionOpener(this::advanceCalls);
+  private final SessionOpener sessionOpener;
   private final SendWindow window;
   private final SendWindow byteWindow;
   private final LeaderWindow leaderWindow;
@@ -37,6 +37,7 @@ public final class CommitSender {
     this.streamedOutcomes = streamedOutcomes;
     this.context = context;
     this.cluster = cluster;
+    sessionOpener = new SessionOpener(context::getNanoTime, this::advanceCalls);
     context.addComponent(this::onTick, this::abortCalls);
     window = new SendWindow(context, CommitWindow.MAX_SIZE);
     byteWindow = new SendWindow(context, LARGE_REQUEST_WINDOW_BYTES);
