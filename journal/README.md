@@ -139,6 +139,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-admin-calls-sent-once](bug-admin-calls-sent-once.md): `vouch` and `verify` failed when a connection closed, and a repeated `member replace` failed after it had taken effect.
 - [bug-array-product-stalls-leader](bug-array-product-stalls-leader.md): Small rows with several indexed arrays stalled the consensus thread and caused repeated leader changes.
 - [bug-async-transaction-yields](bug-async-transaction-yields.md): `transactAsync` on a mirror blocked its caller for up to a second while the event loop was starved.
+- [bug-backup-clock-selects-wrong-time](bug-backup-clock-selects-wrong-time.md): `--time` selected a wrong revision if only the backup host's clock was wrong.
 - [bug-backup-exit-code](bug-backup-exit-code.md): `backup --continuous` exited with 143 after SIGTERM, whether or not its last revision could be restored.
 - [bug-backup-file-with-outdated-revocations](bug-backup-file-with-outdated-revocations.md): `backup FILE` could pair a snapshot with an older list of revoked identities.
 - [bug-backup-of-lost-history](bug-backup-of-lost-history.md): After a `vouch` that lost commits, `revert` undid a revocation and a continuous backup continued the lost history.
@@ -154,6 +155,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-changed-client-certificate](bug-changed-client-certificate.md): A running client could not commit after its certificate got other rights, and ignored a new certificate with the same name and expiry.
 - [bug-checker-version-after-delete](bug-checker-version-after-delete.md): Not reproduced: a checker of recorded histories reported wrong row versions in every run.
 - [bug-checkpoint-directory-sync-leak](bug-checkpoint-directory-sync-leak.md): A failed directory sync after a checkpoint's rename left a file that no retention deleted
+- [bug-checks-through-removed-node](bug-checks-through-removed-node.md): `ready` and `verify` succeeded while a voter was down, if their endpoint was a removed node.
 - [bug-close-waits-for-stalled-cache-disk](bug-close-waits-for-stalled-cache-disk.md): `Mirror.close()`, and a failing `connect()`, never returned while the disk of the cache directory was stalled.
 - [bug-close-while-dialing-leaks](bug-close-while-dialing-leaks.md): Closing a client that was still connecting leaked direct memory.
 - [bug-closed-instead-of-timeout](bug-closed-instead-of-timeout.md): A transaction's future could fail with `CLOSED` on an open client when it was cancelled or timed out.
@@ -190,6 +192,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-health-checks-ignore-stalled-disk](bug-health-checks-ignore-stalled-disk.md): `safe-to-stop` and `ready` counted a follower whose disk synced nothing, and the approved stop ended all commits.
 - [bug-held-history-counts-against-quota](bug-held-history-counts-against-quota.md): History that a slow reader held counted against the disk quota, so writes were refused early
 - [bug-id-before-empty-commit-expires](bug-id-before-empty-commit-expires.md): An acknowledged id resolved to `OUTCOME_EXPIRED` although the history was whole, if it or a later commit of its session had changed nothing.
+- [bug-idle-session-outcome-expires](bug-idle-session-outcome-expires.md): The id of a client that had been idle for about a day resolved as `OUTCOME_EXPIRED` at once.
 - [bug-import-saves-malformed-csv-rows](bug-import-saves-malformed-csv-rows.md): An import saved a ragged first CSV row with shifted cells, and a repeated header with a byte order mark as a row.
 - [bug-import-shifted-cells](bug-import-shifted-cells.md): A CSV import saved shifted cells if every row had an unquoted delimiter, or the header ended with one.
 - [bug-index-build-starves](bug-index-build-starves.md): Not reproduced: an index build takes over 90 s on saturated CPUs.
@@ -215,6 +218,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-old-node-blocks-following-a-restore](bug-old-node-blocks-following-a-restore.md): Open: a running client does not follow a restore while one node of the old cluster answers.
 - [bug-one-invalid-node-certificate](bug-one-invalid-node-certificate.md): One node with an expired certificate made every administrative command fail, `identity revoke` and `backup` included.
 - [bug-overlapping-backups](bug-overlapping-backups.md): `backup FILE` reported success for a file that could not be restored, if a second backup to FILE overlapped.
+- [bug-page-counts-retain-start-keys](bug-page-counts-retain-start-keys.md): Descending etcd ranges with long start keys exhausted a node's heap.
 - [bug-partial-message-as-silence](bug-partial-message-as-silence.md): A partly received message counted as silence, so one large commit kept mirrors on a slow link `STALE` for good.
 - [bug-partial-renewal-not-reported](bug-partial-renewal-not-reported.md): `certs renew A B` did not report that it had renewed A when B failed.
 - [bug-pinned-snapshot-stale](bug-pinned-snapshot-stale.md): A `StoreClient` pinned a snapshot that could be more than 2 s stale if the node's reply was delayed.
