@@ -267,7 +267,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-two-common-names](bug-two-common-names.md): A certificate with the subject `CN=alice,CN=Users,...` got the name `Users`, so revoking `alice` had no effect.
 - [bug-typed-absent-computed-member](bug-typed-absent-computed-member.md): Under `NON_NULL`, a typed read accepted a row that lacked an indexed computed member, so a query missed it.
 - [bug-typed-checks-refused-valid-use](bug-typed-checks-refused-valid-use.md): The stricter typed checks refused reads and writes that were correct in 0.4.0.
-- [bug-typed-ignored-field](bug-typed-ignored-field.md): Open: a merge drops a change of an unwritten member if no name links it to its field and the field holds a converted value.
+- [bug-typed-ignored-field](bug-typed-ignored-field.md): Open: a merge drops a change of an unwritten member that its comparison does not encode.
 - [bug-typed-nondeterministic-decoding](bug-typed-nondeterministic-decoding.md): Open: a valid merge is refused if two decodings of its row differ.
 - [bug-typed-put-reads-back-initial-value](bug-typed-put-reads-back-initial-value.md): A typed put of false, null or an empty list read back as the field's initial value, if the mapper omitted it.
 - [bug-typed-row-missed-by-query](bug-typed-row-missed-by-query.md): A typed row decoded to a value whose query missed it, so a revocation by index left the row.

@@ -1,30 +1,29 @@
-# Open: a merge drops a change of an unwritten member if no name links it to its field and the field holds a converted value.
+# Open: a merge drops a change of an unwritten member that its comparison does not encode.
 
-**Found** by models testing typed transactions, also in 0.4.0. The put succeeds, and a read gives the old value.
+**Found** by models testing typed transactions, also in 0.4.0. The put succeeds, and a read gives the old value. All tests are in `UnwrittenMemberCheckTest`.
 
-**Cause.** The comparison made the mapper encode unwritten members, so it depended on names and annotations. It missed builders, delegating creators,
-renamed creator parameters, fields of another name, and ignored fields that are `transient`, inherited or objects. A wider encoding [was undone](bug-typed-wide-comparison.md).
-
-**Fixed** for fields that hold a stored string or number. `FieldComparison` finds by reflection the fields in which the put's value differs from the
-decodings of both the previous and the merged row. `DependencyProbe` then decodes the row with sentinels in place of its unwritten scalars, and the merge is
-refused if one arrives in such a field. The encoding remains for declared members that the row lacks, for salted ones and for the index check of reads.
-It has scalar `@JsonIgnore` fields that the mapper decodes, and write-only getters of collections.
-
-**Cost.** On a loaded machine, decoding and merging a row with unknown members took 21 µs instead of 9 µs for 41 bytes, and about 100 ms instead of 13 to 23 ms for 5,000 elements.
-A class that clears such a field after parsing it is refused, as is at random one whose setter adds one of few random values. Neither can be told from an assignment.
-
-**Attempts.**
-
-| Rule | Result |
-|---|---|
-| A field is fed if it differs without the member, and is equal in two decodings with it | Not built: it misses a member stored with its initial value, and includes counters of setter calls and lazy caches within a fed object. |
-| The same with another value for the member, and a control decoding afterwards | It also found booleans, enums, hashes, references and added elements, but refused valid merges of a class with an unrelated random bit. |
-| In addition, assigning the member to an existing instance must alter the field | It still refused 5 of 100 valid merges with a random bit in a `@JsonUnwrapped` object, and every merge after a set of dirty members was cleared. |
-
-**Tests.** `UnwrittenMemberCheckTest` and `DependencyProbeTest`.
+**Fixed.** The comparison encodes a scalar `@JsonIgnore` field that the mapper decodes (`refusesAChangeOfAnIgnoredFieldThatTheMapperDecodes`), and
+`MemberTree` keeps a write-only getter of a collection or map (`refusesAChangeThatOnlyAGetterShows`). A wider fix [was undone](bug-typed-wide-comparison.md).
 
 | Open case | Cause | Expected failure |
 |---|---|---|
-| A boolean, enum or resolved reference | It cannot hold a sentinel. | `refusesAChangeOfAnIgnoredFieldWithAPrefix`, `refusesAChangeOfABooleanThatACreatorReads`, `refusesAChangeOfAnEnum`, `refusesAChangedReference` |
-| An added element | No stored value is displaced. | `refusesAnAddedElement` |
-| A salted field, or one that a changed written member feeds too | The two decodings differ. | `refusesAChangeOfASaltedField`, `refusesAChangeOfAFieldThatAChangedWrittenMemberFeeds` |
+| A value with a delegating creator and no getter | It has no encoding. | `refusesAChangeOfAValueWithoutAGetter` |
+| A scalar that only a getter shows | It cannot be told from a derived one. | `refusesAChangeOfAScalarThatOnlyAGetterShows` |
+| An ignored field of another type than a string, primitive, wrapper or array of these | Its encoding may fail or vary. | `refusesAChangeOfAnIgnoredObject` |
+| An ignored field whose setter is in a subclass | `isDecoded` describes the declaring class. | `refusesAChangeOfAnIgnoredFieldThatASubclassDecodes` |
+| A member that a builder sets | The scopes do not see the builder's methods. | `refusesAChangeOfAMemberThatABuilderDecodes` |
+| An ignored `passwordHash` with the creator parameter `password_hash`, or `isAdmin` with `setAdmin` | `isDecoded` needs an equal internal name. | `refusesAChangeOfAnIgnoredFieldWhoseParameterHasAnotherName`, `refusesAChangeOfAnIgnoredFieldWithAPrefix` |
+| An ignored `transient` field | Jackson does not write it, and its getter stays ignored. | `refusesAChangeOfATransientIgnoredField` |
+| `@JsonProperty("secret") String text` for the field `secret`, under Jackson 3 with `javac -parameters` | Probably Jackson links by the Java name, while `findParameterName` assumes the member's. | `refusesAChangeOfAFieldWhoseParameterHasAnotherJavaName` |
+
+## Attempts to observe the dependence
+
+Both found by reflection the fields in which the caller's object differs from the previous and the merged decoding, and then tested whether an unwritten member feeds them.
+
+| Attempt | Gain | Why it failed |
+|---|---|---|
+| Refuse if the field differs between decodings with and without the member | Also booleans, enums, references and added elements | It refused 5 of 100 valid merges beside an unrelated random bit, and every merge after a set of changed fields was cleared. It was not committed. |
+| 4ac15281: decode with sentinels in place of unwritten strings and numbers, and refuse if one reaches the field | Nine expected failures passed. | Setters received values that no row holds, so one that looks up or registers its argument acts on them. Two classes that 0.4.0 saves were refused. A merge into a row with unknown members took 2 to 8 times as long. Booleans, enums, hashes and added elements were still dropped. |
+
+The second was undone: it affected every merge into a row with unknown members, whereas the bug needs a change of a field that the class itself never writes.
+A field that the class clears after parsing it looks exactly like one that the caller has cleared, so no comparison of objects can be exact.

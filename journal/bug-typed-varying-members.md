@@ -25,10 +25,10 @@ valid one, which works in 0.4.0. Only the application's bytecode or intent diffe
 |---|---|---|
 | Another writer stored a wrong value of an indexed getter-only member, so a query misses the row | `isExpired()` was false at the write | The getter's result differs from the stored one, and no longer changes. |
 | `setEmail` converts its argument into a field `address`, without a getter, so a query for that value misses the row | `setEmail` keeps only a derived value, such as a lookup key or a hash, and queries use the stored text | A private field of another name depends on the member and differs from it. |
-| A merge drops a change of a write-only member that the row lacks, or that the [comparison of fields](bug-typed-ignored-field.md) misses, beside one that the mapper cannot encode | The write-only member refers to a detached entity, and nothing has changed | It has no encoding to compare. |
+| A merge drops a change of that member, or of any write-only member beside one that the mapper cannot encode | The write-only member refers to a detached entity, and nothing has changed | It has no encoding to compare. |
 
 **Attempts.** Refusing the first case [made valid rows unreadable](bug-typed-checks-refused-valid-use.md). A merge cannot refresh the member either:
 it writes only changed members, and another version of the class may store a field under that name.
 
 **Tests**, as expected failures: `ApplicationCodeTest.refusesAnOutdatedComputedMember` and `refusesAChangedMemberWhoseFieldHasAnUnrelatedName`, and in `UnwrittenMemberCheckTest`
-`refusesAChangeBesideAMemberThatCannotBeEncoded` and, for the cost, `varyingInitialValueIsNoChange`.
+`refusesAChangeOfAMemberWhoseFieldHasAnUnrelatedName`, `refusesAChangeBesideAMemberThatCannotBeEncoded` and, for the cost, `varyingInitialValueIsNoChange`.

@@ -9,4 +9,4 @@
 | A merge was refused for a visible ignored field with a varying initial value | The `DECLARED` scope had it, although the row did not. | Only `COMPLETE` has it, unless its setter or parameter is declared `WRITE_ONLY`. | `varyingIgnoredFieldThatTheRowLacksIsNoChange` |
 | A merge was refused for a getter of the time or of a cache | Getters were compared if a field had no member of its name, which holds for renamed and ignored fields too. | That rule is removed. | `getterOfAnIgnoredCacheIsNoChange` |
 
-A [comparison of fields](bug-typed-ignored-field.md) finds a changed string or number in an ignored object, or behind a getter.
+**Cost.** A change of an ignored object, or of a scalar that only a getter shows, is [dropped](bug-typed-ignored-field.md) as in 0.4.0.

@@ -10,10 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** JSON values bound to a class. An update stores only what the application changed. */
 public final class JsonCodec<T> implements ValueCodec<T> {
-  /**
-   * The limit on the JSON that one update decodes to pair array elements, and on rejected probes.
-   */
-  static final int MAX_PROBE_BYTES = 16 << 20;
+  /** The limit on the JSON that one update decodes to pair array elements. */
+  private static final int MAX_PROBE_BYTES = 16 << 20;
 
   private final JsonBinding<T> binding;
   private final ValueEncoder encoder;
@@ -148,50 +146,34 @@ public final class JsonCodec<T> implements ValueCodec<T> {
     byte[] updatedBytes = encoder.encodeValue(value, isIndexed);
     try {
       T previous = decode(previousBytes);
-      MergedRow row =
+      byte[] mergedBytes =
           Arrays.equals(encoder.encodeValue(previous, isIndexed), previousBytes)
-              ? new MergedRow(updatedBytes, false)
+              ? updatedBytes
               : mergeUpdate(previousBytes, previous, value, isIndexed);
-      T merged = decode(row.bytes());
-      unwrittenMembers.checkMerge(value, updatedBytes, merged, row.bytes());
-      if (row.hasAdditionalMember()) {
-        unwrittenMembers.checkFields(previous, value, merged, row.bytes());
-      }
-      return row.bytes();
+      unwrittenMembers.checkMerge(value, updatedBytes, decode(mergedBytes), mergedBytes);
+      return mergedBytes;
     } catch (IOException e) {
       throw new IOException(
           e.getMessage() + "; to overwrite the whole row, use Transaction.replace", e);
     }
   }
 
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record MergedRow(byte[] bytes, boolean hasAdditionalMember) {}
-
-  private MergedRow mergeUpdate(
-      byte[] storedBytes, T previous, T value, Predicate<String> isIndexed) throws IOException {
+  private byte[] mergeUpdate(byte[] storedBytes, T previous, T value, Predicate<String> isIndexed)
+      throws IOException {
     JsonTree known = encoder.encodeTree(previous, isIndexed);
     JsonTree updated = encoder.encodeTree(value, isIndexed);
     if (known.equals(updated)) {
-      return new MergedRow(storedBytes.clone(), hasAdditionalMember(storedBytes, updated));
+      return storedBytes.clone();
     }
     StoredPart root =
         StoredPart.ofRoot(
             JsonText.parseTree(storedBytes), known, catalog, new LimitedRoundTrip(isIndexed));
-    JsonTree merged =
+    JsonTree merged = JsonMerge.mergeUpdate(root, updated);
+    return JsonText.writeTree(
         MergeVerifier.verifyMerge(
-            JsonMerge.mergeUpdate(root, updated),
+            merged,
             updated,
-            tree -> encoder.encodeTree(decode(JsonText.writeTree(tree)), isIndexed));
-    return new MergedRow(
-        JsonText.writeTree(merged), UnwrittenMemberCheck.hasAdditionalMember(merged, updated));
-  }
-
-  private static boolean hasAdditionalMember(byte[] storedBytes, JsonTree updated) {
-    try {
-      return UnwrittenMemberCheck.hasAdditionalMember(JsonText.parseTree(storedBytes), updated);
-    } catch (IOException _) {
-      return false; // Only the mapper accepts the row, as with duplicate names. It stays as stored.
-    }
+            tree -> encoder.encodeTree(decode(JsonText.writeTree(tree)), isIndexed)));
   }
 
   private final class LimitedRoundTrip implements RoundTrip {

@@ -4,7 +4,6 @@ import io.revmirror.client.internal.codec.ClassDescription.Property;
 import io.revmirror.client.internal.codec.JsonTree.ArrayTree;
 import io.revmirror.client.internal.codec.JsonTree.Scalar;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
@@ -75,80 +74,7 @@ final class MemberTree {
   }
 
   static MemberTree ofRow(JsonTree row) {
-    return ofWritten(row, Map.of());
-  }
-
-  /** All members of {@code written} count as written, including computed ones. */
-  static MemberTree ofWritten(JsonTree written, Map<String, Object> sources) {
-    return new MemberTree(written, written, "", List.of(), sources, (_, _) -> List.of());
-  }
-
-  /** Returns what this encoding lacks of {@code row}, from which its value was decoded. */
-  List<UnwrittenMember> findUnwrittenMembers(MemberTree row, ClassCatalog catalog) {
-    List<UnwrittenMember> members = new ArrayList<>();
-    if (!row.tree.containsObject()) {
-      return members;
-    }
-    if (tree instanceof ArrayTree && row.tree instanceof ArrayTree) {
-      pairChildren(row, true)
-          .forEach(
-              (element, stored) -> members.addAll(element.findUnwrittenMembers(stored, catalog)));
-      return members;
-    }
-    Class<?> type = source == null ? Object.class : source.getClass();
-    Map<List<Property>, MemberTree> childrenByProperty = new HashMap<>();
-    children.forEach(
-        (name, child) -> childrenByProperty.put(catalog.findPropertyPath(type, name), child));
-    childrenByProperty.remove(List.<Property>of());
-    row.children.forEach(
-        (name, stored) -> {
-          MemberTree child =
-              children.containsKey(name)
-                  ? children.get(name)
-                  : childrenByProperty.get(catalog.findPropertyPath(type, name));
-          if (child == null) {
-            stored.collectScalars(source, members);
-          } else {
-            members.addAll(child.findUnwrittenMembers(stored, catalog));
-          }
-        });
-    return members;
-  }
-
-  private void collectScalars(@Nullable Object owner, List<UnwrittenMember> members) {
-    if (tree instanceof Scalar scalar) {
-      members.add(new UnwrittenMember(pointer, scalar, owner));
-    }
-    children.values().forEach(child -> child.collectScalars(owner, members));
-  }
-
-  /** Returns the objects that {@code other} encodes, by the pointers of this encoding. */
-  WrittenObjects pairObjects(MemberTree other) {
-    WrittenObjects objects = new WrittenObjects();
-    collectPairedObjects(other, "", objects, new HashMap<>());
-    return objects;
-  }
-
-  private void collectPairedObjects(
-      MemberTree other,
-      String sharedPointer,
-      WrittenObjects objects,
-      Map<Object, String> sharedPointers) {
-    objects.addObject(sharedPointer, other.source);
-    if (children.values().stream().allMatch(child -> child.tree instanceof Scalar)) {
-      return;
-    }
-    Map<MemberTree, MemberTree> pairs = pairChildren(other, false);
-    children.forEach(
-        (name, child) -> {
-          child.collectPairedObjects(
-              pairs.getOrDefault(child, ABSENT),
-              sharedPointers.computeIfAbsent(
-                  List.of(sharedPointer, tree instanceof ArrayTree ? child.toWrittenKey() : name),
-                  _ -> child.pointer),
-              objects,
-              sharedPointers);
-        });
+    return new MemberTree(row, row, "", List.of(), Map.of(), (_, _) -> List.of());
   }
 
   /**
@@ -203,7 +129,7 @@ final class MemberTree {
     return null;
   }
 
-  static Map<String, JsonTree> getChildren(JsonTree tree) {
+  private static Map<String, JsonTree> getChildren(JsonTree tree) {
     Map<String, JsonTree> children = new LinkedHashMap<>(tree.members());
     tree.elements().forEach(element -> children.put(Integer.toString(children.size()), element));
     return children;
@@ -217,10 +143,10 @@ final class MemberTree {
 
   /** Maps each child to its counterpart in {@code other}. An element may have none. */
   private Map<MemberTree, MemberTree> pairChildren(MemberTree other, boolean isUnordered) {
-    if (tree instanceof ArrayTree && !tree.equals(other.tree)) {
+    if (tree instanceof ArrayTree) {
       return pairElements(other, isUnordered);
     }
-    Map<MemberTree, MemberTree> pairs = new LinkedHashMap<>();
+    Map<MemberTree, MemberTree> pairs = new HashMap<>();
     children.forEach((name, child) -> pairs.put(child, other.children.getOrDefault(name, ABSENT)));
     return pairs;
   }
@@ -236,7 +162,7 @@ final class MemberTree {
         isUnordered
             ? List.of(toSharedKey, MemberTree::toWrittenKey, _ -> Scalar.NULL)
             : List.of(MemberTree::toWrittenKey, toSharedKey, _ -> Scalar.NULL);
-    Map<MemberTree, MemberTree> pairs = new LinkedHashMap<>();
+    Map<MemberTree, MemberTree> pairs = new HashMap<>();
     Set<MemberTree> candidates = new LinkedHashSet<>(other.children.values());
     for (Function<MemberTree, Object> toKey : keyFunctions) {
       Map<Object, Deque<MemberTree>> candidatesByKey =
@@ -293,7 +219,7 @@ final class MemberTree {
             .collect(Collectors.toMap(Map.Entry::getKey, child -> child.getValue().toWrittenKey()));
   }
 
-  static <V> Map<V, Long> countValues(Stream<V> values) {
+  private static <V> Map<V, Long> countValues(Stream<V> values) {
     return values.collect(
         Collectors.groupingBy(Function.identity(), HashMap::new, Collectors.counting()));
   }
