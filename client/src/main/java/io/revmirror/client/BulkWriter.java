@@ -39,7 +39,10 @@ public abstract class BulkWriter implements AutoCloseable {
    */
   public abstract long getSavedCount();
 
-  /** Returns the commits of a failed writer whose outcomes are unknown. All others are final. */
+  /**
+   * Returns the commits of a failed writer whose outcomes are unknown. All others are final. After
+   * an {@link Error}, it first waits for the commits in flight.
+   */
   public abstract List<TransactionId> getUnresolvedTransactionIds();
 
   /** Flushes the writer, unless it has already reported a failure. */

@@ -70,15 +70,20 @@ public final class Futures {
     try {
       return future.join();
     } catch (CompletionException e) {
-      switch (unwrapFailure(e)) {
-        case RevmirrorException failure -> {
-          failure.setStackTrace(Thread.currentThread().getStackTrace());
-          throw failure;
-        }
-        case RuntimeException failure -> throw failure;
-        case Error error -> throw error;
-        default -> throw e;
+      throw rethrowFailure(unwrapFailure(e));
+    }
+  }
+
+  /** Throws {@code failure}, a {@link RevmirrorException} with the stack trace of the caller. */
+  public static RuntimeException rethrowFailure(Throwable failure) {
+    switch (failure) {
+      case RevmirrorException exception -> {
+        exception.setStackTrace(Thread.currentThread().getStackTrace());
+        throw exception;
       }
+      case RuntimeException exception -> throw exception;
+      case Error error -> throw error;
+      default -> throw new CompletionException(failure);
     }
   }
 

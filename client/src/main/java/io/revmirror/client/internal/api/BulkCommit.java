@@ -6,11 +6,15 @@ import io.revmirror.client.RejectedException;
 import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.internal.Futures;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Safety: each attempt conflicts if one of its keys changed after a revision that had committed
  * before it was sent. Only a running writer retries, so an abandoned attempt that arrives late
  * never overwrites what a resumed job, or anyone else, wrote in between.
+ *
+ * <p>Liveness: the writer waits only for a transaction or a delay, whose futures have deadlines. A
+ * dependent stage has none, and an {@link OutOfMemoryError} can leave it incomplete.
  */
 final class BulkCommit {
   /** Stands for the per-row work of the store, so that commits of tiny rows stay short too. */
@@ -36,11 +43,18 @@ final class BulkCommit {
   private final OverloadBackoff backoff;
   private final TransactionOptions options;
   private final AtomicLong jobRevision;
+  private final BooleanSupplier isAbandoned;
   private final List<RowWrite> writes = new ArrayList<>();
-  private CompletableFuture<?> completion = new CompletableFuture<>();
   private long byteCount;
 
-  // Written by one stage of the completion at a time, and read after it.
+  // The remaining fields are guarded by this.
+  private final Deque<List<RowWrite>> unsavedParts = new ArrayDeque<>();
+  private OverloadBackoff.RetrySchedule retries;
+
+  /** The transaction of the first unsaved part, or the delay before it. Null after the end. */
+  private @Nullable CompletableFuture<?> currentStep;
+
+  private @Nullable Throwable failure;
   private int savedCount;
 
   /** {@code jobRevision} is the highest revision at which a commit of the job was saved, or 0. */
@@ -48,11 +62,14 @@ final class BulkCommit {
       JobTransactions transactions,
       OverloadBackoff backoff,
       TransactionOptions options,
-      AtomicLong jobRevision) {
+      AtomicLong jobRevision,
+      BooleanSupplier isAbandoned) {
     this.transactions = transactions;
     this.backoff = backoff;
     this.options = options;
     this.jobRevision = jobRevision;
+    this.isAbandoned = isAbandoned;
+    this.retries = backoff.createSchedule();
   }
 
   void addWrite(byte[] key, byte @Nullable [] value) {
@@ -68,21 +85,26 @@ final class BulkCommit {
     return writes.stream().map(RowWrite::key).toList();
   }
 
-  void start() {
-    completion = commitWrites(writes);
+  synchronized void start() {
+    unsavedParts.add(writes);
+    setCurrentStep(startTransaction(writes));
   }
 
-  boolean isDone() {
-    return completion.isDone();
+  synchronized boolean isDone() {
+    return currentStep == null;
   }
 
   /** Waits for the end, and returns the failure or null. */
-  @Nullable RuntimeException waitForFailure() {
-    try {
-      Futures.joinFuture(completion);
-      return null;
-    } catch (RuntimeException e) {
-      return e;
+  @Nullable Throwable waitForFailure() {
+    for (CompletableFuture<?> step = advanceStep(); step != null; step = advanceStep()) {
+      try {
+        step.join();
+      } catch (CompletionException _) {
+        // advanceStep reads the failure from the step.
+      }
+    }
+    synchronized (this) {
+      return failure;
     }
   }
 
@@ -90,30 +112,67 @@ final class BulkCommit {
     return byteCount;
   }
 
-  int getSavedCount() {
+  synchronized int getSavedCount() {
     return savedCount;
   }
 
-  private CompletableFuture<@Nullable Void> commitWrites(List<RowWrite> part) {
-    return backoff
-        .runOperation(() -> startTransaction(part))
-        .thenAccept(
-            result -> {
-              savedCount += result.value();
-              jobRevision.accumulateAndGet(result.revision(), Math::max);
-            })
-        .exceptionallyCompose(failure -> commitHalves(part, failure));
+  private void setCurrentStep(CompletableFuture<?> step) {
+    currentStep = step;
+    Futures.addCallback(
+        step,
+        (_, _) -> {
+          var _ = advanceStep();
+        });
   }
 
-  private CompletableFuture<@Nullable Void> commitHalves(List<RowWrite> part, Throwable failure) {
-    Throwable cause = Futures.unwrapFailure(failure);
-    if (part.size() == 1
-        || !(cause instanceof RejectedException || cause instanceof ConflictException)) {
-      return CompletableFuture.failedFuture(failure);
+  /** Replaces {@code currentStep} if it is done, and returns its new value. */
+  private synchronized @Nullable CompletableFuture<?> advanceStep() {
+    CompletableFuture<?> step = currentStep;
+    if (step != null && step.isDone()) {
+      currentStep = null;
+      try {
+        if (step.isCompletedExceptionally()) {
+          onStepFailed(step.exceptionNow());
+        } else {
+          onStepSucceeded(step.resultNow());
+        }
+      } catch (RuntimeException | Error e) {
+        // If the next step has started, only its callback is missing, and it decides the outcome.
+        failure = currentStep == null ? e : null;
+      }
     }
-    int middle = part.size() / 2;
-    return commitWrites(part.subList(0, middle))
-        .thenCompose(_ -> commitWrites(part.subList(middle, part.size())));
+    return currentStep;
+  }
+
+  private void onStepSucceeded(@Nullable Object result) {
+    if (result instanceof CommitResult<?> commit) {
+      savedCount += unsavedParts.removeFirst().size();
+      jobRevision.accumulateAndGet(commit.revision(), Math::max);
+      retries = backoff.createSchedule();
+    }
+    startNextPart();
+  }
+
+  private void onStepFailed(Throwable cause) {
+    if (retries.allowsRetry(cause) && !isAbandoned.getAsBoolean()) {
+      setCurrentStep(retries.startDelay());
+    } else if (unsavedParts.getFirst().size() > 1
+        && (cause instanceof RejectedException || cause instanceof ConflictException)) {
+      List<RowWrite> part = unsavedParts.removeFirst();
+      int middle = part.size() / 2;
+      unsavedParts.addFirst(part.subList(middle, part.size()));
+      unsavedParts.addFirst(part.subList(0, middle));
+      retries = backoff.createSchedule();
+      startNextPart();
+    } else {
+      failure = cause;
+    }
+  }
+
+  private void startNextPart() {
+    if (!unsavedParts.isEmpty()) {
+      setCurrentStep(startTransaction(unsavedParts.getFirst()));
+    }
   }
 
   private CompletableFuture<CommitResult<Integer>> startTransaction(List<RowWrite> part) {
@@ -140,6 +199,10 @@ final class BulkCommit {
     long knownRevision = attemptNumber == 1 ? jobRevision.get() : 0;
     transaction.validateWrittenKeys(
         knownRevision > 0 ? knownRevision : transaction.getReadRevision());
+    // Checked last, so that the revision precedes every write that follows the abandonment.
+    if (isAbandoned.getAsBoolean()) {
+      throw new IllegalStateException("the bulk writer has failed");
+    }
     return part.size();
   }
 }

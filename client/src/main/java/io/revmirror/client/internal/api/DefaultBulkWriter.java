@@ -6,12 +6,12 @@ import io.revmirror.client.OutcomeUnknownException;
 import io.revmirror.client.Table;
 import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.UnavailableException;
+import io.revmirror.client.internal.Futures;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.TransactionId;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -39,14 +39,16 @@ final class DefaultBulkWriter extends BulkWriter {
   private final TransactionOptions options;
   private final Deque<BulkCommit> commitsInFlight = new ArrayDeque<>();
   private final Set<ByteBuffer> keysInFlight = new HashSet<>();
-  private final List<TransactionId> unresolvedIds = new ArrayList<>();
   private final AtomicLong revision = new AtomicLong();
   private BulkCommit openCommit;
   private long savedCount;
-  private @Nullable RuntimeException failure;
+  private @Nullable Throwable failure;
   private @Nullable IndexCatalog catalog;
   private @Nullable UnavailableException catalogFailure;
   private boolean isClosed;
+
+  /** Whether a call has thrown {@code failure}, after which no commit starts another attempt. */
+  private volatile boolean isAbandoned;
 
   DefaultBulkWriter(
       Client client,
@@ -59,7 +61,7 @@ final class DefaultBulkWriter extends BulkWriter {
     this.backoff = backoff;
     this.uniqueIndexes = uniqueIndexes;
     this.options = options;
-    this.openCommit = new BulkCommit(transactions, backoff, options, revision);
+    this.openCommit = createCommit();
   }
 
   @Override
@@ -86,9 +88,14 @@ final class DefaultBulkWriter extends BulkWriter {
   @Override
   public long flush() {
     requireUsable();
-    sendOpenCommit();
-    while (!commitsInFlight.isEmpty()) {
-      waitForOldestCommit();
+    try {
+      sendOpenCommit();
+      while (!commitsInFlight.isEmpty()) {
+        waitForOldestCommit();
+      }
+    } catch (RuntimeException | Error e) {
+      failJob(e);
+      throw e;
     }
     uniqueIndexes.invalidateCatalog();
     return Math.max(revision.get(), Engine.INITIAL_REVISION);
@@ -101,7 +108,9 @@ final class DefaultBulkWriter extends BulkWriter {
 
   @Override
   public List<TransactionId> getUnresolvedTransactionIds() {
-    return List.copyOf(unresolvedIds);
+    return failure == null
+        ? List.of()
+        : waitForUnknownOutcomes().stream().map(OutcomeUnknownException::getTransactionId).toList();
   }
 
   @Override
@@ -131,14 +140,23 @@ final class DefaultBulkWriter extends BulkWriter {
 
   private void addWrite(byte[] key, byte @Nullable [] value) {
     requireUsable();
-    // Pipelined commits can be reordered by a retry, so no two of them may share a key.
-    while (keysInFlight.contains(ByteBuffer.wrap(key))) {
-      waitForOldestCommit();
+    try {
+      // Pipelined commits can be reordered by a retry, so no two of them may share a key.
+      while (keysInFlight.contains(ByteBuffer.wrap(key))) {
+        waitForOldestCommit();
+      }
+      openCommit.addWrite(key, value);
+      if (openCommit.getByteCount() >= TARGET_COMMIT_BYTES) {
+        sendOpenCommit();
+      }
+    } catch (RuntimeException | Error e) {
+      failJob(e);
+      throw e;
     }
-    openCommit.addWrite(key, value);
-    if (openCommit.getByteCount() >= TARGET_COMMIT_BYTES) {
-      sendOpenCommit();
-    }
+  }
+
+  private BulkCommit createCommit() {
+    return new BulkCommit(transactions, backoff, options, revision, () -> isAbandoned);
   }
 
   private void sendOpenCommit() {
@@ -154,36 +172,53 @@ final class DefaultBulkWriter extends BulkWriter {
     while (!commitsInFlight.isEmpty() && uniqueIndexes.mayCoverKeys(openCommit.listKeys())) {
       waitForOldestCommit();
     }
-    openCommit.start();
     openCommit.forEachKey(keysInFlight::add);
     commitsInFlight.add(openCommit);
-    openCommit = new BulkCommit(transactions, backoff, options, revision);
+    openCommit.start();
+    openCommit = createCommit();
   }
 
   private void waitForOldestCommit() {
-    BulkCommit commit = commitsInFlight.remove();
-    failure = commit.waitForFailure();
-    commit.forEachKey(keysInFlight::remove);
+    BulkCommit commit = commitsInFlight.getFirst();
+    Throwable commitFailure = commit.waitForFailure();
     savedCount += commit.getSavedCount();
-    if (failure != null) {
-      if (failure instanceof OutcomeUnknownException unknown) {
-        unresolvedIds.add(unknown.getTransactionId());
-      }
-      // A commit left in flight would retry, and overwrite what the caller writes next.
-      for (BulkCommit laterCommit : commitsInFlight) {
-        if (laterCommit.waitForFailure() instanceof OutcomeUnknownException unknown) {
-          unresolvedIds.add(unknown.getTransactionId());
-          failure.addSuppressed(unknown);
-        }
-      }
-      throw failure;
+    if (commitFailure != null) {
+      throw Futures.rethrowFailure(commitFailure);
     }
+    commitsInFlight.removeFirst();
+    commit.forEachKey(keysInFlight::remove);
+  }
+
+  /**
+   * Makes {@code cause} permanent. After an {@link Error} it neither allocates nor waits, because
+   * the commits in flight may need memory that the caller frees only when the error reaches it.
+   */
+  private void failJob(Throwable cause) {
+    failure = cause;
+    try {
+      if (cause instanceof RuntimeException) {
+        waitForUnknownOutcomes().stream()
+            .filter(unknown -> !unknown.equals(cause))
+            .forEach(cause::addSuppressed);
+      }
+    } finally {
+      // A commit left in flight would retry, and overwrite what the caller writes next.
+      isAbandoned = true;
+    }
+  }
+
+  private List<OutcomeUnknownException> waitForUnknownOutcomes() {
+    return commitsInFlight.stream()
+        .map(BulkCommit::waitForFailure)
+        .filter(OutcomeUnknownException.class::isInstance)
+        .map(OutcomeUnknownException.class::cast)
+        .toList();
   }
 
   private void requireUsable() {
     TransactionScope.requireOutsideBody();
     if (failure != null) {
-      throw failure;
+      throw Futures.rethrowFailure(failure);
     }
     if (isClosed) {
       throw new IllegalStateException("the bulk writer is closed");

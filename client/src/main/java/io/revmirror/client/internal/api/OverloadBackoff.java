@@ -6,9 +6,8 @@ import io.revmirror.protocol.ErrorCode;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
-import java.util.function.Supplier;
 
-/** Repeats an operation with exponential back-off while it is refused as {@code OVERLOADED}. */
+/** The exponential back-off of an operation that is refused as {@code OVERLOADED}. */
 final class OverloadBackoff {
   private static final long MIN_DELAY_MILLIS = 10;
   private static final long MAX_DELAY_MILLIS = 1000;
@@ -23,24 +22,23 @@ final class OverloadBackoff {
     this.timer = timer;
   }
 
-  <T> CompletableFuture<T> runOperation(Supplier<CompletableFuture<T>> operation) {
-    return runAttempt(operation, 0);
+  RetrySchedule createSchedule() {
+    return new RetrySchedule();
   }
 
-  private <T> CompletableFuture<T> runAttempt(
-      Supplier<CompletableFuture<T>> operation, long totalDelayMillis) {
-    return operation
-        .get()
-        .exceptionallyCompose(
-            failure -> {
-              if (!isOverload(failure) || totalDelayMillis >= MAX_TOTAL_DELAY_MILLIS) {
-                return CompletableFuture.failedFuture(failure);
-              }
-              long delayMillis = Math.clamp(totalDelayMillis, MIN_DELAY_MILLIS, MAX_DELAY_MILLIS);
-              return timer
-                  .apply(TimeUnit.MILLISECONDS.toNanos(delayMillis))
-                  .thenCompose(_ -> runAttempt(operation, totalDelayMillis + delayMillis));
-            });
+  /** The delays between the attempts of one operation. */
+  final class RetrySchedule {
+    private long totalDelayMillis;
+
+    boolean allowsRetry(Throwable failure) {
+      return isOverload(failure) && totalDelayMillis < MAX_TOTAL_DELAY_MILLIS;
+    }
+
+    CompletableFuture<?> startDelay() {
+      long delayMillis = Math.clamp(totalDelayMillis, MIN_DELAY_MILLIS, MAX_DELAY_MILLIS);
+      totalDelayMillis += delayMillis;
+      return timer.apply(TimeUnit.MILLISECONDS.toNanos(delayMillis));
+    }
   }
 
   private static boolean isOverload(Throwable failure) {

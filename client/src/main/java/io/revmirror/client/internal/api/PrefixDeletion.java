@@ -8,6 +8,7 @@ import io.revmirror.client.Row;
 import io.revmirror.client.Table;
 import io.revmirror.client.Transaction;
 import io.revmirror.client.TransactionOptions;
+import io.revmirror.client.UnavailableException;
 import io.revmirror.client.View;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.transaction.RangeDeletions;
@@ -78,15 +79,20 @@ final class PrefixDeletion {
 
   private CommitResult<List<byte[]>> commitNextRows() {
     isRerun = false;
+    OverloadBackoff.RetrySchedule retries = backoff.createSchedule();
     while (true) {
       try {
-        return Futures.joinFuture(
-            backoff.runOperation(
-                () -> transactions.startTransaction(options, this::deleteNextRows)));
+        return Futures.joinFuture(transactions.startTransaction(options, this::deleteNextRows));
+      } catch (UnavailableException e) {
+        if (!retries.allowsRetry(e)) {
+          throw e;
+        }
+        Futures.joinFuture(retries.startDelay());
       } catch (RejectedException e) {
         if (e.getCode() != ErrorCode.COMMIT_TOO_LARGE || rowLimit == 1) {
           throw e;
         }
+        retries = backoff.createSchedule();
       }
     }
   }
