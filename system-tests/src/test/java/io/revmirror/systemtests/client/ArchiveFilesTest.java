@@ -420,6 +420,39 @@ class ArchiveFilesTest {
   }
 
   @Test
+  void backupThatAppearsInTheDirectoryIsNotChanged() throws IOException {
+    SimulatedDisk.Image volume = createBackup().copyImage();
+    SimulatedDisk disk = new SimulatedDisk(1);
+    try (ArchiveWriter writer = openWriter(disk);
+        Engine engine = OffHeapEngine.createEmpty(1, 0)) {
+      addSnapshot(disk, writer, engine);
+      writer.saveCatalog();
+      writeFiles(disk, volume);
+
+      assertThatThrownBy(writer::saveCatalog).hasMessageContaining("another backup");
+      assertThatThrownBy(() -> addSnapshot(disk, writer, engine))
+          .hasMessageContaining("another backup");
+      writer.appendBatch(createBatch(1, 0));
+      assertThatThrownBy(writer::saveCatalog).hasMessageContaining("another backup");
+    }
+    openWriter(disk).close();
+    assertThat(loadValue(disk, 6)).isEqualTo(6);
+    assertThat(loadValue(disk, 13)).isEqualTo(13);
+  }
+
+  @Test
+  void earlierCatalogOfTheSameBackupIsReplaced() throws IOException {
+    SimulatedDisk disk = createBackup();
+    SimulatedDisk.Image earlier = disk.copyImage();
+    try (ArchiveWriter writer = openWriter(disk)) {
+      writer.appendBatch(createBatch(13, writer.getHistoryHash()));
+      writer.saveCatalog();
+      restoreFile(disk, writer, DIRECTORY.resolve("catalog"), earlier);
+    }
+    assertThat(loadValue(disk, 15)).isEqualTo(15);
+  }
+
+  @Test
   void anotherHistoryOrASecondWriterIsRefused() throws IOException {
     SimulatedDisk disk = createBackup();
     try (ArchiveWriter writer = openWriter(disk)) {
@@ -451,6 +484,15 @@ class ArchiveFilesTest {
     }
     writer.checkFiles();
     writer.saveCatalog();
+  }
+
+  private static void writeFiles(Disk disk, SimulatedDisk.Image image) throws IOException {
+    for (var entry : image.files().entrySet()) {
+      try (DiskFile file = disk.openForWriting(entry.getKey())) {
+        file.write(0, entry.getValue());
+        file.truncate(entry.getValue().length);
+      }
+    }
   }
 
   private static void assertDamaged(SimulatedDisk disk, Path file, SimulatedDisk.Image intact) {

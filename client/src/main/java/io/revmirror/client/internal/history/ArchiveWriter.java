@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
@@ -235,6 +236,7 @@ public final class ArchiveWriter implements Closeable {
     try (DiskFile file = disk.openForReading(downloadPath)) {
       entry = new SnapshotEntry(manifest.revision(), timeMillis, file.getSize(), getUptimeMillis());
     }
+    requireSameBackup();
     disk.rename(downloadPath, directory.resolve(entry.getFileName()));
     disk.syncDirectory(directory);
     snapshots.removeIf(replaced -> replaced.revision() == entry.revision());
@@ -347,6 +349,7 @@ public final class ArchiveWriter implements Closeable {
       checkFiles();
     }
     writeBlock();
+    requireSameBackup();
     Catalog catalog = createCatalog();
     CatalogFile.writeCatalog(disk, directory, catalog);
     savedCatalog = catalog;
@@ -355,6 +358,27 @@ public final class ArchiveWriter implements Closeable {
   @Override
   public synchronized void close() throws IOException {
     lock.close();
+  }
+
+  /**
+   * Throws if another backup has appeared in the directory, as after a late mount. An earlier copy
+   * of this backup shares a snapshot with it.
+   */
+  private void requireSameBackup() {
+    List<SnapshotEntry> storedSnapshots;
+    try {
+      storedSnapshots = CatalogFile.readCatalog(disk, directory).snapshots();
+    } catch (IOException | RevmirrorException _) {
+      return; // The next save replaces a lost or damaged catalog.
+    }
+    if (!storedSnapshots.isEmpty()
+        && Collections.disjoint(storedSnapshots, savedCatalog.snapshots())
+        && Collections.disjoint(storedSnapshots, snapshots)) {
+      throw Failures.fromCode(
+          ErrorCode.PRECONDITION_FAILED,
+          directory
+              + " now holds another backup, as after a late mount; run the backup again to continue that one");
+    }
   }
 
   private synchronized Catalog createCatalog() {
@@ -405,6 +429,7 @@ public final class ArchiveWriter implements Closeable {
   }
 
   private synchronized void deleteFilesBefore(SnapshotEntry base) throws IOException {
+    requireSameBackup();
     snapshots.removeIf(snapshot -> snapshot.revision() < base.revision());
     while (segments.size() > 1 && segments.get(1).baseRevision() <= base.revision()) {
       segments.removeFirst();
@@ -423,6 +448,7 @@ public final class ArchiveWriter implements Closeable {
     if (lastBatch == null) {
       return;
     }
+    requireSameBackup();
     Segment last = segments.getLast();
     if (last.fileBytes() > 0
         && (lostFileNames.contains(last.getFileName())

@@ -1,0 +1,15 @@
+# A continuous backup that started before its volume was mounted destroyed the backup on that volume.
+
+A model testing the operator's tools found it, also in 0.4.0. The process began a new backup in the empty mount point, then overwrote the volume's catalog with its own.
+The next run deleted all earlier snapshots and segments as unlisted.
+
+**Cause.** The writer used paths, and checked only that a file named `lock` exists.
+
+**Fix.** Before it writes, renames or deletes a listed file, it reads the catalog. If that has snapshots, none of which is its own, it exits.
+
+| Rejected option, by reasoning | Why |
+|---|---|
+| Require the catalog that it wrote last | Putting back a copy of all files would stop the backup, and the next run would delete the later files. |
+| Keep a token in the lock file | Closing any handle of that file releases the POSIX lock. |
+
+**Tests.** `ArchiveFilesTest.backupThatAppearsInTheDirectoryIsNotChanged`, and the control `earlierCatalogOfTheSameBackupIsReplaced`.
