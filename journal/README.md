@@ -172,6 +172,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-distant-mirror-starves](bug-distant-mirror-starves.md): Open: a mirror 100 to 200 ms away fails many of its transactions on hot keys.
 - [bug-download-starves-at-disk-quota](bug-download-starves-at-disk-quota.md): At the disk quota, a download that was slower than one checkpoint never finished
 - [bug-earlier-client-reads-after-lost-commit](bug-earlier-client-reads-after-lost-commit.md): Open: a client before 0.5.0 that has seen a commit that a `vouch` loses continues to read the kept history.
+- [bug-earlier-mirror-queries-unrepaired-index](bug-earlier-mirror-queries-unrepaired-index.md): During an upgrade, a mirror of 0.4.0 still answered from an index that omits rows with empty arrays.
 - [bug-embedded-cluster-port-race](bug-embedded-cluster-port-race.md): `EmbeddedCluster` could lose a node's port to another socket, which failed tests now and then.
 - [bug-empty-array-hides-row](bug-empty-array-hides-row.md): An index that starts with a key segment omitted rows whose shared array is empty.
 - [bug-empty-flush-revision](bug-empty-flush-revision.md): `BulkWriter.flush()` without writes returned 0, which `waitForPropagation` rejects.
@@ -207,6 +208,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-large-entry-elections](bug-large-entry-elections.md): Open: a large entry causes elections if it takes longer than the election timeout to reach a majority.
 - [bug-late-admin-requests](bug-late-admin-requests.md): A delayed `identity reinstate` undid a later revocation, and a vouch outlasted the command that sent it.
 - [bug-late-etcd-write](bug-late-etcd-write.md): An etcd write could commit after its timeout, and undo a delete that followed that timeout.
+- [bug-late-mount-destroys-backup](bug-late-mount-destroys-backup.md): A continuous backup that started before its volume was mounted destroyed the backup on that volume.
 - [bug-late-write-of-busy-connection](bug-late-write-of-busy-connection.md): An etcd write of a client that keeps writing committed after its timeout and undid a later delete.
 - [bug-list-indexes-not-validated](bug-list-indexes-not-validated.md): A transaction that listed the indexes, or caught a query's failure, committed although the indexes had changed.
 - [bug-lost-commit-returned-after-vouch](bug-lost-commit-returned-after-vouch.md): A write whose reply arrived after a `vouch` had lost it returned as saved, and later reads of the process lacked it without an error.

@@ -20,7 +20,7 @@ rows. Until then a new leader follows the old rule too.
 | A high bit of `startRevision`, with the cursor that a complete index does not use | Chosen |
 
 **Cost.** Such an index answers no new client, and no transaction under a new leader, from the start of the rolling upgrade to the end of its repair.
-Running 0.4.0 mirrors keep answering local reads from it, and gain the rows as they are added.
+Running 0.4.0 mirrors [needed a separate fix](bug-earlier-mirror-queries-unrepaired-index.md), and gain the rows as they are added.
 
 **Tests.** `IndexModelTest` compares the extractor with a separate model for every index of up to three of nine fields. `MixedVersionIndexTest` covers
 the repair beside writes and leader changes. Both failed with the fix disabled. `CompatibilityTest.indexGainsTheRowsWithEmptyArrays` opens data that

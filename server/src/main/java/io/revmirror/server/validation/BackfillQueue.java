@@ -86,7 +86,9 @@ final class BackfillQueue {
   @Nullable IndexDefinition findNextIndex(WireVersion clusterVersion) {
     IndexDefinition next = null;
     for (IndexDefinition index : unfinishedIndexes) {
-      if (index.upgrade().phase() == Phase.PENDING) {
+      IndexUpgrade upgrade = index.upgrade();
+      if (upgrade.phase() == Phase.PENDING
+          || (index.isReady() && !upgrade.equals(upgrade.updateEmptyJoinsViolation()))) {
         return index;
       }
       if ((hasWork(index) || canAddEmptyJoins(index, clusterVersion))

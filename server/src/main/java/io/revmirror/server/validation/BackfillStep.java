@@ -60,7 +60,8 @@ public final class BackfillStep {
       new IndexCounts(pending, scan.getMemberChanges()).checkUniqueIndexes();
       IndexDefinition advanced =
           nextCursor == null
-              ? IndexDefinition.ofReady(index.id(), spec).withUpgrade(index.upgrade())
+              ? IndexDefinition.ofReady(index.id(), spec)
+                  .withUpgrade(index.upgrade().updateEmptyJoinsViolation())
               : index.withProgress(nextCursor, index.upgrade());
       return new ChangeSet(
           revision, List.of(), scan.getMemberChanges(), new CatalogChange(null, advanced));

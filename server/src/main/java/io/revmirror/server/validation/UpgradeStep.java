@@ -64,7 +64,8 @@ final class UpgradeStep {
         pending.getRevision() + 1,
         List.of(),
         scan.getMemberChanges(),
-        new CatalogChange(null, advanced));
+        new CatalogChange(
+            null, advanced.withUpgrade(advanced.upgrade().updateEmptyJoinsViolation())));
   }
 
   private IndexDefinition repairRows() {

@@ -1,19 +1,25 @@
 package io.revmirror.server.commit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.IndexState;
+import io.revmirror.engine.model.IndexUpgrade;
 import io.revmirror.engine.model.KeyRange;
+import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.Write;
 import io.revmirror.server.index.IndexVerifier;
+import io.revmirror.server.state.BatchMark;
+import io.revmirror.server.state.BatchMetadata;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
@@ -62,15 +68,43 @@ class MixedVersionIndexTest {
     leader.setClusterVersion(WireVersion.V0_4_0);
     createIndex(BY_USER);
     long revision = session.beginTransaction().putRow("g/ann/1", VALUES.getFirst()).expectCommit();
+    IndexDefinition built = getIndex();
     leader.changeLeader(0);
     leader.commitAll();
 
     ByteWriter writer = new ByteWriter();
     getIndex().writeTo(writer);
-    assertThat(HexFormat.of().formatHex(writer.toByteArray())).endsWith("0105030000000000");
+    String message =
+        HexFormat.of().formatHex("the index may omit rows with empty arrays".getBytes(UTF_8));
+    assertThat(HexFormat.of().formatHex(writer.toByteArray()))
+        .endsWith("013103000001000029" + message + "0000");
+    assertThat(getIndex()).isEqualTo(built);
     assertThat(countMembers()).isZero();
-    assertThat(leader.getView().getRevision()).isEqualTo(revision);
+    // A new leader checks the listed violations once.
+    assertThat(leader.getView().getRevision()).isEqualTo(revision + 1);
     createGuardedWrite(0).expectFailure(ErrorCode.INDEX_NOT_READY);
+  }
+
+  @Test
+  void newLeaderListsAViolationThatStopsTheQueriesOf040Mirrors() {
+    leader.setClusterVersion(WireVersion.V0_4_0);
+    leader.inheritBatch(
+        new ChangeBatchBuilder(1, 0)
+            .beginCommit(TransactionId.NONE)
+            .putIndex(
+                IndexDefinition.ofReady(1, BY_USER)
+                    .withUpgrade(IndexUpgrade.NONE.withOmitsEmptyJoins(true)))
+            .endCommit()
+            .build(new BatchMetadata(0, BatchMark.NONE, 0, List.of()).encode(new byte[0])));
+    leader.commitAll();
+
+    IndexDefinition asIn040 =
+        getIndex().withUpgrade(getIndex().upgrade().withOmitsEmptyJoins(false));
+    assertThat(asIn040.getQueryState()).isEqualTo(IndexState.BUILDING);
+
+    leader.setClusterVersion(WireVersion.CURRENT);
+    session.beginTransaction().putRow("other", "").expectCommit();
+    assertThat(getIndex().upgrade()).isEqualTo(IndexUpgrade.NONE);
   }
 
   @ParameterizedTest
