@@ -30,7 +30,11 @@ public final class Cursor {
       throw new IllegalArgumentException(
           "the cursor is too short: " + text.length() + " characters");
     }
-    return new Cursor(bytes);
+    Cursor cursor = new Cursor(bytes);
+    if (!text.startsWith(cursor.toString())) {
+      throw new IllegalArgumentException("the last character of the cursor was modified");
+    }
+    return cursor;
   }
 
   @Override

@@ -61,7 +61,10 @@ public interface View {
   /** Returns the rows that match {@code query}, and a cursor if its limit was reached. */
   <T> Page<T> findPage(Query<T> query);
 
-  /** Passes the rows that match {@code query} to {@code action} without collecting them. */
+  /**
+   * Passes the rows that match {@code query} to {@code action} without collecting them. They are
+   * those at the start of the call, whatever {@code action} writes.
+   */
   <T> void forEach(Query<T> query, Consumer<Row<T>> action);
 
   /** Returns the keys of the rows whose leading index fields equal {@code values}. */

@@ -2,6 +2,7 @@ package io.revmirror.cli.history;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.revmirror.cli.command.Json;
+import io.revmirror.cli.command.OutputFile;
 import io.revmirror.client.history.model.PendingRow;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -9,7 +10,6 @@ import java.io.Writer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -20,10 +20,13 @@ final class PlanFile {
 
   /** Fails if {@code file} exists, because it may hold a review. */
   static void writeRows(Path file, Stream<PendingRow> rows) throws IOException {
-    try (Writer writer = Files.newBufferedWriter(file, StandardOpenOption.CREATE_NEW)) {
-      for (PendingRow row : (Iterable<PendingRow>) rows::iterator) {
-        writer.write(Json.toLine(PlanRow.fromRow(row)) + "\n");
+    try (OutputFile output = new OutputFile(file)) {
+      try (Writer writer = Files.newBufferedWriter(output.getTemporaryPath())) {
+        for (PendingRow row : (Iterable<PendingRow>) rows::iterator) {
+          writer.write(Json.toLine(PlanRow.fromRow(row)) + "\n");
+        }
       }
+      output.commit();
     }
   }
 

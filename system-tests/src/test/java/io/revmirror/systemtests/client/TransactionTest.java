@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.revmirror.client.Client;
 import io.revmirror.client.CommitOutcome;
 import io.revmirror.client.CommitResult;
+import io.revmirror.client.Index;
 import io.revmirror.client.KeyPage;
 import io.revmirror.client.Query;
 import io.revmirror.client.ReadResult;
@@ -21,6 +22,8 @@ import io.revmirror.client.Table;
 import io.revmirror.client.Transaction;
 import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.View;
+import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.Limits;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.systemtests.client.ClientFixture.ClientKind;
@@ -33,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -387,6 +391,50 @@ class TransactionTest {
                       id -> assertThat(writer.resolveCommit(id).committed()).isFalse());
                 }));
     assertThat(readText(writer, "x")).isEmpty();
+  }
+
+  @Test
+  void bodyCanNeitherResolveAnIdNorWaitForPropagation() {
+    CommitResult<?> commit = client.put(TEXT, "x", "");
+    List<ThrowingCallable> calls =
+        List.of(
+            () -> client.resolveCommit(commit.transactionId()),
+            () -> client.resolveCommitAsync(commit.transactionId()).join(),
+            () -> client.waitForPropagation(commit.revision()),
+            () -> client.waitForPropagationAsync(commit.revision()).join());
+    client.write(
+        _ ->
+            calls.forEach(
+                call ->
+                    assertThatThrownBy(call).hasMessageContaining("inside a transaction body")));
+  }
+
+  @Test
+  void bodySeesItsOwnCreationOrDropOfAnIndex() {
+    IndexSpec spec = IndexSpec.of("temporary", "temporary/", IndexField.ofJson("/field"));
+    Index<byte[]> index = Table.RAW.getIndex(spec.name());
+    client.write(
+        txn -> {
+          txn.createIndex(spec);
+          assertFailsWith(ErrorCode.INDEX_NOT_READY, () -> txn.count(index));
+        });
+    client.waitForIndex(spec.name(), ClientFixture.TIMEOUT);
+    client.write(
+        txn -> {
+          txn.dropIndex(spec.name());
+          assertFailsWith(ErrorCode.INDEX_NOT_FOUND, () -> txn.count(index));
+          assertThat(txn.listIndexes()).noneMatch(listed -> listed.spec().equals(spec));
+        });
+  }
+
+  @Test
+  void queryCopiesItsBound() {
+    client.put(TEXT, "x", "");
+    byte[] bound = {'x'};
+    Query<String> query = TEXT.selectPrefix("x").atLeast(bound);
+    bound[0] = 'y';
+
+    assertThat(client.read(view -> view.findKeys(query)).value()).containsExactly("x");
   }
 
   @Test

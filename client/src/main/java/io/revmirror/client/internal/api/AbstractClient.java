@@ -131,11 +131,13 @@ abstract class AbstractClient implements Client {
 
   @Override
   public final CommitOutcome resolveCommit(TransactionId transactionId) {
+    TransactionScope.requireOutsideBody();
     return Futures.joinFuture(getComponents().transactions().resolveCommit(transactionId));
   }
 
   @Override
   public final CompletableFuture<CommitOutcome> resolveCommitAsync(TransactionId transactionId) {
+    TransactionScope.requireOutsideBody();
     return getContext()
         .continueOnExecutor(
             getComponents().transactions().resolveCommit(transactionId),
@@ -145,11 +147,13 @@ abstract class AbstractClient implements Client {
 
   @Override
   public final void waitForPropagation(long revision) {
+    TransactionScope.requireOutsideBody();
     Futures.joinFuture(getComponents().barriers().startBarrier(revision));
   }
 
   @Override
   public final CompletableFuture<@Nullable Void> waitForPropagationAsync(long revision) {
+    TransactionScope.requireOutsideBody();
     PropagationBarriers barriers = getComponents().barriers();
     return getContext()
         .<@Nullable Void, @Nullable Void>continueOnExecutor(

@@ -20,7 +20,7 @@ final class DefaultQuery<T> extends Query<T> {
 
   record Bound(Object value, boolean inclusive) {
     Bound {
-      requireNonNull(value, "value");
+      value = value instanceof byte[] bytes ? bytes.clone() : requireNonNull(value, "value");
     }
   }
 

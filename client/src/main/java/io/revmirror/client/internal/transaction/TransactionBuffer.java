@@ -6,6 +6,8 @@ import io.revmirror.client.internal.read.RowSource;
 import io.revmirror.client.internal.read.SourceView;
 import io.revmirror.engine.IndexMemberVisitor;
 import io.revmirror.engine.model.IndexCatalog;
+import io.revmirror.engine.model.IndexDefinition;
+import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
@@ -69,7 +71,18 @@ public final class TransactionBuffer implements SourceView {
 
   @Override
   public IndexCatalog getCatalog() {
-    return getBase().getCatalog();
+    IndexCatalog catalog = getBase().getCatalog();
+    // The creation or drop of an index is the only write of its transaction.
+    return switch (writes.isEmpty() ? null : writes.getFirst()) {
+      case Write.CreateIndex(IndexSpec spec) when catalog.findByName(spec.name()) == null ->
+          catalog.withIndex(
+              IndexDefinition.ofBuilding(catalog.nextIndexId(), spec, spec.keyPrefix()));
+      case Write.DropIndex(String name) -> {
+        IndexDefinition dropped = catalog.findByName(name);
+        yield dropped == null ? catalog : catalog.withoutIndex(dropped.id());
+      }
+      case null, default -> catalog;
+    };
   }
 
   @Override

@@ -1,0 +1,5 @@
+# A transaction body still queried an index that it had dropped, and did not see one that it had created.
+
+A model testing the client library found it. The body's catalog was that of its read revision, without its own write. `TransactionBuffer.getCatalog` now applies that write.
+
+**Test.** `TransactionTest.bodySeesItsOwnCreationOrDropOfAnIndex`.
