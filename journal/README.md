@@ -144,6 +144,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-backup-file-with-outdated-revocations](bug-backup-file-with-outdated-revocations.md): `backup FILE` could pair a snapshot with an older list of revoked identities.
 - [bug-backup-of-lost-history](bug-backup-of-lost-history.md): After a `vouch` that lost commits, `revert` undid a revocation and a continuous backup continued the lost history.
 - [bug-backup-start-during-outage](bug-backup-start-during-outage.md): A continuous backup that started during an outage exited after 10 s.
+- [bug-batch-without-commits-stops-leader](bug-batch-without-commits-stops-leader.md): Bursts of rejected commits on an otherwise idle cluster stopped one leader after another.
 - [bug-before-commit-holds-window](bug-before-commit-holds-window.md): `beforeCommit` actions that wrote through the same client stalled it.
 - [bug-body-ignores-own-index-change](bug-body-ignores-own-index-change.md): A transaction body still queried an index that it had dropped, and did not see one that it had created.
 - [bug-budget-cancels-healthy-calls](bug-budget-cancels-healthy-calls.md): A client that needed memory canceled other clients' responses that were still being read, and evicted healthy watches.

@@ -16,6 +16,15 @@ returned 0, and the revert of the job restored it. So it did after a range delet
 | Let the ranges conflict with every transaction, as native deletes do | etcd writes wait for no lease, so a job that deletes absent keys could starve readers that commit today. |
 
 **Cost.** Each such delete adds its range and author to the log, twice if its batch has no later commit. A job's own last delete that finds nothing cannot be told from a revocation, so it makes the revert skip rows.
-Beyond 256 KiB between two commits, one enclosing range replaces the others.
+Beyond 256 KiB between two commits, 16 enclosing ranges replace the others.
 
-**Tests.** `EtcdRevocationTest` and `EtcdDeletionTest`. Without the recording, 10 of their 12 cases failed; the other two check a new leader's refusal and an upgrade.
+A model that checked the first version, 867fe859, found these:
+
+| Fault | Fix |
+|---|---|
+| Its large batches without commits [stopped the leader](bug-batch-without-commits-stops-leader.md). | See there. |
+| `history` and `revert` of 0.4.0 took the record for a delete by the next commit's writer. | The record starts with an empty range, which is all that 0.4.0 reads. |
+| A range of revisions selected a revocation between them, which `history` does not show. | Only the authors of selected deletes count as the job. |
+| One enclosing range of deletes under `cache/` and `sessions/` withheld all of `grants/`. | The widest gaps are kept. |
+
+**Tests.** `EtcdRevocationTest` and `EtcdDeletionTest`. `jobThatRepeatsItsLastDeleteIsReverted` is an expected failure.

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.Metadata;
 import io.grpc.stub.MetadataUtils;
 import io.revmirror.cli.EtcdCalls;
+import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.etcd.api.DeleteRangeRequest;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,28 @@ class EtcdRevocationTest extends BackupFixture {
 
     revertJob(firstRevision, lastRevision, " --with-reason=job");
     assertThat(readRows()).containsOnlyKeys("g/bob", "g/eve", "other");
+  }
+
+  @Test
+  void rangeOfRevisionsSelectsNoDeleteOfAnotherAuthor() throws IOException {
+    commitWrites("", "g/ann=x", "g/bob=x");
+    long firstRevision = commitWrites("job", "g/ann");
+    deleteRange("revocation", "g/ann", "");
+    long lastRevision = commitWrites("job", "g/bob");
+
+    revertJob(firstRevision, lastRevision, "");
+    assertThat(readRows()).containsOnlyKeys("g/bob");
+  }
+
+  @Test
+  void jobThatRepeatsItsLastDeleteIsReverted() throws IOException {
+    commitWrites("", "g/ann=x");
+    long revision = deleteRange("job", "g/", "g0");
+    deleteRange("job", "g/", "g0");
+
+    JsonNode result = revertJob(revision, revision, " --with-reason=job");
+    ExpectedFailure.assertFails(
+        "POSSIBLY_REVOKED", () -> assertThat(result.get("skipped_causes")).isEmpty());
   }
 
   /** Returns the revision of the response. */

@@ -80,6 +80,8 @@ public final class ChangeBatchBuilder {
 
   public ChangeBatchBuilder addEtcdDeletion(EtcdDeletion deletion) {
     ByteWriter encodedDeletion = new ByteWriter();
+    // Version 0.4.0 reads only this empty range, which it attributes to the commit.
+    new KeyRange(new byte[0], new byte[0]).writeTo(encodedDeletion);
     deletion.writeTo(encodedDeletion);
     return removeIndexMember(Keys.ROW_SPACE, encodedDeletion.toByteArray(), new byte[0]);
   }

@@ -115,9 +115,15 @@ public final class ChangeCursor {
   }
 
   private ChangeType readRangeType() {
+    return openValueAfterRange().hasRemaining()
+        ? ChangeType.ETCD_DELETION
+        : ChangeType.DELETE_ABSENT_RANGE;
+  }
+
+  private ByteReader openValueAfterRange() {
     ByteReader value = openValue();
     var _ = KeyRange.readFrom(value);
-    return value.hasRemaining() ? ChangeType.ETCD_DELETION : ChangeType.DELETE_ABSENT_RANGE;
+    return value;
   }
 
   private ByteReader openValue() {
@@ -171,7 +177,7 @@ public final class ChangeCursor {
 
   /** Returns the deletion of an ETCD_DELETION change. */
   public EtcdDeletion copyEtcdDeletion() {
-    return EtcdDeletion.readFrom(openValue());
+    return EtcdDeletion.readFrom(openValueAfterRange());
   }
 
   /** Reads the remaining changes of the current commit, and counts the rows that they delete. */

@@ -29,6 +29,10 @@ public final class CommitAuthor {
     return reason.isEmpty() ? this : new CommitAuthor(Keys.concat(bytes, reason.getBytes(UTF_8)));
   }
 
+  public String getIdentity() {
+    return new ByteReader(bytes).readString();
+  }
+
   @Override
   public boolean equals(Object other) {
     return other instanceof CommitAuthor author && Arrays.equals(bytes, author.bytes);

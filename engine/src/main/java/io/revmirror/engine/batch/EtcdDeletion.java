@@ -2,9 +2,7 @@ package io.revmirror.engine.batch;
 
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
-import io.revmirror.engine.model.CommitOrigin;
 import io.revmirror.engine.model.KeyRange;
-import java.time.Instant;
 
 /**
  * A delete through the etcd API that covered keys without a row. If it changed nothing it has no
@@ -18,11 +16,6 @@ public record EtcdDeletion(KeyRange range, CommitAuthor author) {
   public void writeTo(ByteWriter writer) {
     range.writeTo(writer);
     writer.writeBytes(author.getBytes());
-  }
-
-  /** Returns the origin of the delete, given the {@code time} of the commit that records it. */
-  public CommitOrigin toOrigin(Instant time) {
-    return CommitAuthor.decodeOrigin(time, author.getBytes());
   }
 
   /** Returns an upper bound of the encoded length. */

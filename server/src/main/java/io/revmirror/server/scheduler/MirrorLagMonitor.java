@@ -54,8 +54,8 @@ public final class MirrorLagMonitor {
   private final Map<Long, MirrorState> mirrorsByClientId = new HashMap<>();
 
   public void recordBatch(ChangeBatch batch, long nowNanos) {
-    if (batch.getBytes().length >= MirrorProgress.MIN_BATCH_BYTES) {
-      commitNanosByRevision.putIfAbsent(batch.getRevision(), nowNanos);
+    if (batch.hasCommits() && batch.getBytes().length >= MirrorProgress.MIN_BATCH_BYTES) {
+      commitNanosByRevision.put(batch.getRevision(), nowNanos);
       while (nowNanos - commitNanosByRevision.firstEntry().getValue() > 2 * MIRROR_TIMEOUT_NANOS) {
         commitNanosByRevision.pollFirstEntry();
       }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.batch.ChangeType;
+import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.ErrorCode;
@@ -82,6 +83,41 @@ class EtcdDeletionTest {
     List<KeyRange> ranges = listRecordedRanges();
     assertThat(keys)
         .allMatch(key -> ranges.stream().anyMatch(range -> range.encloses(toRange(key))));
+  }
+
+  @Test
+  void mergedRangesSpanNoOtherTable() {
+    submitDeletions(List.of("cache/1"));
+    submitDeletions(createKeys(20_000));
+    commitOtherRow();
+
+    assertThat(listRecordedRanges())
+        .isNotEmpty()
+        .noneMatch(range -> range.encloses(toRange("grants/ann")));
+  }
+
+  @Test
+  void leaderContinuesAfterLargeBatchesWithoutCommits() {
+    List<String> keys = createKeys(1000);
+    submitDeletions(keys.subList(0, 500));
+    leader.commitAll();
+    leader.advanceTime(Duration.ofSeconds(5));
+    submitDeletions(keys.subList(500, 1000));
+    leader.commitAll();
+
+    assertThat(commitOtherRow()).isEqualTo(2);
+  }
+
+  @Test
+  void version040ReadsAnEmptyRange() {
+    submitDeletions(List.of("ann"));
+    commitOtherRow();
+    ChangeCursor cursor = leader.getLastBatch().openCursor();
+    assertThat(cursor.nextCommit() && cursor.nextChange()).isTrue();
+
+    ByteReader value =
+        new ByteReader(cursor.getBuffer(), cursor.getValueOffset(), cursor.getValueLength());
+    assertThat(KeyRange.readFrom(value).isEmpty()).isTrue();
   }
 
   @Test

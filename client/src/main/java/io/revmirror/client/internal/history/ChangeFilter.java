@@ -3,12 +3,10 @@ package io.revmirror.client.internal.history;
 import io.revmirror.client.history.model.ChangeSelection;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.engine.batch.ChangeCursor;
-import io.revmirror.engine.batch.EtcdDeletion;
 import io.revmirror.engine.model.CommitOrigin;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.protocol.ErrorCode;
 import java.time.Instant;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates a {@link ChangeSelection}. */
@@ -43,15 +41,6 @@ public final class ChangeFilter {
 
   /** Like {@link #matchesChange}, for the current commit and any key. */
   public boolean matchesCommit(ChangeCursor cursor) {
-    return matchesOrigin(cursor, UnaryOperator.identity());
-  }
-
-  /** Like {@link #matchesCommit}, with the author of a {@code deletion} that the commit records. */
-  public boolean matchesDeletion(ChangeCursor cursor, EtcdDeletion deletion) {
-    return matchesOrigin(cursor, origin -> deletion.toOrigin(origin.time()));
-  }
-
-  private boolean matchesOrigin(ChangeCursor cursor, UnaryOperator<CommitOrigin> mapper) {
     if (cursor.getRevision() < firstRevision || cursor.getRevision() > lastRevision) {
       return false;
     }
@@ -61,7 +50,6 @@ public final class ChangeFilter {
     CommitOrigin origin =
         cursor
             .getOrigin()
-            .map(mapper)
             .orElseThrow(
                 () ->
                     Failures.fromCode(

@@ -19,6 +19,7 @@ import io.revmirror.client.internal.transaction.WriteValidation;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.batch.ChangeType;
+import io.revmirror.engine.batch.CommitAuthor;
 import io.revmirror.engine.batch.EtcdDeletion;
 import io.revmirror.engine.model.CommitOrigin;
 import io.revmirror.engine.model.IndexDefinition;
@@ -28,7 +29,6 @@ import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.protocol.ErrorCode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -61,7 +61,9 @@ public final class RevertPlan {
   private final Map<ByteBuffer, RevertedRow> rowsByKey = new HashMap<>();
   private final NavigableMap<byte[], RevertedRow> sortedRows = new TreeMap<>(Keys.ORDER);
   private final RevocationDetector detector = new RevocationDetector(rowsByKey.values());
+  private final Set<CommitAuthor> deletingAuthors = new HashSet<>();
   private final ChangeFilter filter;
+  private final long lastSelectedRevision;
   private final String reasonPrefix;
   private boolean includesPossiblyRevoked;
   private long revision;
@@ -69,6 +71,7 @@ public final class RevertPlan {
 
   private RevertPlan(ChangeSelection selection, String reasonPrefix) {
     this.filter = new ChangeFilter(selection);
+    this.lastSelectedRevision = selection.getLastRevision().orElseThrow();
     this.reasonPrefix = reasonPrefix;
   }
 
@@ -158,6 +161,15 @@ public final class RevertPlan {
         } else if (row != null && filter.matchesChange(cursor)) {
           row.applySelectedChange(cursor.getRevision(), cursor.copyValue());
           detector.watchRow(row);
+          if (row.currentValue == null) {
+            cursor
+                .getOrigin()
+                .ifPresent(
+                    origin ->
+                        deletingAuthors.add(
+                            CommitAuthor.ofIdentity(origin.identity())
+                                .withReason(origin.reason())));
+          }
         } else if (row != null) {
           row.applyOtherChange(cursor.copyValue(), mayBeRevert, description);
         } else if (cursor.getType() == ChangeType.ETCD_DELETION) {
@@ -324,8 +336,10 @@ public final class RevertPlan {
   /** The range may enclose several deletes, or be the job's own last one, so it is no proof. */
   private void applyEtcdDeletion(ChangeCursor cursor) {
     EtcdDeletion deletion = cursor.copyEtcdDeletion();
-    if (!filter.matchesDeletion(cursor, deletion)) {
-      String identity = deletion.toOrigin(Instant.EPOCH).identity();
+    // Nobody can have meant to select another author's delete, which has no revision of its own.
+    if (cursor.getRevision() > lastSelectedRevision
+        || !deletingAuthors.contains(deletion.author())) {
+      String identity = deletion.author().getIdentity();
       detector.applyEtcdDeletion(
           deletion.range(),
           "possibly revoked after revision "
