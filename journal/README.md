@@ -185,6 +185,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-etcd-memory-outside-budget](bug-etcd-memory-outside-budget.md): Responses of etcd writes, small calls and connections had no bound on a node's memory.
 - [bug-etcd-parsed-requests](bug-etcd-parsed-requests.md): Concurrent etcd transactions with many operations exhausted a node's heap.
 - [bug-etcd-watch-survives-vouch](bug-etcd-watch-survives-vouch.md): An etcd watcher that resumed during a `vouch` kept the lost commits, without the compaction error.
+- [bug-executor-deadlocks-client](bug-executor-deadlocks-client.md): A bounded, blocking or direct executor deadlocked the client, so futures never timed out and `close()` hung.
 - [bug-expired-leader-certificate](bug-expired-leader-certificate.md): A leader with an expired certificate stayed leader, so no new client could write although a majority had valid certificates.
 - [bug-expiry-keeps-damaged-snapshot](bug-expiry-keeps-damaged-snapshot.md): A continuous backup expired its last good snapshot, kept a damaged one and reported no loss.
 - [bug-failed-export-ends-within-a-row](bug-failed-export-ends-within-a-row.md): An export to standard output whose node died ended with invalid JSON.

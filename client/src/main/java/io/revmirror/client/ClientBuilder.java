@@ -79,8 +79,8 @@ public abstract sealed class ClientBuilder<B extends ClientBuilder<B>>
   /**
    * Sets where listeners, asynchronous callbacks and future completions run. If it rejects a task
    * or does not start it by the timeout of its call, the future completes on a thread of the
-   * client. Default: as many virtual threads as the tasks need, and a platform thread for each
-   * change listener that is running.
+   * client. Its {@code execute} method may block or run the task directly. Default: as many virtual
+   * threads as the tasks need, and a platform thread for each change listener that is running.
    */
   public B executor(Executor executor) {
     this.executor = requireNonNull(executor, "executor");

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * {@link #callOnLoop}, which shares a lock with closing: an accepted task runs before the close
  * handlers, and those complete every pending future, so no caller waits on a stopped loop.
  *
- * <p>The application's executor may reject, drop or delay tasks. Callbacks then do not run, but
- * futures still complete, on threads of this client.
+ * <p>The application's executor may reject, drop or delay tasks, or block in {@code execute}.
+ * Callbacks then do not run, but futures still complete, on threads of this client.
  */
 public final class ClientContext {
   /** The period of the tick that drives reconnection, probes and deadlines. */
@@ -46,6 +47,8 @@ public final class ClientContext {
   private final boolean ownsEnvironment;
   private final EventLoop loop;
   private final WorkerPool completionPool;
+  private final Executor completionExecutor;
+  private final TaskSubmitter submitter = new TaskSubmitter();
   private final WorkerPool jobPool;
   private final LoopStarvation starvation;
   private final PendingCalls pendingCalls = new PendingCalls();
@@ -65,6 +68,11 @@ public final class ClientContext {
     this.loop = environment.createEventLoop("revmirror-client");
     this.completionPool =
         environment.createWorkerPool("revmirror-completion", COMPLETION_THREAD_COUNT);
+    // A supplied environment, such as the simulator, provides every thread.
+    this.completionExecutor =
+        ownsEnvironment
+            ? new CompletionExecutor(completionPool, COMPLETION_THREAD_COUNT)
+            : completionPool;
     this.jobPool = environment.createWorkerPool("revmirror-job", JOB_THREAD_COUNT);
     // A class whose initializer runs out of memory stays unusable, so these are initialized now.
     var _ = Failures.createClosedFailure();
@@ -153,20 +161,30 @@ public final class ClientContext {
     dispatchTask(config.executor(), task, onRejected);
   }
 
-  /** Runs {@code task} on {@code executor}, but never on the loop. */
+  /** Runs {@code task} on {@code executor}, but never on the loop. Does not block. */
   public void dispatchTask(
+      Executor executor, Runnable task, Consumer<RevmirrorException> onRejected) {
+    if (ownsEnvironment
+        && !(executor instanceof UnboundedExecutor || executor instanceof WorkerPool)) {
+      submitter.execute(() -> submitTask(executor, task, onRejected));
+    } else {
+      submitTask(executor, task, onRejected);
+    }
+  }
+
+  private void submitTask(
       Executor executor, Runnable task, Consumer<RevmirrorException> onRejected) {
     try {
       executor.execute(
           () -> {
-            if (loop.isInEventLoop()) {
-              completionPool.execute(task);
+            if (loop.isInEventLoop() || submitter.isCurrentThread()) {
+              completionExecutor.execute(task);
             } else {
               task.run();
             }
           });
     } catch (RuntimeException e) {
-      completionPool.execute(
+      completionExecutor.execute(
           () ->
               onRejected.accept(
                   Failures.fromCode(ErrorCode.UNAVAILABLE, "the executor rejected a task: " + e)));
@@ -234,28 +252,42 @@ public final class ClientContext {
           long timeoutNanos,
           Function<T, R> continuation) {
     CompletableFuture<R> result = new CompletableFuture<>();
-    CompletableFuture<Boolean> claim = new CompletableFuture<>();
+    AtomicBoolean isClaimed = new AtomicBoolean();
     Consumer<RevmirrorException> abort =
-        cause -> {
-          if (claim.complete(true)) {
-            result.completeExceptionally(
-                new CompletionException(
-                    future.isCompletedExceptionally() ? future.exceptionNow() : cause));
-          }
-        };
+        cause ->
+            runExclusively(
+                isClaimed,
+                () ->
+                    result.completeExceptionally(
+                        new CompletionException(
+                            future.isCompletedExceptionally() ? future.exceptionNow() : cause)));
     Runnable step =
-        () -> {
-          if (claim.complete(true) && !result.isDone()) {
-            try {
-              result.complete(continuation.apply(future.join()));
-            } catch (Throwable e) {
-              result.completeExceptionally(new CompletionException(Futures.unwrapFailure(e)));
-            }
-          }
-        };
-    enforceDeadline(claim, getNanoTime() + timeoutNanos, abort);
+        () -> runExclusively(isClaimed, () -> applyContinuation(future, continuation, result));
+    enforceDeadline(result, getNanoTime() + timeoutNanos, abort);
     Futures.addCallback(future, (_, _) -> dispatchTask(executor, step, abort));
     return result;
+  }
+
+  /** The claim is released, so that a later abort completes a future if {@code action} throws. */
+  private static void runExclusively(AtomicBoolean isClaimed, Runnable action) {
+    if (isClaimed.compareAndSet(false, true)) {
+      try {
+        action.run();
+      } finally {
+        isClaimed.set(false);
+      }
+    }
+  }
+
+  private static <T extends @Nullable Object, R extends @Nullable Object> void applyContinuation(
+      CompletableFuture<T> future, Function<T, R> continuation, CompletableFuture<R> result) {
+    if (!result.isDone()) {
+      try {
+        result.complete(continuation.apply(future.join()));
+      } catch (Throwable e) {
+        result.completeExceptionally(new CompletionException(Futures.unwrapFailure(e)));
+      }
+    }
   }
 
   public void close() {
@@ -296,12 +328,19 @@ public final class ClientContext {
     try {
       closeHandlers.forEach(Runnable::run);
     } finally {
-      pendingCalls.abortAllCalls(this::createClosedFailure, completionPool);
+      pendingCalls.abortAllCalls(this::createClosedFailure, completionExecutor);
+      if (ownsEnvironment) {
+        // close() waits only for the pool, so it repeats the aborts that virtual threads claim.
+        pendingCalls.abortAllCalls(this::createClosedFailure, completionPool);
+      }
       Futures.addCallback(
           cleanupFuture,
           (_, _) -> {
             loop.close();
-            completionPool.close();
+            // An owned environment closes this pool after the submitter, which still adds tasks.
+            if (!ownsEnvironment) {
+              completionPool.close();
+            }
             jobPool.close();
             closeFuture.complete(null);
           });
@@ -310,6 +349,7 @@ public final class ClientContext {
 
   private void closeEnvironment() {
     if (ownsEnvironment) {
+      submitter.close();
       environment.close();
     }
   }
@@ -318,7 +358,7 @@ public final class ClientContext {
     if (!isClosed) {
       loop.schedule(TICK_NANOS, this::runTick);
       starvation.recordTick(getNanoTime());
-      pendingCalls.abortOverdueCalls(getNanoTime(), completionPool);
+      pendingCalls.abortOverdueCalls(getNanoTime(), completionExecutor);
       tickHandlers.forEach(Runnable::run);
     }
   }

@@ -35,7 +35,7 @@ final class PendingCalls {
 
   private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
 
-  /** {@code abort} must complete {@code future}, and may be called more than once. */
+  /** {@code abort} is repeated until {@code future} is done, since it may run out of memory. */
   void addCall(
       CompletableFuture<?> future, long deadlineNanos, Consumer<RevmirrorException> abort) {
     calls.add(new Call(future, deadlineNanos, abort));
@@ -45,7 +45,7 @@ final class PendingCalls {
   void abortOverdueCalls(long nowNanos, Executor executor) {
     calls.removeIf(call -> call.future.isDone());
     for (Call call : calls) {
-      if (nowNanos - call.deadlineNanos >= 0 && ++call.overdueTicks == GRACE_TICKS) {
+      if (nowNanos - call.deadlineNanos >= 0 && ++call.overdueTicks % GRACE_TICKS == 0) {
         executor.execute(
             () ->
                 call.abort.accept(

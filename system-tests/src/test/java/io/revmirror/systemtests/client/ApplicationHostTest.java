@@ -15,6 +15,7 @@ import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
 import io.revmirror.client.UnavailableException;
 import io.revmirror.client.View;
+import io.revmirror.client.internal.UnboundedExecutor;
 import io.revmirror.client.internal.api.DefaultClientProvider;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.SystemEnvironment;
@@ -143,11 +144,11 @@ class ApplicationHostTest {
     }
   }
 
-  /** Listeners are dispatched while a batch is applied, so that is where this executor throws. */
+  /** An unbounded executor gets its listener tasks during an apply, so that is where it throws. */
   @Test
   void errorDuringAnApplyReloadsTheCopyAndNeverDeniesTheCommit() {
     AtomicBoolean shouldThrow = new AtomicBoolean();
-    Executor executor =
+    UnboundedExecutor executor =
         task -> {
           if (shouldThrow.getAndSet(false)) {
             throw new OutOfMemoryError("injected");
