@@ -356,17 +356,39 @@ class ApplicationHostTest {
           StoreClient store = StoreClient.builder().endpoints(endpoints).connect()) {
         store.put(TABLE, "heap", "before");
         store.read(view -> view.get(TABLE, "heap"));
-        exhaustHeap();
-        while (true) {
-          try {
-            store.put(TABLE, "heap", "after");
-            System.out.println(
-                "recovered: "
-                    + mirror.readFresh(view -> view.get(TABLE, "heap")).value().orElseThrow());
-            return;
-          } catch (RevmirrorException e) {
-            Thread.sleep(100);
-          }
+        List<Thread> loopThreads =
+            Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().startsWith("revmirror-client-"))
+                .toList();
+        // Calls can succeed before the watchdog's next check, and no loop may have had an error.
+        do {
+          exhaustHeap();
+          waitForRecovery(mirror, store);
+        } while (!waitForAnyTermination(loopThreads));
+        waitForRecovery(mirror, store);
+      }
+    }
+
+    private static boolean waitForAnyTermination(List<Thread> threads) throws InterruptedException {
+      for (Thread thread : threads) {
+        if (thread.join(Duration.ofSeconds(2))) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private static void waitForRecovery(Mirror mirror, StoreClient store)
+        throws InterruptedException {
+      while (true) {
+        try {
+          store.put(TABLE, "heap", "after");
+          System.out.println(
+              "recovered: "
+                  + mirror.readFresh(view -> view.get(TABLE, "heap")).value().orElseThrow());
+          return;
+        } catch (RevmirrorException e) {
+          Thread.sleep(100);
         }
       }
     }
