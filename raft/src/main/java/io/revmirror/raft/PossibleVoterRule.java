@@ -16,7 +16,7 @@ import java.util.Set;
  * replacement; and, by a sole voter, unknown nodes whose hosts refuse the connection, so that it
  * can be configured for a growth before the new nodes start.
  */
-final class PossibleVoterRule {
+public final class PossibleVoterRule {
   private final Set<Integer> connectionRefusedIds = new HashSet<>();
 
   void setConnectionRefused(int id, boolean isRefused) {
@@ -46,7 +46,7 @@ final class PossibleVoterRule {
   }
 
   /** {@code learnerCount} and {@code unknownCount} are the possible voters that do not grant. */
-  static boolean hasEnoughGrants(
+  public static boolean hasEnoughGrants(
       long grantCount, long voterCount, long learnerCount, long unknownCount) {
     return 2 * grantCount > voterCount + unknownCount + Math.max(0, learnerCount - 1);
   }

@@ -328,22 +328,12 @@ public final class RaftNode {
   }
 
   /**
-   * Returns whether the healthy voters other than {@code id} could start an election.
+   * Returns whether {@code id} is this node, or a verified follower that responded recently.
    *
-   * @param unknownCount the number of configured nodes that would be stopped and were never members
    * @throws RefusedException if this node is not the leader
    */
-  public boolean canElectWithout(int id, long unknownCount) {
-    FollowerSet followers = requireLeader().getFollowers();
-    Membership membership = getMembership();
-    return PossibleVoterRule.hasEnoughGrants(
-        membership.countVoters(voterId -> voterId != id && followers.isHealthy(voterId)),
-        membership.countVoters(_ -> true),
-        followers.getStatuses().stream()
-            .filter(follower -> !membership.isVoter(follower.id()))
-            .filter(learner -> learner.id() == id || !learner.active())
-            .count(),
-        unknownCount);
+  public boolean isHealthy(int id) {
+    return requireLeader().getFollowers().isHealthy(id);
   }
 
   /**

@@ -2,15 +2,27 @@ package io.revmirror.protocol.admin;
 
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
+import java.util.List;
 
-/** Asks the leader to remove a member. Its id can never be used again. */
-public record RemoveMemberRequest(int nodeId) implements AdminRequest {
+/**
+ * Asks the leader to remove a member. Its id can never be used again.
+ *
+ * @param laggingIds the nodes that the client did not find caught up; empty before 0.5.0
+ */
+public record RemoveMemberRequest(int nodeId, List<Integer> laggingIds) implements AdminRequest {
   public static RemoveMemberRequest readFrom(ByteReader reader) {
-    return new RemoveMemberRequest(reader.readVarInt());
+    return new RemoveMemberRequest(
+        reader.readVarInt(),
+        reader.hasRemaining() ? reader.readList(ByteReader::readVarInt) : List.of());
   }
 
   @Override
   public void writeTo(ByteWriter writer) {
     writer.writeVarInt(nodeId);
+  }
+
+  @Override
+  public void writeSecondExtensionTo(ByteWriter writer) {
+    writer.writeList(laggingIds, (id, output) -> output.writeVarInt(id));
   }
 }

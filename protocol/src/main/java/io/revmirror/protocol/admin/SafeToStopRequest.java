@@ -2,15 +2,27 @@ package io.revmirror.protocol.admin;
 
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
+import java.util.List;
 
-/** Asks the leader to confirm that a verified, current majority remains without {@code nodeId}. */
-public record SafeToStopRequest(int nodeId) implements AdminRequest {
+/**
+ * Asks the leader to confirm that a verified, current majority remains without {@code nodeId}.
+ *
+ * @param laggingIds the nodes that the client did not find caught up; empty before 0.5.0
+ */
+public record SafeToStopRequest(int nodeId, List<Integer> laggingIds) implements AdminRequest {
   public static SafeToStopRequest readFrom(ByteReader reader) {
-    return new SafeToStopRequest(reader.readVarInt());
+    return new SafeToStopRequest(
+        reader.readVarInt(),
+        reader.hasRemaining() ? reader.readList(ByteReader::readVarInt) : List.of());
   }
 
   @Override
   public void writeTo(ByteWriter writer) {
     writer.writeVarInt(nodeId);
+  }
+
+  @Override
+  public void writeSecondExtensionTo(ByteWriter writer) {
+    writer.writeList(laggingIds, (id, output) -> output.writeVarInt(id));
   }
 }

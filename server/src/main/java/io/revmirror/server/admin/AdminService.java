@@ -113,11 +113,12 @@ public final class AdminService {
             receiver);
       }
       case AddMemberRequest add -> membership.addMember(add.member(), receiver);
-      case RemoveMemberRequest remove -> receiver.accept(membership.removeMember(remove.nodeId()));
+      case RemoveMemberRequest remove ->
+          receiver.accept(membership.removeMember(remove.nodeId(), remove.laggingIds()));
       case RevocationRequest revocation -> membership.updateRevocation(revocation, receiver);
       case TransferLeadershipRequest transfer ->
           receiver.accept(membership.transferLeadership(transfer.nodeId()));
-      case SafeToStopRequest check -> receiver.accept(membership.checkSafeToStop(check.nodeId()));
+      case SafeToStopRequest check -> membership.checkSafeToStop(check, receiver);
       case VouchRequest vouch -> vouchOperation.startVouch(vouch, fence, receiver);
     }
   }

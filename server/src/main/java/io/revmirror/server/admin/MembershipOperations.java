@@ -8,11 +8,14 @@ import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.Success;
 import io.revmirror.protocol.admin.RevocationRequest;
+import io.revmirror.protocol.admin.SafeToStopRequest;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.raft.RaftNode;
 import io.revmirror.raft.RaftStatus;
+import io.revmirror.raft.RefusedException;
 import io.revmirror.raft.model.LogPosition;
 import io.revmirror.raft.model.Membership;
+import io.revmirror.server.consensus.FailureReplies;
 import io.revmirror.server.consensus.RaftDriver;
 import io.revmirror.server.validation.CommitException;
 import java.util.List;
@@ -20,7 +23,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,9 @@ final class MembershipOperations {
   private static final int MAX_REVOKED_COUNT = 1024;
   private static final int MAX_NAME_LENGTH = 256;
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+
+  /** Covers a redial and the second of samples after which a node reports the new link. */
+  private static final long LINK_REPORT_TIMEOUT_NANOS = MILLISECONDS.toNanos(1500);
 
   private final RaftDriver driver;
   private final RaftNode raft;
@@ -93,15 +98,27 @@ final class MembershipOperations {
         ErrorCode.NOT_READY, "the addition of node " + id + " has not committed yet");
   }
 
-  Message removeMember(int id) {
+  Message removeMember(int id, List<Integer> laggingIds) {
     if (getCommittedMembership().removedIds().contains(id)) {
       return new Success();
     }
     Membership latest = raft.getMembership();
     if (id == 0 || (latest.leavingId() != id && !latest.removedIds().contains(id))) {
+      Failure objection = findRemovalObjection(id, laggingIds);
+      if (objection != null) {
+        return objection;
+      }
       raft.removeMember(id);
     }
     return new Failure(ErrorCode.NOT_READY, "the removal of node " + id + " has not committed yet");
+  }
+
+  /** Only a healthy voter's removal can prevent an election. Raft refuses that of the last one. */
+  private @Nullable Failure findRemovalObjection(int id, List<Integer> laggingIds) {
+    List<Integer> healthyIds = ElectionCheck.listHealthyVoterIds(driver);
+    return healthyIds.contains(id) && healthyIds.size() > 1
+        ? new ElectionCheck(driver, id, /* isRemoved= */ true, laggingIds).findObjection()
+        : null;
   }
 
   /**
@@ -177,44 +194,53 @@ final class MembershipOperations {
     return new Failure(ErrorCode.NOT_READY, "node " + targetId + " has not been elected yet");
   }
 
-  Message checkSafeToStop(int id) {
+  /** Delays a refusal for a missing link, because a node reports a new link with a delay. */
+  void checkSafeToStop(SafeToStopRequest request, Consumer<Message> receiver) {
+    pollSafeToStop(request, driver.getContext().getNanoTime(), receiver);
+  }
+
+  private void pollSafeToStop(
+      SafeToStopRequest request, long startNanos, Consumer<Message> receiver) {
+    try {
+      requireMajorityWithout(request.nodeId());
+    } catch (RefusedException | CommitException e) {
+      receiver.accept(FailureReplies.fromException(e));
+      return;
+    }
+    ElectionCheck check =
+        new ElectionCheck(driver, request.nodeId(), /* isRemoved= */ false, request.laggingIds());
+    Failure objection = check.findObjection();
+    if (objection == null) {
+      receiver.accept(new Success());
+    } else if (check.describeMissingLinks().isEmpty()
+        || driver.getContext().getNanoTime() - startNanos >= LINK_REPORT_TIMEOUT_NANOS) {
+      receiver.accept(objection);
+    } else {
+      driver
+          .getContext()
+          .coreLoop()
+          .schedule(POLL_INTERVAL_NANOS, () -> pollSafeToStop(request, startNanos, receiver));
+    }
+  }
+
+  private void requireMajorityWithout(int id) {
     Membership committed = getCommittedMembership();
     if (committed.findMember(id) == null && !committed.removedIds().contains(id)) {
-      return new Failure(ErrorCode.PRECONDITION_FAILED, "node " + id + " is not a member");
+      throw new CommitException(ErrorCode.PRECONDITION_FAILED, "node " + id + " is not a member");
     }
     if (!raft.isSafeToStop(id)) {
-      return new Failure(
+      throw new CommitException(
           ErrorCode.NOT_READY,
           "without node "
               + id
               + ", no majority of the voters is reachable, verified and caught up");
     }
-    List<Integer> unknownIds = listStoppedUnknownIds(id);
-    return raft.canElectWithout(id, unknownIds.size())
-        ? new Success()
-        : new Failure(
-            ErrorCode.NOT_READY,
-            "without node %d, the voters could elect no leader, because stopped nodes may be voters; start or remove the learners %s and the nodes %s, which only `members` lists"
-                .formatted(id, listStoppedLearnerIds(), unknownIds));
   }
 
   private List<Integer> listStoppedLearnerIds() {
     return raft.getStatus().followers().stream()
         .filter(follower -> !follower.active() && !raft.getMembership().isVoter(follower.id()))
         .map(RaftStatus.FollowerStatus::id)
-        .toList();
-  }
-
-  /** Returns the stopped nodes that only the configuration of a running member lists. */
-  private List<Integer> listStoppedUnknownIds(int excludedMemberId) {
-    Membership membership = raft.getMembership();
-    return membership.members().stream()
-        .map(member -> member.id())
-        .filter(id -> id != excludedMemberId && (id == nodeId || driver.isPeerConnected(id)))
-        .flatMap(id -> Stream.ofNullable(driver.findConfiguredIds(id)).flatMap(List::stream))
-        .filter(id -> membership.findMember(id) == null && !driver.isPeerConnected(id))
-        .filter(id -> id != membership.leavingId() && !membership.removedIds().contains(id))
-        .distinct()
         .toList();
   }
 

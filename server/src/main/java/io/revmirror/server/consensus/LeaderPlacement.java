@@ -80,8 +80,13 @@ final class LeaderPlacement {
     recordUtilization(peerId, ping.utilizationPercent());
   }
 
+  boolean hasLink(int id, int peerId, long timeoutNanos) {
+    return matrix.hasLink(id, peerId, timeoutNanos);
+  }
+
   void tick(long nowNanos, long totalWorkNanos) {
     tickCount++;
+    matrix.countTick();
     int utilizationPercent = utilization.countTick(nowNanos, totalWorkNanos);
     recordUtilization(nodeId, utilizationPercent);
     List<PeerPing.Delay> delays = sampleDelays();

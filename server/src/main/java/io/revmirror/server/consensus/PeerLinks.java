@@ -101,6 +101,10 @@ final class PeerLinks implements PeerConnection.Listener {
     return configuredIdsByNode.get(nodeId);
   }
 
+  boolean hasLink(int id, int peerId) {
+    return placement.hasLink(id, peerId, context.config().raft().electionTimeoutNanos());
+  }
+
   boolean isConnected(int peerId) {
     PeerLink link = links.get(peerId);
     return link != null && link.selectConnection() != null;

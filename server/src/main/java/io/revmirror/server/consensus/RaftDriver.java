@@ -141,6 +141,12 @@ public final class RaftDriver {
     return peers.findConfiguredIds(nodeId);
   }
 
+  /** Returns whether two peers report a link that carries a pre-vote before it times out. */
+  public boolean hasPeerLink(int nodeId, int peerId) {
+    context.coreLoop().checkThread();
+    return peers.hasLink(nodeId, peerId);
+  }
+
   public boolean isPeerConnected(int nodeId) {
     context.coreLoop().checkThread();
     return peers.isConnected(nodeId);

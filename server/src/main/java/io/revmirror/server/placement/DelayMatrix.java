@@ -45,7 +45,9 @@ public final class DelayMatrix {
   private static final int LOSS_FACTOR = 3;
 
   private final Map<Integer, List<PeerPing.Delay>> delaysByReporter = new HashMap<>();
+  private final Map<Integer, Long> reportTicksByReporter = new HashMap<>();
   private final long resolutionNanos;
+  private long tickCount;
 
   /** Differences below {@code resolutionNanos}, the interval between samples, are disregarded. */
   public DelayMatrix(long resolutionNanos) {
@@ -54,6 +56,30 @@ public final class DelayMatrix {
 
   public void setDelays(int reporterId, List<PeerPing.Delay> delays) {
     delaysByReporter.put(reporterId, delays);
+    reportTicksByReporter.put(reporterId, tickCount);
+  }
+
+  /** Ages the reports by one interval between samples. */
+  public void countTick() {
+    tickCount++;
+  }
+
+  /**
+   * Returns whether either node has, within {@code timeoutNanos}, reported a sustained round trip
+   * to the other below that timeout. A node measures only the connection that it dialed, and one
+   * connection carries Raft messages in both directions.
+   */
+  public boolean hasLink(int id, int peerId, long timeoutNanos) {
+    return hasDialedConnection(id, peerId, timeoutNanos)
+        || hasDialedConnection(peerId, id, timeoutNanos);
+  }
+
+  private boolean hasDialedConnection(int reporterId, int peerId, long timeoutNanos) {
+    Long reportTick = reportTicksByReporter.get(reporterId);
+    return reportTick != null
+        && (tickCount - reportTick) * resolutionNanos < timeoutNanos
+        && getReportedValue(reporterId, peerId, PeerPing.Delay::sustainedNanos)
+            < Math.min(timeoutNanos, MAX_NANOS);
   }
 
   /** Compares the voters; {@code leaderId} may be {@link Member#NONE}. */

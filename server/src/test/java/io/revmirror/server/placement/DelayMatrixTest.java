@@ -6,6 +6,7 @@ import io.revmirror.protocol.cluster.PeerPing;
 import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
 import io.revmirror.server.placement.DelayMatrix.Ranking;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.IntBinaryOperator;
@@ -16,6 +17,22 @@ import org.junit.jupiter.api.Test;
 /** Node 1 leads. A node's report about itself is its local lag. */
 class DelayMatrixTest {
   private static final Ranking NO_SLOW_NODE = new Ranking(Set.of(), Member.NONE, Member.NONE);
+
+  @Test
+  void linkNeedsARecentReportFromEitherNode() {
+    DelayMatrix reports = new DelayMatrix(10);
+    assertThat(reports.hasLink(2, 3, 20)).isFalse();
+    reports.setDelays(2, List.of(new PeerPing.Delay(3, 20, 20, 0)));
+    assertThat(reports.hasLink(2, 3, 20)).isFalse();
+
+    reports.setDelays(3, List.of(new PeerPing.Delay(2, 19, 100, 0)));
+    reports.countTick();
+    assertThat(reports.hasLink(2, 3, 20)).isTrue();
+    assertThat(reports.hasLink(3, 2, 20)).isTrue();
+
+    reports.countTick();
+    assertThat(reports.hasLink(2, 3, 20)).isFalse();
+  }
 
   @Test
   void slowLeaderHasASuccessorEvenIfItMeasuresNoDelay() {

@@ -88,7 +88,7 @@ class ClientConnectionTest {
             getErrorCodeWithoutDelay(
                 new AddMemberRequest(new Member(2, new Endpoint("not a host", 1), true))))
         .isEqualTo(ErrorCode.INVALID_REQUEST);
-    assertThat(getErrorCodeWithoutDelay(new RemoveMemberRequest(0)))
+    assertThat(getErrorCodeWithoutDelay(new RemoveMemberRequest(0, List.of())))
         .isEqualTo(ErrorCode.PRECONDITION_FAILED);
   }
 
@@ -141,7 +141,8 @@ class ClientConnectionTest {
       Member member = new Member(1, cluster.getEndpoints().getFirst(), true);
       admin.addMember(member, Duration.ofSeconds(60)).join();
     }
-    assertThat(client.getErrorCode(new RemoveMemberRequest(1))).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(client.getErrorCode(new RemoveMemberRequest(1, List.of())))
+        .isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
   /** Repeats {@code request} on a new connection while the node refuses it as late. */
@@ -160,7 +161,7 @@ class ClientConnectionTest {
   private static List<AdminRequest> listMembershipRequests() {
     return List.of(
         new AddMemberRequest(new Member(1, cluster.getEndpoints().getFirst(), true)),
-        new RemoveMemberRequest(2),
+        new RemoveMemberRequest(2, List.of()),
         new VouchRequest(List.of()));
   }
 

@@ -207,6 +207,111 @@ class AdminOperationsTest {
     waitForResult(admin.waitForLeader(TIMEOUT));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checksRefuseALeaderWhoseFollowersArePartitioned(boolean isOneWay) {
+    int leaderId = waitForResult(admin.waitForLeader(TIMEOUT)).id();
+    List<Integer> followerIds = fleet.getFollowerIds();
+    blockLinks(followerIds.subList(0, 2), followerIds.subList(2, 4));
+    if (!isOneWay) {
+      blockLinks(followerIds.subList(2, 4), followerIds.subList(0, 2));
+    }
+
+    assertRefusedForMissingLink(leaderId);
+    waitForResult(admin.waitUntilSafeToStop(followerIds.getFirst(), Duration.ZERO));
+    waitForResult(admin.removeMember(followerIds.getFirst(), TIMEOUT));
+    waitForResult(admin.removeMember(followerIds.getLast(), TIMEOUT));
+
+    assertRefusedForMissingLink(leaderId);
+    waitForResult(admin.waitUntilSafeToStop(followerIds.get(1), Duration.ZERO));
+  }
+
+  @Test
+  void checksRefuseALeaderWhoseOnlySuccessorMayHaveAShorterLog() {
+    int leaderId = waitForResult(admin.waitForLeader(TIMEOUT)).id();
+    int successorId = fleet.getFollowerIds().getFirst();
+    List<Integer> otherIds = fleet.getFollowerIds().subList(1, 4);
+    blockLinks(otherIds, otherIds);
+
+    assertRefusedForMissingLink(leaderId);
+
+    waitForResult(admin.transferLeadership(successorId, TIMEOUT));
+    waitForResult(admin.waitUntilSafeToStop(leaderId, Duration.ZERO));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checksApproveALeaderIfAConnectedMajorityRemains(boolean isRemoved) {
+    int leaderId = waitForResult(admin.waitForLeader(TIMEOUT)).id();
+    List<Integer> followerIds = fleet.getFollowerIds();
+    blockLinks(followerIds.subList(0, 1), followerIds.subList(1, 4));
+
+    waitForResult(
+        isRemoved
+            ? admin.removeMember(leaderId, TIMEOUT)
+            : admin.waitUntilSafeToStop(leaderId, Duration.ZERO));
+    fleet.getNodeMachine(leaderId).killProcess();
+
+    waitForResult(admin.revokeIdentity("app", TIMEOUT));
+  }
+
+  @Test
+  void checksDoNotCountLinksToAFollowerWhoseDiskHasStalled() {
+    int leaderId = waitForResult(admin.waitForLeader(TIMEOUT)).id();
+    List<Integer> followerIds = fleet.getFollowerIds();
+    blockLinks(followerIds.subList(0, 1), followerIds.subList(1, 4));
+    fleet.getNodeMachine(followerIds.getLast()).getProcess().setPoolPaused("log-writer", true);
+
+    assertRefusedForMissingLink(leaderId);
+  }
+
+  @Test
+  void safeToStopApprovesTheLeaderRightAfterFollowersStart() throws IOException {
+    int leaderId = waitForResult(admin.waitForLeader(TIMEOUT)).id();
+    List<Integer> restartedIds = fleet.getFollowerIds().subList(0, 2);
+    restartedIds.forEach(id -> fleet.getNodeMachine(id).killProcess());
+    fleet.runInterval(5);
+    // The first dials are slow, so that both ends of each link have samples of a missing link.
+    List<Machine> machines = fleet.getFollowerIds().stream().map(fleet::getNodeMachine).toList();
+    fleet.network.blockLinks(machines, machines, MILLISECONDS.toNanos(300));
+    for (int nodeId : restartedIds) {
+      fleet.startNode(nodeId);
+    }
+    fleet.scheduler.runForMillis(300);
+    waitForResult(admin.waitUntilReady(TIMEOUT));
+
+    waitForResult(admin.waitUntilSafeToStop(leaderId, Duration.ZERO));
+  }
+
+  @Test
+  void removalOfAHealthyVoterCountsStoppedNodesThatOnlyAConfigurationLists() throws IOException {
+    List<Integer> followerIds = fleet.getFollowerIds();
+    List.of(6, 7).forEach(fleet::addEmptyNode);
+    followerIds.subList(0, 2).forEach(id -> fleet.getNodeMachine(id).killProcess());
+    fleet.startNode(followerIds.getFirst());
+
+    assertFails(admin.removeMember(followerIds.getLast(), TIMEOUT), ErrorCode.NOT_READY);
+    waitForResult(admin.removeMember(followerIds.get(1), TIMEOUT));
+  }
+
+  /** Drops the packets of one direction, and runs until the nodes have reported that. */
+  private void blockLinks(List<Integer> sourceIds, List<Integer> targetIds) {
+    fleet.network.blockLinks(
+        sourceIds.stream().map(fleet::getNodeMachine).toList(),
+        targetIds.stream().map(fleet::getNodeMachine).toList(),
+        FAULT_NANOS);
+    fleet.runInterval(1);
+  }
+
+  private void assertRefusedForMissingLink(int nodeId) {
+    CompletableFuture<?> check = admin.waitUntilSafeToStop(nodeId, TIMEOUT);
+    assertFails(check, ErrorCode.NOT_READY);
+    assertThat(check.exceptionNow()).hasMessageContaining("reports no working link");
+    CompletableFuture<?> removal = admin.removeMember(nodeId, TIMEOUT);
+    assertFails(removal, ErrorCode.NOT_READY);
+    assertThat(removal.exceptionNow()).hasMessageContaining("reports no working link");
+  }
+
   /** Cuts the power of all nodes, and starts {@code nodeIds} and the other machines. */
   private void rebootOnly(int... nodeIds) throws IOException {
     for (int nodeId = 1; nodeId <= 5; nodeId++) {

@@ -137,7 +137,7 @@ public final class DefaultAdminClient extends AdminClient {
         callLeader(
             (status, target) -> {
               StatusChecks.requireMajorityWithout(status, nodeId, /* isRemoved= */ true, target);
-              return new RemoveMemberRequest(nodeId);
+              return new RemoveMemberRequest(nodeId, StatusChecks.listLaggingIds(status, target));
             },
             Success.class,
             timeout));
@@ -195,7 +195,7 @@ public final class DefaultAdminClient extends AdminClient {
         callLeader(
             (status, target) -> {
               StatusChecks.requireMajorityWithout(status, nodeId, /* isRemoved= */ false, target);
-              return new SafeToStopRequest(nodeId);
+              return new SafeToStopRequest(nodeId, StatusChecks.listLaggingIds(status, target));
             },
             Success.class,
             timeout));

@@ -14,6 +14,7 @@ import io.revmirror.protocol.cluster.Topology;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Conditions on the status of a cluster. Each method throws a named failure if its own is unmet.
@@ -179,33 +180,46 @@ final class StatusChecks {
     return results;
   }
 
+  /** Returns the nodes that have not caught up with {@code target}. */
+  static List<Integer> listLaggingIds(ClusterStatus status, NodeStatus target) {
+    return status.nodes().stream()
+        .filter(node -> describeLag(node, target).isPresent())
+        .map(NodeReport::id)
+        .toList();
+  }
+
+  private static void requireCaughtUp(
+      List<NodeReport> nodes, int requiredCount, NodeStatus target, String messagePrefix) {
+    List<String> causes =
+        nodes.stream().flatMap(node -> describeLag(node, target).stream()).toList();
+    if (nodes.size() - causes.size() < requiredCount) {
+      throw Failures.fromCode(ErrorCode.NOT_READY, messagePrefix + String.join("; ", causes));
+    }
+  }
+
   /**
    * A node has caught up if it is ready, which bounds its lag to 2 s, and has applied and synced
    * the log of {@code target}, an earlier status of a leader. Applying may take long after a sync,
    * and a node whose disk has stalled still applies.
    */
-  private static void requireCaughtUp(
-      List<NodeReport> nodes, int requiredCount, NodeStatus target, String messagePrefix) {
+  private static Optional<String> describeLag(NodeReport node, NodeStatus target) {
     long revision = target.replica().revision();
-    List<String> causes = new ArrayList<>();
-    for (NodeReport node : nodes) {
-      if (!node.isReady()) {
-        causes.add(node.toString());
-      } else if (getRevision(node) < revision) {
-        causes.add(
-            node.endpoint() + " has applied revision " + getRevision(node) + " of " + revision);
-      } else if (!hasSynced(getStatus(node).log(), target)) {
-        causes.add(
-            node.endpoint()
-                + " has synced its log up to index "
-                + getStatus(node).log().index()
-                + " of "
-                + target.replica().appliedIndex());
-      }
+    if (!node.isReady()) {
+      return Optional.of(node.toString());
     }
-    if (nodes.size() - causes.size() < requiredCount) {
-      throw Failures.fromCode(ErrorCode.NOT_READY, messagePrefix + String.join("; ", causes));
+    if (getRevision(node) < revision) {
+      return Optional.of(
+          node.endpoint() + " has applied revision " + getRevision(node) + " of " + revision);
     }
+    if (!hasSynced(getStatus(node).log(), target)) {
+      return Optional.of(
+          node.endpoint()
+              + " has synced its log up to index "
+              + getStatus(node).log().index()
+              + " of "
+              + target.replica().appliedIndex());
+    }
+    return Optional.empty();
   }
 
   /** An index alone may belong to entries that the leader has replaced. */
