@@ -31,7 +31,7 @@ public final class EtcdErrors {
       Status.RESOURCE_EXHAUSTED.withDescription("etcdserver: too many requests");
   private static final Status NO_SPACE =
       Status.RESOURCE_EXHAUSTED.withDescription("etcdserver: mvcc: database space exceeded");
-  private static final Status REQUEST_TOO_LARGE =
+  static final Status REQUEST_TOO_LARGE =
       Status.INVALID_ARGUMENT.withDescription("etcdserver: request is too large");
   private static final Status OUTCOME_UNKNOWN =
       Status.UNAVAILABLE.withDescription(

@@ -14,14 +14,18 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Objects;
 
-/** Parses a request without its unknown fields, which can retain 100 times their encoded size. */
+/**
+ * Parses a request once the {@link RequestMeter} has charged its repeated fields, and without its
+ * unknown fields. Either can retain many times its encoded size.
+ */
 public final class RequestMarshaller<Q> implements MethodDescriptor.Marshaller<Q> {
   private final Class<Q> requestClass;
+  private final Message prototype;
   private final Parser<? extends Message> parser;
 
   private RequestMarshaller(PrototypeMarshaller<Q> original) {
     requestClass = original.getMessageClass();
-    Message prototype = (Message) Objects.requireNonNull(original.getMessagePrototype());
+    prototype = (Message) Objects.requireNonNull(original.getMessagePrototype());
     parser = DiscardUnknownFieldsParser.wrap(prototype.getParserForType());
   }
 
@@ -59,7 +63,10 @@ public final class RequestMarshaller<Q> implements MethodDescriptor.Marshaller<Q
       } else {
         bytes = stream.readAllBytes(); // gRPC limits the decompressed size.
       }
-      return requestClass.cast(parser.parseFrom(bytes));
+      long elementCount = ElementCounter.countElements(bytes, prototype.getDescriptorForType());
+      // The meter discards the message of a refused call. gRPC would log an exception.
+      return requestClass.cast(
+          RequestMeter.tryChargeElements(elementCount) ? parser.parseFrom(bytes) : prototype);
     } catch (IOException e) {
       throw Status.INTERNAL
           .withDescription("Invalid protobuf byte sequence")

@@ -9,11 +9,8 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
-import io.revmirror.etcd.api.RequestOp;
-import io.revmirror.etcd.api.TxnRequest;
-import io.revmirror.etcd.api.WatchRequest;
 import io.revmirror.server.scheduler.MemoryBudget;
-import java.util.List;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +27,14 @@ public final class RequestMeter extends ServerStreamTracer.Factory implements Se
   private static final long SMALL_REQUEST_BYTES = 16 << 10;
   private static final long SMALL_CONNECTION_BYTES = 32 << 10;
 
-  /** The objects of one operation or comparison, on the receiving node and again on the leader. */
-  private static final long OPERATION_BYTES = 512;
+  /**
+   * The objects of one element of a repeated field, such as an operation of a transaction, on the
+   * receiving node and again on the leader.
+   */
+  private static final long ELEMENT_BYTES = 512;
+
+  /** Exceeds the elements of every request that a service accepts. */
+  private static final int MAX_ELEMENT_COUNT = 1 << 14;
 
   private static final Context.Key<StreamUsage> USAGE_KEY = Context.key("stream-usage");
 
@@ -65,10 +68,6 @@ public final class RequestMeter extends ServerStreamTracer.Factory implements Se
     return new SimpleForwardingServerCallListener<>(handler.startCall(refusable, headers)) {
       @Override
       public void onMessage(Q message) {
-        long objectBytes = estimateObjectBytes(message);
-        if (objectBytes > 0) {
-          usage.addBytes(0, 0, objectBytes);
-        }
         if (refusable.acceptMessage()) {
           super.onMessage(message);
         }
@@ -76,25 +75,12 @@ public final class RequestMeter extends ServerStreamTracer.Factory implements Se
     };
   }
 
-  /** Returns what the repeated fields of a parsed request retain beyond their encoded size. */
-  private static long estimateObjectBytes(Object request) {
-    return switch (request) {
-      case TxnRequest transaction -> OPERATION_BYTES * countOperations(transaction);
-      case WatchRequest watch -> 2L * Integer.BYTES * watch.getCreateRequest().getFiltersCount();
-      default -> 0;
-    };
-  }
-
-  private static long countOperations(TxnRequest transaction) {
-    long operationCount = transaction.getCompareCount();
-    for (List<RequestOp> branch :
-        List.of(transaction.getSuccessList(), transaction.getFailureList())) {
-      for (RequestOp operation : branch) {
-        operationCount +=
-            1 + (operation.hasRequestTxn() ? countOperations(operation.getRequestTxn()) : 0);
-      }
-    }
-    return operationCount;
+  /**
+   * Charges the current call for the {@code elementCount} elements of the repeated fields of a
+   * message that is about to be parsed. Returns false if the call has been refused.
+   */
+  static boolean tryChargeElements(long elementCount) {
+    return USAGE_KEY.get().tryAddElements(elementCount);
   }
 
   private final class StreamUsage extends ServerStreamTracer {
@@ -111,6 +97,18 @@ public final class RequestMeter extends ServerStreamTracer.Factory implements Se
       clientId = clientIdSupplier.getAsLong();
       updateCharge();
       return hasRoom();
+    }
+
+    synchronized boolean tryAddElements(long elementCount) {
+      RefusableCall<?, ?> attachedCall = Objects.requireNonNull(call);
+      if (elementCount > MAX_ELEMENT_COUNT) {
+        // Of the unary requests, only a transaction has repeated fields.
+        attachedCall.refuseCall(
+            attachedCall.isUnary() ? EtcdErrors.TOO_MANY_OPERATIONS : EtcdErrors.REQUEST_TOO_LARGE);
+      } else if (elementCount > 0) {
+        addBytes(0, 0, ELEMENT_BYTES * elementCount);
+      }
+      return !attachedCall.isClosed();
     }
 
     /** The service of a stream holds each message until it requests the next. */
@@ -150,7 +148,7 @@ public final class RequestMeter extends ServerStreamTracer.Factory implements Se
       objectBytes += addedObjectBytes;
       updateCharge();
       if (call != null && !isClosed && !hasRoom()) {
-        call.refuseCall();
+        call.refuseCall(EtcdErrors.TOO_MANY_REQUESTS);
       }
     }
 
@@ -204,9 +202,13 @@ public final class RequestMeter extends ServerStreamTracer.Factory implements Se
       return !isClosed;
     }
 
-    synchronized void refuseCall() {
+    synchronized boolean isClosed() {
+      return isClosed;
+    }
+
+    synchronized void refuseCall(Status status) {
       if (!isUnary() || !hasAcceptedMessage) {
-        close(EtcdErrors.TOO_MANY_REQUESTS, new Metadata());
+        close(status, new Metadata());
       }
     }
 
