@@ -146,6 +146,19 @@ class EtcdMemoryBudgetTest {
     assertThat(etcd.getKv().range(READ).hasHeader()).isTrue();
   }
 
+  /** A stream with one watcher retains 3.5 KB in a class histogram of a node. */
+  @Test
+  void watchStreamsAreChargedWhatTheyRetain() throws Exception {
+    long streamCount = 100;
+    for (int count = 0; count < streamCount; count++) {
+      new PolledWatch(channel).createWatcher(selectPrefix("key"));
+    }
+
+    budget.addBytes(OTHER_CLIENT_ID, CAPACITY_BYTES - streamCount * 3500);
+
+    assertThat(budget.isExhausted()).isTrue();
+  }
+
   @Test
   void refusedStreamReleasesItsWatchers() throws Exception {
     long watchersClientId = Long.MIN_VALUE;

@@ -44,7 +44,7 @@ public final class RequestMeter extends ServerStreamTracer.Factory implements Se
 
   /**
    * {@code clientIdSupplier} identifies the connection of the call that is starting. Each open call
-   * is charged {@code callOverheadBytes}.
+   * is charged {@code callOverheadBytes}, and a stream as much again for its state in the service.
    */
   public RequestMeter(MemoryBudget budget, LongSupplier clientIdSupplier, long callOverheadBytes) {
     this.callOverheadBytes = callOverheadBytes;
@@ -167,7 +167,8 @@ public final class RequestMeter extends ServerStreamTracer.Factory implements Se
 
     private void updateCharge() {
       if (call != null) {
-        long byteCount = isClosed ? 0 : callOverheadBytes + getRequestBytes();
+        long overheadBytes = call.isUnary() ? callOverheadBytes : 2 * callOverheadBytes;
+        long byteCount = isClosed ? 0 : overheadBytes + getRequestBytes();
         budget.addBytes(clientId, byteCount - chargedBytes);
         chargedBytes = byteCount;
       }
