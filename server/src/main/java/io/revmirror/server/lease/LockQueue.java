@@ -38,7 +38,10 @@ final class LockQueue {
   /** The end of the range that opened this queue, or null if that was a key. */
   final @Nullable SpaceKey end;
 
-  /** The position of the last write that the current range lock has deferred. */
+  /**
+   * The position of the first write that the current range lock has deferred. The writers of a hot
+   * key arrive early and then wait, so later writes are of other rows.
+   */
   @Nullable SpaceKey deferredPosition;
 
   private final ArrayDeque<LockWaiter> parkedWaiters = new ArrayDeque<>(0);

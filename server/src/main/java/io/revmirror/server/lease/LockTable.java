@@ -196,7 +196,7 @@ final class LockTable {
   private boolean tryDeferInQueue(
       LockQueue queue, SpaceKey position, Predicate<LockQueue> deferral) {
     boolean isDeferred = deferral.test(queue);
-    if (isDeferred && rangeLocks.containsKey(queue.start)) {
+    if (isDeferred && queue.deferredPosition == null && rangeLocks.containsKey(queue.start)) {
       queue.deferredPosition = position;
     }
     return isDeferred;

@@ -257,6 +257,61 @@ class OverlappingLeaseTest {
     assertThat(readers).allSatisfy(reader -> assertThat(reader.commitCount).isGreaterThan(4));
   }
 
+  @ParameterizedTest
+  @CsvSource({"10, 4, 200", "2, 4, 200", "1, 6, 110"})
+  void slowReadersShareTheQuarterOfAHotKeyWhileOtherRowsAreWritten(
+      int putIntervalMillis, int readerCount, int bodyMillis) {
+    assertThat(measureStalledFraction(0, putIntervalMillis, readerCount, bodyMillis))
+        .isLessThan(0.3);
+  }
+
+  @Test
+  void slowReadersShareTheQuarterOfAHotKeyWhileOtherRowsAreWrittenFarMoreOften() {
+    double stalledFraction = measureStalledFraction(15, 2, 4, 200);
+
+    ExpectedFailure.assertFails(
+        "stalled fraction",
+        () -> assertThat(stalledFraction).as("stalled fraction").isLessThan(0.3));
+  }
+
+  /** Runs one writer of a hot key, readers of random ranges around it, and puts of other rows. */
+  private double measureStalledFraction(
+      int writerBodyMillis, int putIntervalMillis, int readerCount, int readerBodyMillis) {
+    int durationMillis = 30_000;
+    SplittableRandom random = new SplittableRandom(1);
+    Workers writer =
+        new Workers(1, writerBodyMillis, txn -> txn.readKey("d/1500").putRow("d/1500", ""));
+    for (int timeMillis = 0; timeMillis < durationMillis; timeMillis += putIntervalMillis) {
+      String key = "d/" + random.nextInt(1000, 2000) + "/other";
+      scheduleAction(
+          timeMillis,
+          () -> {
+            var _ = session.beginTransaction().putRow(key, "").submit();
+          });
+    }
+    List<Workers> readers = new ArrayList<>();
+    for (int index = 0; index < readerCount; index++) {
+      int readerIndex = index;
+      Consumer<TestTransaction> body =
+          txn -> {
+            // The attempts of one call have the same bounds.
+            SplittableRandom bounds =
+                new SplittableRandom(readers.get(readerIndex).commitCount * 100L + readerIndex);
+            KeyRange range =
+                new KeyRange(
+                    Keys.fromString("d/" + bounds.nextInt(1000, 1500)),
+                    Keys.fromString("d/" + bounds.nextInt(1501, 2000)));
+            txn.readRange(Keys.ROW_SPACE, range).putRow("total", "");
+          };
+      readers.add(new Workers(new TestSession(leader), 1, readerBodyMillis + 7 * index, body));
+    }
+    runUntil(durationMillis);
+
+    assertThat(writer.commitCount).isGreaterThan(500);
+    assertThat(readers).allSatisfy(reader -> assertThat(reader.commitCount).isGreaterThan(4));
+    return (double) writer.stalledMillis / durationMillis;
+  }
+
   @Test
   void appendersThatReadTheLastRowRetryOneAtATime() {
     int threadCount = 50;
