@@ -184,6 +184,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-etcd-compaction-responses](bug-etcd-compaction-responses.md): Unlike etcd, the etcd API refused a first `Compact(0)` and put a revision in the header of a compacted watch.
 - [bug-etcd-memory-outside-budget](bug-etcd-memory-outside-budget.md): Responses of etcd writes, small calls and connections had no bound on a node's memory.
 - [bug-etcd-parsed-requests](bug-etcd-parsed-requests.md): Concurrent etcd transactions with many operations exhausted a node's heap.
+- [bug-etcd-watch-stream-undercharged](bug-etcd-watch-stream-undercharged.md): etcd watch streams retained about 380 MiB under the budget of 256 MiB.
 - [bug-etcd-watch-survives-vouch](bug-etcd-watch-survives-vouch.md): An etcd watcher that resumed during a `vouch` kept the lost commits, without the compaction error.
 - [bug-executor-deadlocks-client](bug-executor-deadlocks-client.md): A bounded, blocking or direct executor deadlocked the client, so futures never timed out and `close()` hung.
 - [bug-expired-leader-certificate](bug-expired-leader-certificate.md): A leader with an expired certificate stayed leader, so no new client could write although a majority had valid certificates.
@@ -225,6 +226,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-no-headroom-at-default-disk-quota](bug-no-headroom-at-default-disk-quota.md): At the default disk quota there was no headroom, so the documented revocation was refused
 - [bug-old-node-blocks-following-a-restore](bug-old-node-blocks-following-a-restore.md): Open: a running client does not follow a restore while one node of the old cluster answers.
 - [bug-one-invalid-node-certificate](bug-one-invalid-node-certificate.md): One node with an expired certificate made every administrative command fail, `identity revoke` and `backup` included.
+- [bug-other-rows-split-shared-cooldown](bug-other-rows-split-shared-cooldown.md): Open: frequent writes to other rows let slow range readers exceed their quarter of a hot key.
 - [bug-overlapping-backups](bug-overlapping-backups.md): `backup FILE` reported success for a file that could not be restored, if a second backup to FILE overlapped.
 - [bug-page-counts-retain-start-keys](bug-page-counts-retain-start-keys.md): Descending etcd ranges with long start keys exhausted a node's heap.
 - [bug-partial-message-as-silence](bug-partial-message-as-silence.md): A partly received message counted as silence, so one large commit kept mirrors on a slow link `STALE` for good.
