@@ -21,4 +21,7 @@ though one run without this fix had none either. On 100,000 random rows, the key
 **Still open.** The elements of a shared array may overlap, so only the largest product counts toward the early rejection. A row that exceeds the limit through many elements is
 still expanded, to at most 131,072 combinations, and so is one that replaces about as many stored entries with others. An accepted row can cost as much. One flood of the first kind caused no election.
 
+**Regression.** 7314406c skipped the check of reserved key prefixes for a single field with several values. A model that checked it found that a stored index then became ready
+without such a row. The earlier condition is restored (`IndexKeyExtractorTest.rejectsSuchAKeyWithSeveralValuesOfOneField`).
+
 **Test.** `ArrayProductCostTest`. Its cases that bound the allocation failed without the fixes, and the one with many elements is an expected failure.

@@ -127,7 +127,7 @@ public final class IndexKeyExtractor {
   private IndexKeyList combineFields(
       ParsedRow row, List<List<byte[]>> valuesByField, IndexRules rules) {
     if (rules == IndexRules.LEGACY
-        || valuesByField.size() == 1
+        || (valuesByField.size() == 1 && valuesByField.getFirst().size() == 1)
         || valuesByField.getFirst().isEmpty()) {
       return valuesByField.contains(List.of())
           ? IndexKeyList.createEmpty()

@@ -290,6 +290,16 @@ class IndexKeyExtractorTest {
         .hasMessageContaining("reserved for null");
   }
 
+  /** Earlier versions stored no entries for such a row, so accepting it would omit it. */
+  @Test
+  void rejectsSuchAKeyWithSeveralValuesOfOneField() {
+    byte[] key = {-1, -1, -1, -1, -1, -1, -1, -1, 1};
+
+    assertThatThrownBy(
+            () -> extractKeys(createIntegerSpec("/a"), key, Keys.fromString("{\"a\":[1,2]}")))
+        .hasMessageContaining("reserved for null");
+  }
+
   private static IndexSpec createIntegerSpec(String pointers) {
     return IndexSpec.of(
         "integers",
