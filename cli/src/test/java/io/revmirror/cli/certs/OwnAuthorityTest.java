@@ -43,6 +43,13 @@ class OwnAuthorityTest {
         .isEqualTo("alice");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "CN="})
+  void emptyNameIsReplaced(String subject) throws Exception {
+    assertThat(CertificateIdentity.fromCertificate(createCertificate(subject, "CN=root", 1)).name())
+        .isEqualTo("unnamed");
+  }
+
   /** Each second value is the name that 0.4.0 gives the subject. */
   @ParameterizedTest
   @CsvSource(
@@ -109,7 +116,7 @@ class OwnAuthorityTest {
                     keys.getPublic())
                 .addExtension(
                     Extension.subjectAlternativeName,
-                    false,
+                    subject.isEmpty(),
                     new GeneralNames(
                         new GeneralName(
                             GeneralName.uniformResourceIdentifier, "urn:revmirror:role:writer")))

@@ -142,7 +142,8 @@ public final class CertificateIdentity {
       if (parts.stream().noneMatch(part -> part.getType().equals("CN"))) {
         names.add(subject);
       }
-      return List.copyOf(names);
+      // History takes the empty name for the store itself, and it cannot be revoked.
+      return names.stream().map(name -> name.isEmpty() ? "unnamed" : name).toList();
     } catch (NamingException e) {
       throw new IllegalArgumentException("invalid subject " + subject, e);
     }
