@@ -218,11 +218,12 @@ public final class DefaultAdminClient extends AdminClient {
             .thenCompose(
                 status ->
                     callNodes(
-                        status.nodes(),
-                        VerifyRequest::new,
-                        VerifyReply.class,
-                        timeout.toNanos(),
-                        caller.getDeadlineNanos(limitToFailover(timeout))))
+                            status.nodes(),
+                            VerifyRequest::new,
+                            VerifyReply.class,
+                            timeout.toNanos(),
+                            caller.getDeadlineNanos(limitToFailover(timeout)))
+                        .thenApply(replies -> StatusChecks.requireReplyOfEachNode(status, replies)))
             .thenApply(StatusChecks::compareDigests));
   }
 

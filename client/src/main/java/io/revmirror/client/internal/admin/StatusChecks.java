@@ -157,6 +157,17 @@ final class StatusChecks {
     return getStatus(node).replica().revision();
   }
 
+  /** Returns {@code replies}, unless the endpoint of a member has led to another node. */
+  static List<VerifyReply> requireReplyOfEachNode(ClusterStatus status, List<VerifyReply> replies) {
+    for (NodeReport node : status.nodes()) {
+      if (replies.stream().noneMatch(reply -> reply.nodeId() == node.id())) {
+        throw Failures.fromCode(
+            ErrorCode.UNAVAILABLE, "node " + node.id() + " was not verified: " + node);
+      }
+    }
+    return replies;
+  }
+
   /**
    * Adds a problem to each reply whose digest differs from that of another at the same revision.
    */

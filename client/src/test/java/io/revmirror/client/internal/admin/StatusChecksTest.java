@@ -62,6 +62,15 @@ class StatusChecksTest {
   }
 
   @Test
+  void replyOfAnotherNodeDoesNotVerifyAMember() {
+    VerifyReply reply = new VerifyReply(1, 10, 0, 100, List.of());
+
+    assertThatThrownBy(
+            () -> StatusChecks.requireReplyOfEachNode(createCluster(10, 10), List.of(reply, reply)))
+        .hasMessageContaining("node 2 was not verified");
+  }
+
+  @Test
   void comparesDigestsOnlyAtEqualRevisions() {
     List<VerifyReply> replies =
         List.of(
