@@ -49,8 +49,7 @@ final class IndexBackfill implements WriteOperation {
    * repairs a ready index, does not.
    */
   void scheduleStep() {
-    IndexDefinition index = isQueued ? null : pending.findIndexToBackfill();
-    if (index != null && (index.isReady() || pending.getWriteRestriction().allowsGrowth())) {
+    if (!isQueued && pending.findIndexToBackfill() != null) {
       isQueued = true;
       scheduler.enqueue(getClientId(), this);
     }

@@ -81,11 +81,14 @@ final class BackfillQueue {
 
   /**
    * Starts every upgrade first, because new writes follow the current rules only from then on.
-   * Builds come next, because applications wait for them.
+   * Builds come next, because applications wait for them. Only they need {@code allowsGrowth}.
    */
-  @Nullable IndexDefinition findNextIndex(WireVersion clusterVersion) {
+  @Nullable IndexDefinition findNextIndex(WireVersion clusterVersion, boolean allowsGrowth) {
     IndexDefinition next = null;
     for (IndexDefinition index : unfinishedIndexes) {
+      if (!index.isReady() && !allowsGrowth) {
+        continue;
+      }
       IndexUpgrade upgrade = index.upgrade();
       if (upgrade.phase() == Phase.PENDING
           || (index.isReady() && !upgrade.equals(upgrade.updateEmptyJoinsViolation()))) {

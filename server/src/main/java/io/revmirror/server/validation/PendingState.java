@@ -89,6 +89,7 @@ public final class PendingState {
     this.memberWindow = source.memberWindow;
     this.backfillQueue = source.backfillQueue.createSnapshot();
     this.clusterVersion = source.clusterVersion;
+    this.writeRestriction = source.writeRestriction;
     this.skippedRanges = source.skippedRanges;
   }
 
@@ -173,7 +174,7 @@ public final class PendingState {
 
   /** Returns the index that needs the next {@link BackfillStep}, or null if none does. */
   public @Nullable IndexDefinition findIndexToBackfill() {
-    return backfillQueue.findNextIndex(clusterVersion);
+    return backfillQueue.findNextIndex(clusterVersion, writeRestriction.allowsGrowth());
   }
 
   /** Makes an index whose build or upgrade starts follow the rules that every member knows. */

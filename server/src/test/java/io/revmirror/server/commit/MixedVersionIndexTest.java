@@ -20,6 +20,7 @@ import io.revmirror.protocol.commit.Write;
 import io.revmirror.server.index.IndexVerifier;
 import io.revmirror.server.state.BatchMark;
 import io.revmirror.server.state.BatchMetadata;
+import io.revmirror.server.validation.WriteRestriction;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
@@ -141,6 +142,29 @@ class MixedVersionIndexTest {
     leader.commitAll();
     assertThat(countMembers()).isEqualTo(leader.getView().getRowCount() - 1);
     createGuardedWrite(countMembers() - 1).expectFailure(ErrorCode.GUARD_FAILED);
+  }
+
+  @Test
+  void buildThatWaitsAtAQuotaDoesNotDelayTheRepair() {
+    leader.setClusterVersion(WireVersion.V0_4_0);
+    createIndex(BY_USER);
+    TestTransaction load = session.beginTransaction();
+    for (int index = 0; index < ROW_COUNT; index++) {
+      load.putRow("g/ann/" + index, "{}");
+    }
+    load.expectCommit();
+    leader.setEvaluationTime(Duration.ofSeconds(1));
+    var _ = session.beginTransaction().addWrite(new Write.CreateIndex(BY_EXPIRY)).submit();
+    leader.commitNext();
+    leader.changeLeader(0);
+    leader.getPipeline().setWriteRestriction(new WriteRestriction("full", 0, 0, 0));
+    leader.setEvaluationTime(Duration.ZERO);
+
+    leader.setClusterVersion(WireVersion.CURRENT);
+    session.beginTransaction().deleteRow("other").expectCommit();
+    assertThat(leader.getView().getCatalog().findByName(BY_EXPIRY.name()).state())
+        .isEqualTo(IndexState.BUILDING);
+    assertThat(getIndex().getQueryState()).isEqualTo(IndexState.READY);
   }
 
   @Test
