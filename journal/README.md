@@ -148,6 +148,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-before-commit-holds-window](bug-before-commit-holds-window.md): `beforeCommit` actions that wrote through the same client stalled it.
 - [bug-body-ignores-own-index-change](bug-body-ignores-own-index-change.md): A transaction body still queried an index that it had dropped, and did not see one that it had created.
 - [bug-budget-cancels-healthy-calls](bug-budget-cancels-healthy-calls.md): A client that needed memory canceled other clients' responses that were still being read, and evicted healthy watches.
+- [bug-build-at-quota-blocks-repair](bug-build-at-quota-blocks-repair.md): At a quota, a waiting index build kept another index from being repaired.
 - [bug-bulk-close-hangs-after-error](bug-bulk-close-hangs-after-error.md): After an `OutOfMemoryError`, `BulkWriter.close()` could wait forever.
 - [bug-bulk-job-on-own-executor](bug-bulk-job-on-own-executor.md): `deletePrefix` and `BulkWriter` timed out when they were called on the last free thread of the client's executor.
 - [bug-bulk-saved-count-after-error](bug-bulk-saved-count-after-error.md): After an `OutOfMemoryError`, `BulkWriter.getSavedCount()` counted past an unsaved write, so a resumed job lost rows.
@@ -179,6 +180,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-embedded-cluster-port-race](bug-embedded-cluster-port-race.md): `EmbeddedCluster` could lose a node's port to another socket, which failed tests now and then.
 - [bug-empty-array-hides-row](bug-empty-array-hides-row.md): An index that starts with a key segment omitted rows whose shared array is empty.
 - [bug-empty-flush-revision](bug-empty-flush-revision.md): `BulkWriter.flush()` without writes returned 0, which `waitForPropagation` rejects.
+- [bug-empty-subject-counts-as-store](bug-empty-subject-counts-as-store.md): A certificate with an empty subject counted as the store, so `revert` undid its revocations and it could not be revoked.
 - [bug-ended-view-answers](bug-ended-view-answers.md): An ended view answered `listIndexes()` and `getRevision()`.
 - [bug-etcd-compact-audit-address](bug-etcd-compact-audit-address.md): The audit line of an etcd `Compact` had no address.
 - [bug-etcd-compaction-responses](bug-etcd-compaction-responses.md): Unlike etcd, the etcd API refused a first `Compact(0)` and put a revision in the header of a compacted watch.
@@ -290,6 +292,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-typed-wide-comparison](bug-typed-wide-comparison.md): A wider comparison of unwritten members dropped a password change and refused valid merges.
 - [bug-untrue-command-results](bug-untrue-command-results.md): Some commands printed untrue messages or exit codes.
 - [bug-upgrade-reinstates-identity](bug-upgrade-reinstates-identity.md): The upgrade reinstated a revoked certificate that has several common names.
+- [bug-verify-through-alias](bug-verify-through-alias.md): `verify` succeeded for an unreachable member whose endpoint led to another node.
 - [bug-vouch-applies-abandoned-write](bug-vouch-applies-abandoned-write.md): Open: a `vouch` that loses commits can apply a write that was resolved as "not committed", and with a rolled-back disk it confirms that write's revision.
 - [bug-vouch-commits-abandoned-tail](bug-vouch-commits-abandoned-tail.md): A `vouch` committed a former leader's abandoned entries at the revisions of lost commits, which then counted as kept.
 - [bug-watch-across-failover](bug-watch-across-failover.md): A leader crash ended `etcdctl watch` instead of letting it resume.

@@ -5,10 +5,11 @@ returned the state after a gap for a time within the gap.
 
 **Cause.** Only commit times were compared with a second clock. The time of the backup's end and that of a snapshot came from the local clock alone.
 
-**Fix.** Both count only if a member's clock agrees. The backup asks at its start, after each step of its clock, and every ten minutes. One member suffices, so a stopped node disables nothing.
+**Fix.** Both count only if a leader's clock agrees. The backup asks at its start, after each step of its clock, and every ten minutes. A stopped follower disables nothing.
 
-**Failed attempt.** The first version confirmed no time after a forward step, and failed `timeSelectsTheLastEarlierCommitUpToTheLastConfirmation`. The monotonic clock continues the last agreement across a step.
+**Failed attempts.** Accepting any member's clock failed a check in which the backup and one follower were wrong alike.
+The first version confirmed no time after a forward step, and failed `timeSelectsTheLastEarlierCommitUpToTheLastConfirmation`. The monotonic clock continues the last agreement across a step.
 
-**Cost.** Nodes before 0.5.0 report no clock. While all nodes are that old, `--time` selects only states between saved commits.
+**Cost.** Nodes before 0.5.0 report no clock. While the leader is that old, `--time` selects only states between saved commits.
 
 **Tests.** `ArchiveFilesTest.fastClockOfAnIdleBackupConfirmsNoLaterTime` and `slowClockGivesNoSnapshotAnEarlierTime`.

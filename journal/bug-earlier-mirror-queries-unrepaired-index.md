@@ -7,8 +7,9 @@ succeeded and left the grant.
 
 **Fix.** A new leader lists a violation of the empty key until the repair ends. Version 0.4.0 refuses queries while a row is listed as not indexed.
 
-**Cost.** Running mirrors refuse lookups in such an index from the first new leader until its repair, even if no row has an empty array.
+**Cost.** Running mirrors refuse lookups in such an index from the first new leader until its repair, even if no row has an empty array, and `waitForIndex` waits as long.
+Each new leader meanwhile uses one revision to check the violation.
 
-**Limits.** No new program takes part in the answer while the leader is of 0.4.0, which removes the violation. Mirrors of 0.3.0 ignore violations.
+**Limits.** No new program takes part in the answer while the leader is of 0.4.0, which removes the violation. Mirrors and nodes of 0.3.0 ignore violations.
 
 **Test.** `MixedVersionIndexTest.newLeaderListsAViolationThatStopsTheQueriesOf040Mirrors`.

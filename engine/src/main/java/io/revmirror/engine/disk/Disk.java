@@ -21,6 +21,9 @@ public interface Disk {
   /** Returns whether a file or directory exists at {@code path}. */
   boolean exists(Path path) throws IOException;
 
+  /** Returns a value that changes if another directory takes the place of {@code directory}. */
+  Object getDirectoryKey(Path directory) throws IOException;
+
   /** Returns the names of the entries of {@code directory} in ascending order. */
   List<String> listNames(Path directory) throws IOException;
 

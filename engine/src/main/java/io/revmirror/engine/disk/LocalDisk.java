@@ -10,10 +10,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The operating system's file system. New files are accessible to their owner only. */
@@ -35,6 +37,12 @@ public final class LocalDisk implements Disk {
   public boolean exists(Path path) {
     // Files.exists is also false on an I/O or permission error, which must not pass for absence.
     return !Files.notExists(path);
+  }
+
+  @Override
+  public Object getDirectoryKey(Path directory) throws IOException {
+    return Optional.ofNullable(
+        Files.readAttributes(directory, BasicFileAttributes.class).fileKey());
   }
 
   @Override

@@ -179,6 +179,11 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
+  public Object getDirectoryKey(Path directory) {
+    return directory;
+  }
+
+  @Override
   public synchronized List<String> listNames(Path directory) throws IOException {
     requireDirectory(directory);
     return files.keySet().stream()

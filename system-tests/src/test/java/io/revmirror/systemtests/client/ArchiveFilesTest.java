@@ -344,7 +344,7 @@ class ArchiveFilesTest {
       writer.saveCatalog();
     }
     assertThatThrownBy(() -> findRevisionAt(disk, -10_000))
-        .hasMessageContaining(isCorrectedFirst ? "before the backup's start" : "no member's clock");
+        .hasMessageContaining(isCorrectedFirst ? "before the backup's start" : "no leader's clock");
     assertThat(findRevisionAt(disk, 3000)).isEqualTo(3);
   }
 
@@ -419,25 +419,36 @@ class ArchiveFilesTest {
     }
   }
 
-  @Test
-  void backupThatAppearsInTheDirectoryIsNotChanged() throws IOException {
-    SimulatedDisk.Image volume = createBackup().copyImage();
-    SimulatedDisk disk = new SimulatedDisk(1);
-    try (ArchiveWriter writer = openWriter(disk);
-        Engine engine = OffHeapEngine.createEmpty(1, 0)) {
-      addSnapshot(disk, writer, engine);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupThatReplacesTheDirectoryIsNotChanged(boolean startsInEarlierCopy, @TempDir Path parent)
+      throws IOException {
+    SimulatedDisk source = createBackup();
+    Path directory = parent.resolve("backup");
+    if (startsInEarlierCopy) {
+      writeFiles(directory, source.copyImage());
+    }
+    try (ArchiveWriter writer = openWriter(source)) {
+      writer.appendBatch(createBatch(13, writer.getHistoryHash()));
       writer.saveCatalog();
-      writeFiles(disk, volume);
+    }
+    writeFiles(parent.resolve("volume"), source.copyImage());
+    Disk disk = new LocalDisk();
+    try (ArchiveWriter writer = openWriter(disk, directory, BackupSchedule.DEFAULT);
+        Engine engine = OffHeapEngine.createEmpty(1, 0)) {
+      Files.move(directory, parent.resolve("mount-point"));
+      Files.move(parent.resolve("volume"), directory);
 
       assertThatThrownBy(writer::saveCatalog).hasMessageContaining("another backup");
       assertThatThrownBy(() -> addSnapshot(disk, writer, engine))
           .hasMessageContaining("another backup");
-      writer.appendBatch(createBatch(1, 0));
-      assertThatThrownBy(writer::saveCatalog).hasMessageContaining("another backup");
     }
-    openWriter(disk).close();
-    assertThat(loadValue(disk, 6)).isEqualTo(6);
-    assertThat(loadValue(disk, 13)).isEqualTo(13);
+    source
+        .copyImage()
+        .files()
+        .forEach(
+            (path, bytes) ->
+                assertThat(directory.resolve(path.getFileName())).hasBinaryContent(bytes));
   }
 
   @Test
@@ -486,12 +497,10 @@ class ArchiveFilesTest {
     writer.saveCatalog();
   }
 
-  private static void writeFiles(Disk disk, SimulatedDisk.Image image) throws IOException {
+  private static void writeFiles(Path directory, SimulatedDisk.Image image) throws IOException {
+    Files.createDirectory(directory);
     for (var entry : image.files().entrySet()) {
-      try (DiskFile file = disk.openForWriting(entry.getKey())) {
-        file.write(0, entry.getValue());
-        file.truncate(entry.getValue().length);
-      }
+      Files.write(directory.resolve(entry.getKey().getFileName()), entry.getValue());
     }
   }
 
@@ -577,13 +586,18 @@ class ArchiveFilesTest {
   }
 
   private ArchiveWriter openWriter(Disk disk, BackupSchedule schedule) throws IOException {
+    return openWriter(disk, DIRECTORY, schedule);
+  }
+
+  private ArchiveWriter openWriter(Disk disk, Path directory, BackupSchedule schedule)
+      throws IOException {
     BackupClock clock =
         new BackupClock(
             () -> START_MILLIS + elapsedMillis + localSkewMillis,
             () -> 1_000_000 * elapsedMillis,
             _ -> haveMemberClocksAgreed,
             () -> localSkewMillis == 0);
-    return ArchiveWriter.open(disk, DIRECTORY, CLUSTER_ID, schedule, clock);
+    return ArchiveWriter.open(disk, directory, CLUSTER_ID, schedule, clock);
   }
 
   private void confirmRevision(ArchiveWriter writer, long revision) {

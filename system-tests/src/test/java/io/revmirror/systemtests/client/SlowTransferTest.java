@@ -143,6 +143,7 @@ class SlowTransferTest {
                       TransactionOptions.DEFAULT.withTimeout(Duration.ofMillis(500)),
                       transaction -> transaction.put(TEXT, "small", "value")))
           .isInstanceOf(RevmirrorException.class);
+      assertThat(largeCommit).isNotDone();
 
       assertThat(largeCommit).succeedsWithin(TIMEOUT);
       assertThat(attemptCount).hasValue(1);

@@ -17,7 +17,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
@@ -72,6 +71,7 @@ public final class ArchiveWriter implements Closeable {
   private final Set<String> corruptFileNames = ConcurrentHashMap.newKeySet();
 
   private Closeable lock;
+  private @Nullable Object directoryKey;
   private volatile Catalog savedCatalog;
   private long confirmedTimeMillis;
 
@@ -120,6 +120,7 @@ public final class ArchiveWriter implements Closeable {
   public static ArchiveWriter open(
       Disk disk, Path directory, UUID clusterId, BackupSchedule schedule, BackupClock clock)
       throws IOException {
+    clock.verifyLocalClock();
     disk.createDirectories(directory);
     if (!CatalogFile.exists(disk, directory)
         && !NAMES_BEFORE_CATALOG.containsAll(disk.listNames(directory))) {
@@ -142,7 +143,6 @@ public final class ArchiveWriter implements Closeable {
                 .formatted(directory, catalog.clusterId(), clusterId));
       }
       ArchiveWriter writer = new ArchiveWriter(disk, directory, lock, catalog, schedule, clock);
-      clock.verifyLocalClock();
       writer.verifyLastRevision();
       writer.isLastTimeVerified = writer.createReader().isLastTimeVerified();
       writer.deleteUnlistedFiles();
@@ -227,16 +227,16 @@ public final class ArchiveWriter implements Closeable {
    * it, and the revisions in between are a gap.
    */
   public synchronized void addSnapshot(SnapshotManifest manifest) throws IOException {
+    long timeMillis = clock.verifyLocalClock() ? clock.getTimeMillis() : SnapshotEntry.UNKNOWN_TIME;
     writeBlock();
+    requireSameBackup();
     if (manifest.revision() <= getRevision() && createReader().contradictsSnapshot(manifest)) {
       throw createMismatchFailure(manifest.revision());
     }
-    long timeMillis = clock.verifyLocalClock() ? clock.getTimeMillis() : SnapshotEntry.UNKNOWN_TIME;
     SnapshotEntry entry;
     try (DiskFile file = disk.openForReading(downloadPath)) {
       entry = new SnapshotEntry(manifest.revision(), timeMillis, file.getSize(), getUptimeMillis());
     }
-    requireSameBackup();
     disk.rename(downloadPath, directory.resolve(entry.getFileName()));
     disk.syncDirectory(directory);
     snapshots.removeIf(replaced -> replaced.revision() == entry.revision());
@@ -360,25 +360,20 @@ public final class ArchiveWriter implements Closeable {
     lock.close();
   }
 
-  /**
-   * Throws if another backup has appeared in the directory, as after a late mount. An earlier copy
-   * of this backup shares a snapshot with it.
-   */
-  private void requireSameBackup() {
-    List<SnapshotEntry> storedSnapshots;
-    try {
-      storedSnapshots = CatalogFile.readCatalog(disk, directory).snapshots();
-    } catch (IOException | RevmirrorException _) {
-      return; // The next save replaces a lost or damaged catalog.
+  /** Throws if a directory with another catalog has replaced this one, as after a late mount. */
+  private void requireSameBackup() throws IOException {
+    Object currentKey = disk.getDirectoryKey(directory);
+    if (!currentKey.equals(directoryKey) && CatalogFile.exists(disk, directory)) {
+      Catalog stored = CatalogFile.readCatalog(disk, directory);
+      if (!stored.snapshots().equals(savedCatalog.snapshots())
+          || !stored.segments().equals(savedCatalog.segments())) {
+        throw Failures.fromCode(
+            ErrorCode.PRECONDITION_FAILED,
+            directory
+                + " now holds another backup, as after a late mount; run the backup again to continue that one");
+      }
     }
-    if (!storedSnapshots.isEmpty()
-        && Collections.disjoint(storedSnapshots, savedCatalog.snapshots())
-        && Collections.disjoint(storedSnapshots, snapshots)) {
-      throw Failures.fromCode(
-          ErrorCode.PRECONDITION_FAILED,
-          directory
-              + " now holds another backup, as after a late mount; run the backup again to continue that one");
-    }
+    directoryKey = currentKey;
   }
 
   private synchronized Catalog createCatalog() {
@@ -429,7 +424,6 @@ public final class ArchiveWriter implements Closeable {
   }
 
   private synchronized void deleteFilesBefore(SnapshotEntry base) throws IOException {
-    requireSameBackup();
     snapshots.removeIf(snapshot -> snapshot.revision() < base.revision());
     while (segments.size() > 1 && segments.get(1).baseRevision() <= base.revision()) {
       segments.removeFirst();
@@ -494,7 +488,9 @@ public final class ArchiveWriter implements Closeable {
 
   private void deleteUnlistedFiles() throws IOException {
     Set<String> listedNames = createCatalog().getFileBytesByName().keySet();
-    for (String name : disk.listNames(directory)) {
+    List<String> names = disk.listNames(directory);
+    requireSameBackup();
+    for (String name : names) {
       if (DATA_FILE_NAME.matcher(name).matches() && !listedNames.contains(name)) {
         disk.delete(directory.resolve(name));
       }

@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
 
 /**
  * The clocks of a backup's host. Any wall clock may step, so the local one only checks the leaders'
- * commit times, and a forward step of it counts only once a commit time or a member's clock agrees.
+ * commit times, and a forward step of it counts only once a commit time or a leader's clock agrees.
  * Thread-safe.
  */
 public final class BackupClock {
@@ -53,7 +53,7 @@ public final class BackupClock {
   }
 
   /**
-   * Returns whether a member's clock has recently agreed with the local one, since its last step.
+   * Returns whether a leader's clock has recently agreed with the local one, since its last step.
    */
   synchronized boolean verifyLocalClock() {
     long currentOffsetMillis = wallClockMillis.getAsLong() - getElapsedMillis();

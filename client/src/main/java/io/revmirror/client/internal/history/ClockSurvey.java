@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.admin.ClusterStatus;
 import io.revmirror.client.internal.admin.DefaultNodeReport;
+import io.revmirror.protocol.admin.NodeRole;
 import io.revmirror.protocol.admin.NodeStatus;
 import java.util.List;
 import java.util.Optional;
@@ -47,10 +48,12 @@ public final class ClockSurvey {
     return hasAgreement;
   }
 
-  /** Returns whether the clock of at least one member agrees. */
+  /** Returns whether the leader's clock agrees. */
   public boolean verifyLocalClock() {
     // A silent member delays the status of the others by up to two timeouts.
-    return compareClocks(3 * TIMEOUT_MILLIS).stream().anyMatch(Optional::isPresent);
+    return compareClocks(3 * TIMEOUT_MILLIS).stream()
+        .flatMap(Optional::stream)
+        .anyMatch(status -> status.role() == NodeRole.LEADER);
   }
 
   private boolean verifyAllClocks() {

@@ -8,7 +8,7 @@ import java.util.Locale;
  * The catalog's description of a snapshot file.
  *
  * @param timeMillis the local time at which its download ended, or {@link #UNKNOWN_TIME} if no
- *     member's clock agreed
+ *     leader's clock agreed
  * @param uptimeMillis the {@link Catalog#uptimeMillis} at that time
  */
 public record SnapshotEntry(long revision, long timeMillis, long fileBytes, long uptimeMillis) {

@@ -79,7 +79,7 @@ record TimeSearch(ArchiveReader reader, Instant time) {
     for (SnapshotEntry entry : catalog.snapshots()) {
       if (entry.revision() == revision && entry.timeMillis() == SnapshotEntry.UNKNOWN_TIME) {
         throw createClockFailure(
-            "no member's clock agreed with the backup's at the snapshot of revision " + revision);
+            "no leader's clock agreed with the backup's at the snapshot of revision " + revision);
       }
       if (entry.revision() == revision && !isLater(entry.timeMillis())) {
         return;
