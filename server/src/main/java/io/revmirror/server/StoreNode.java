@@ -164,6 +164,15 @@ public final class StoreNode implements AutoCloseable {
     return raft != null && !coreLoop.isStopped() && raft.getReadBarrier().isCurrent();
   }
 
+  /** Returns whether the node's latest membership lists it as a voter. */
+  public boolean isVoter() {
+    if (raft == null) {
+      return false;
+    }
+    var member = raft.getTopology().findMember(raft.getContext().getNodeId());
+    return member != null && member.voter();
+  }
+
   /** Returns whether the node leads and accepts commits. */
   public boolean isLeader() {
     return raft != null

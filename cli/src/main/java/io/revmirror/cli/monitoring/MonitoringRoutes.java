@@ -135,7 +135,10 @@ final class MonitoringRoutes {
         : completedFuture(Optional.empty());
   }
 
-  private static HttpReply createReadinessReply(boolean isReady, String cause) {
+  private HttpReply createReadinessReply(boolean isReady, String cause) {
+    if (isReady && !node.isVoter()) {
+      return HttpReply.ofText(HttpResponseStatus.SERVICE_UNAVAILABLE, "not a voter");
+    }
     return isReady
         ? HttpReply.ofText(HttpResponseStatus.OK, "ready")
         : HttpReply.ofText(HttpResponseStatus.SERVICE_UNAVAILABLE, cause);

@@ -3,13 +3,16 @@ package io.revmirror.cli.monitoring;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.revmirror.client.Mirror;
+import io.revmirror.client.admin.AdminClient;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.cluster.Member;
 import io.revmirror.server.StoreNode;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.File;
@@ -83,6 +86,21 @@ class MonitoringServerTest {
           .startsWith("HTTP/1.1 503")
           .contains("revmirror member add");
     }
+  }
+
+  @Test
+  void learnerThatHasCaughtUpIsNotReady() throws IOException {
+    StoreNode learner = cluster.startNode(2);
+    try (AdminClient memberAdmin = AdminClient.create(cluster.getEndpoints().subList(0, 1), null)) {
+      memberAdmin
+          .addMember(new Member(2, cluster.getEndpoints().get(1), false), Duration.ofMinutes(1))
+          .join();
+    }
+    await().atMost(Duration.ofMinutes(1)).until(learner::isReady);
+
+    HttpReply reply =
+        new MonitoringRoutes(learner, null, null).handleRequest("/readyz", null).join();
+    assertThat(reply.status().code()).isEqualTo(503);
   }
 
   @Test

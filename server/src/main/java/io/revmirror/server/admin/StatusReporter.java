@@ -179,7 +179,7 @@ final class StatusReporter {
     String absentIds =
         raft.unreachableIds().stream().map(String::valueOf).collect(Collectors.joining(","));
     if (raft.diskState() == DiskState.VERIFIED) {
-      return "no leader: an election needs a majority of verified voters"
+      return "no leader, or this node was removed: an election needs a majority of verified voters"
           + (absentIds.isEmpty() ? "" : "; unreachable nodes: " + absentIds)
           + (raft.unreachableIds().stream().allMatch(membership::isVoter)
               ? ""
