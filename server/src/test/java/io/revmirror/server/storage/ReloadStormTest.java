@@ -197,7 +197,7 @@ class ReloadStormTest {
       outputDisk.createDirectories(Path.of("/"));
       Endpoint endpoint = new Endpoint(machine.getHost(), port);
       SimulatedProcess process = machine.startProcess();
-      PeerServer server = PeerServer.start(process, endpoint, Path.of("/spool"), _ -> false);
+      PeerServer server = PeerServer.start(process, endpoint, Path.of("/spool"), _ -> null);
       DownloadOptions options =
           new DownloadOptions(
               List.copyOf(services.keySet()),

@@ -9,9 +9,11 @@ import io.revmirror.client.internal.ClientContext;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.ClusterSelector;
 import io.revmirror.protocol.cluster.Member;
+import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.cluster.Welcome;
 import io.revmirror.protocol.read.SkippedRange;
@@ -64,6 +66,7 @@ public final class ClusterConnections {
 
   private List<NodeLink> connectedLinks = List.of();
   private volatile @Nullable UUID clusterId;
+  private volatile boolean hasConnectedNode;
   private volatile String problem = "";
   private volatile Set<String> revokedNames = Set.of();
   private long discoveryDeadlineNanos;
@@ -126,6 +129,18 @@ public final class ClusterConnections {
   /** Returns whether a node has reported {@code identity} as revoked. Thread-safe. */
   public boolean isRevoked(Identity identity) {
     return identity.matchesAnyName(revokedNames::contains);
+  }
+
+  /** Returns why {@code identity} gets no snapshot chunk, or null. Thread-safe. */
+  public @Nullable Failure findPeerRefusal(Identity identity) {
+    if (isRevoked(identity)) {
+      return RevokedIdentities.createRefusal(identity);
+    }
+    return hasConnectedNode
+        ? null
+        : new Failure(
+            ErrorCode.UNAVAILABLE,
+            "this mirror has no connection to a node, so it misses revocations");
   }
 
   /** Returns the highest revision of the cluster that this process has seen. Thread-safe. */
@@ -290,6 +305,7 @@ public final class ClusterConnections {
   }
 
   private void publishProblem() {
+    hasConnectedNode = !connectedLinks.isEmpty();
     problem = leader == null ? String.valueOf(createNoQuorumFailure().getMessage()) : "";
   }
 

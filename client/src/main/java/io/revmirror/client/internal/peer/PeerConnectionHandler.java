@@ -4,7 +4,6 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.Hello;
-import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.cluster.Welcome;
 import io.revmirror.protocol.runtime.Connection;
@@ -13,24 +12,25 @@ import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.snapshot.ChunkRequest;
 import java.util.List;
 import java.util.UUID;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One connection from another mirror. As at the store, snapshots need read access to all keys. */
 final class PeerConnectionHandler implements ConnectionHandler {
   private final SpoolService service;
-  private final Predicate<Identity> isRevoked;
+  private final Function<Identity, @Nullable Failure> revocationCheck;
   private @Nullable UUID clusterId;
 
-  PeerConnectionHandler(SpoolService service, Predicate<Identity> isRevoked) {
-    this.isRevoked = isRevoked;
+  PeerConnectionHandler(
+      SpoolService service, Function<Identity, @Nullable Failure> revocationCheck) {
+    this.revocationCheck = revocationCheck;
     this.service = service;
   }
 
   @Override
   public void onMessage(Connection connection, long requestId, Message message) {
-    if (isRevoked.test(connection.getIdentity())) {
-      Failure refusal = RevokedIdentities.createRefusal(connection.getIdentity());
+    Failure refusal = revocationCheck.apply(connection.getIdentity());
+    if (refusal != null) {
       refuseConnection(connection, requestId, refusal.code(), refusal.message());
     } else if (!connection.getIdentity().canReadAll()) {
       refuseConnection(

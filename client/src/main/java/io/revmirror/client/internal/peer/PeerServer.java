@@ -1,6 +1,7 @@
 package io.revmirror.client.internal.peer;
 
 import io.revmirror.protocol.Endpoint;
+import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.runtime.Listener;
@@ -13,7 +14,8 @@ import io.revmirror.protocol.transfer.SnapshotSink;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +38,7 @@ public final class PeerServer implements AutoCloseable {
       Environment environment,
       Endpoint endpoint,
       Path spoolDirectory,
-      Predicate<Identity> isRevoked) {
+      Function<Identity, @Nullable Failure> revocationCheck) {
     this.environment = environment;
     this.spoolDirectory = spoolDirectory;
     this.loop = environment.createEventLoop("revmirror-peer");
@@ -46,7 +48,10 @@ public final class PeerServer implements AutoCloseable {
       this.listener =
           environment
               .getNetwork()
-              .listen(endpoint, List.of(loop), _ -> new PeerConnectionHandler(service, isRevoked));
+              .listen(
+                  endpoint,
+                  List.of(loop),
+                  _ -> new PeerConnectionHandler(service, revocationCheck));
     } catch (RuntimeException e) {
       loop.close();
       diskWorker.close();
@@ -59,8 +64,8 @@ public final class PeerServer implements AutoCloseable {
       Environment environment,
       Endpoint endpoint,
       Path spoolDirectory,
-      Predicate<Identity> isRevoked) {
-    return new PeerServer(environment, endpoint, spoolDirectory, isRevoked);
+      Function<Identity, @Nullable Failure> revocationCheck) {
+    return new PeerServer(environment, endpoint, spoolDirectory, revocationCheck);
   }
 
   public int getPort() {

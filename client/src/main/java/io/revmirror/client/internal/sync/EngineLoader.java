@@ -67,7 +67,7 @@ final class EngineLoader {
         options.peerEndpoint() == null
             ? null
             : PeerServer.start(
-                environment, options.peerEndpoint(), spoolDirectory, cluster::isRevoked);
+                environment, options.peerEndpoint(), spoolDirectory, cluster::findPeerRefusal);
     int workerCount = Math.min(MAX_WORKER_COUNT, environment.getProcessorCount());
     workers = environment.createWorkerPool("revmirror-load", workerCount);
     cache =

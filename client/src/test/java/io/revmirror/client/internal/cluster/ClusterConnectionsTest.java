@@ -170,6 +170,19 @@ class ClusterConnectionsTest {
   }
 
   @Test
+  void refusesPeersWhileNoNodeCanReportARevocation() {
+    Identity identity = new Identity("peer", Role.READER, List.of());
+    assertThat(connections.findPeerRefusal(identity)).isNull();
+
+    cluster.nodes.forEach(node -> node.getMachine().killProcess());
+    cluster.runTwoTicks();
+
+    assertThat(connections.findPeerRefusal(identity))
+        .extracting(Failure::code)
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
   void keepsARevokedNameUntilTheLeaderOmitsIt() {
     Identity identity = new Identity("peer", Role.READER, List.of());
     cluster.getNode(1).pushMessage(new RevokedIdentities(List.of("peer")));
