@@ -8,6 +8,7 @@ import static io.revmirror.etcd.api.Compare.CompareResult.NOT_EQUAL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.client.admin.AdminClient;
+import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.etcd.api.Compare;
 import io.revmirror.etcd.api.KeyValue;
 import io.revmirror.etcd.api.PutRequest;
@@ -18,6 +19,7 @@ import io.revmirror.etcd.api.TxnResponse;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,12 +41,18 @@ class EtcdAmbiguousRevisionTest extends ThreeNodeFixture {
     for (int index = 0; index < LARGE_ROW_COUNT; index++) {
       revisionsByKey.put("large/", etcd.putRow("large/" + index, "x".repeat(1_000_000)));
     }
+    vouchForFirstNode();
+  }
+
+  /** Destroys the other disks, and vouches for the whole log of node 1 as the tail. */
+  private void vouchForFirstNode() throws IOException {
     EmbeddedCluster store = cluster.getStore();
+    Path lostDirectory = Files.createTempDirectory(directory, "lost");
     NODE_IDS.forEach(cluster::stopNode);
     Files.deleteIfExists(store.getDataDirectory(1).resolve("commit-hint"));
     for (int nodeId : NODE_IDS) {
       if (nodeId != 1) {
-        Files.move(store.getDataDirectory(nodeId), directory.resolve("lost-" + nodeId));
+        Files.move(store.getDataDirectory(nodeId), lostDirectory.resolve("node-" + nodeId));
       }
       store.startNode(nodeId);
     }
@@ -71,14 +79,46 @@ class EtcdAmbiguousRevisionTest extends ThreeNodeFixture {
   }
 
   @Test
-  void createRevisionIsReplacedWithoutRepeatingAVersion() {
+  void createRevisionIsReplacedWithoutChangingTheVersion() {
     etcd.putRow("a", "later");
 
     assertThat(putIf(compareCreate("a", revisionsByKey.get("a"))).getSucceeded()).isFalse();
     KeyValue row = readRow("a");
     assertThat(row.getValue()).isEqualTo(toBytes("later"));
-    assertThat(row.getVersion()).isEqualTo(3);
+    assertThat(row.getVersion()).isEqualTo(2);
     assertThat(putIf(compareCreate("a", row.getCreateRevision())).getSucceeded()).isTrue();
+  }
+
+  /** A lost put after the tail had version 2. */
+  @Test
+  void renumberingDoesNotProduceTheVersionOfALostCommit() {
+    assertThat(isTrue(compareCreate("a", revisionsByKey.get("a")))).isFalse();
+    assertThat(isTrue(compareMod("b", EQUAL, revisionsByKey.get("b")))).isFalse();
+
+    for (String key : List.of("a", "b")) {
+      assertThat(putIf(compareVersion(key, 2)).getSucceeded()).isFalse();
+      assertThat(putIf(compareVersion(key, 1)).getSucceeded()).isTrue();
+    }
+  }
+
+  @Test
+  void laterPutDoesNotProduceTheVersionOfALostCommit() throws IOException {
+    EmbeddedCluster store = cluster.getStore();
+    cluster.stopNode(1);
+    store.waitUntilReady();
+    etcd.close();
+    etcd = new EtcdConnection(cluster.getAddress(2));
+    etcd.putRow("a", "lost");
+    long lostVersion = readRow("a").getVersion();
+    vouchForFirstNode();
+    assertThat(readRow("a").getValue()).isEqualTo(toBytes("tail"));
+    etcd.putRow("a", "later");
+
+    boolean isMatch = isTrue(compareVersion("a", lostVersion));
+
+    ExpectedFailure.assertFails(
+        "version of a lost commit",
+        () -> assertThat(isMatch).as("version of a lost commit").isFalse());
   }
 
   @Test
@@ -150,6 +190,13 @@ class EtcdAmbiguousRevisionTest extends ThreeNodeFixture {
         .setTarget(Compare.CompareTarget.MOD)
         .setResult(result)
         .setModRevision(revision);
+  }
+
+  private static Compare.Builder compareVersion(String key, long version) {
+    return Compare.newBuilder()
+        .setKey(toBytes(key))
+        .setTarget(Compare.CompareTarget.VERSION)
+        .setVersion(version);
   }
 
   private static Compare.Builder compareCreate(String key, long revision) {

@@ -60,11 +60,10 @@ final class RowRenumberer {
   }
 
   private void putRows(CommitDraft draft, List<AmbiguousRow> rows) {
-    for (AmbiguousRow row : rows) {
+    for (int index = 0; index < rows.size(); index++) {
+      AmbiguousRow row = rows.get(index);
       StoredRow stored = requireNonNull(draft.getRow(row.stored().key()));
-      long writtenBytes = draft.getWrittenBytes();
-      if (writtenBytes > 0
-          && writtenBytes + stored.key().length + stored.value().length > maxCommitBytes) {
+      if (index > 0 && draft.getBytesAfterRenumbering(stored) > maxCommitBytes) {
         return;
       }
       draft.renumberRow(stored, row.isCreateRevision());

@@ -21,8 +21,8 @@ final class CommitBudget {
     this.maxCommitBytes = maxCommitBytes;
   }
 
-  long getWrittenBytes() {
-    return writtenBytes;
+  long getBytesAfterChange(int payloadBytes) {
+    return writtenBytes + CHANGE_OVERHEAD_BYTES + payloadBytes;
   }
 
   void raiseLimitToMaximum() {
@@ -30,7 +30,7 @@ final class CommitBudget {
   }
 
   void chargeChange(int payloadBytes) {
-    writtenBytes += CHANGE_OVERHEAD_BYTES + payloadBytes;
+    writtenBytes = getBytesAfterChange(payloadBytes);
     requireRoom(0);
   }
 

@@ -79,9 +79,9 @@ public final class CommitDraft implements RowReader {
     return rows.countRows(range);
   }
 
-  /** Returns what the writes so far count toward the commit limit. */
-  public long getWrittenBytes() {
-    return budget.getWrittenBytes();
+  /** Returns what the writes so far and a renumbering of {@code row} count toward the limit. */
+  public long getBytesAfterRenumbering(StoredRow row) {
+    return budget.getBytesAfterChange(RowChange.getDataBytes(row));
   }
 
   public CostMeter getMeter() {
@@ -104,13 +104,14 @@ public final class CommitDraft implements RowReader {
     chargeChange(key.length + value.length);
     StoredRow current = getRow(key);
     long createRevision = current == null ? commitRevision : current.createRevision();
-    long version = current == null ? 1 : getNextVersion(current);
+    long version =
+        current == null ? 1 : current.version() + (current.modRevision() < commitRevision ? 1 : 0);
     replaceRow(key, current, new StoredRow(key, value, createRevision, commitRevision, version));
   }
 
   /**
    * Puts the value of {@code row}, which this draft has returned and not changed since. Its version
-   * grows even if {@code replacesCreateRevision}, or an earlier version could match again.
+   * stays: a lower one would match an earlier write, and a higher one a lost commit.
    */
   public void renumberRow(StoredRow row, boolean replacesCreateRevision) {
     chargeChange(RowChange.getDataBytes(row));
@@ -118,7 +119,7 @@ public final class CommitDraft implements RowReader {
     replaceRow(
         row.key(),
         row,
-        new StoredRow(row.key(), row.value(), createRevision, commitRevision, getNextVersion(row)));
+        new StoredRow(row.key(), row.value(), createRevision, commitRevision, row.version()));
   }
 
   /** Deletes the row with {@code key}. The delete of an absent key is a write too. */
@@ -215,10 +216,6 @@ public final class CommitDraft implements RowReader {
   private void chargeChange(int payloadBytes) {
     meter.chargeChange(payloadBytes);
     budget.chargeChange(payloadBytes);
-  }
-
-  private long getNextVersion(StoredRow row) {
-    return row.version() + (row.modRevision() < commitRevision ? 1 : 0);
   }
 
   private static long getValueBytes(@Nullable StoredRow row) {

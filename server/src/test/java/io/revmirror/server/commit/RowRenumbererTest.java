@@ -7,6 +7,7 @@ import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.Keys;
+import io.revmirror.engine.model.Limits;
 import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.server.validation.WriteRestriction;
@@ -20,8 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RowRenumbererTest {
   private static final long VOUCH_REVISION = 1000;
 
-  @AutoClose private final TestLeader leader = new TestLeader(TestLeader.CONFIG);
-  private final TestSession session = new TestSession(leader);
+  @AutoClose private TestLeader leader = new TestLeader(TestLeader.CONFIG);
+  private TestSession session = new TestSession(leader);
 
   @Test
   void oneRetrySucceedsAtAQuotaAlthoughTheRowsExceedACommit() {
@@ -33,6 +34,21 @@ class RowRenumbererTest {
 
     createGuardedDelete(keys).expectFailure(GUARD_FAILED);
     assertThat(keys).allMatch(key -> value.equals(leader.getValue(key)));
+    createGuardedDelete(keys).expectCommit();
+  }
+
+  /** The rows exceed the limit only with the overhead of the last change. */
+  @Test
+  void oneRetrySucceedsAtTheHighestCommitLimit() {
+    leader.close();
+    leader = new TestLeader(TestLeader.CONFIG.withMaxCommitBytes(Limits.MAX_COMMIT_BYTES));
+    session = new TestSession(leader);
+    List<String> keys = IntStream.range(0, 8).mapToObj(index -> "a/" + index).toList();
+    String value = "x".repeat((1 << 20) - 10);
+    keys.forEach(key -> session.beginTransaction().putRow(key, value).expectCommit());
+    vouchForWholeLog();
+
+    createGuardedDelete(keys).expectFailure(GUARD_FAILED);
     createGuardedDelete(keys).expectCommit();
   }
 
