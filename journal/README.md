@@ -246,7 +246,9 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-refusal-claims-kept-commit-is-lost](bug-refusal-claims-kept-commit-is-lost.md): After a `vouch` that lost nothing, a refusal said that a kept commit was lost.
 - [bug-reinstate-with-silent-node](bug-reinstate-with-silent-node.md): Not reproduced: `identity reinstate` was suspected to fail on every attempt while one node is silent.
 - [bug-renewal-of-copied-certificate](bug-renewal-of-copied-certificate.md): `certs renew` wrote an admin key into the directory of a reader that held a copy of the admin's public certificate.
+- [bug-renumbering-exceeds-commit-limit](bug-renumbering-exceeds-commit-limit.md): With `max-commit-bytes` at 8 MiB, a renumbering could exceed the limit on every retry.
 - [bug-resolve-inside-body](bug-resolve-inside-body.md): `resolveCommit` and `waitForPropagation` worked inside a transaction body.
+- [bug-restore-forgets-ambiguous-revisions](bug-restore-forgets-ambiguous-revisions.md): After a `vouch` and a `restore`, a guard on a lost commit's revision matched the abandoned write again.
 - [bug-restore-of-revoked-node](bug-restore-of-revoked-node.md): A restored cluster never started if a founding node had a revoked name, and `ready` named a false cause.
 - [bug-resumed-watches-exhaust-heap](bug-resumed-watches-exhaust-heap.md): Watches and subscribers that resumed from the log each held their own copy of it, and exhausted the heap of one node after another.
 - [bug-reverse-scan-retry-storm](bug-reverse-scan-retry-storm.md): Transactions that read with `reverse().limit(1)` and appended caused a retry storm.
@@ -295,6 +297,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-untrue-command-results](bug-untrue-command-results.md): Some commands printed untrue messages or exit codes.
 - [bug-upgrade-reinstates-identity](bug-upgrade-reinstates-identity.md): The upgrade reinstated a revoked certificate that has several common names.
 - [bug-verify-through-alias](bug-verify-through-alias.md): `verify` succeeded for an unreachable member whose endpoint led to another node.
+- [bug-version-matches-lost-commit](bug-version-matches-lost-commit.md): Open: after a `vouch` that loses commits, later writes give a row the `version` of a lost commit.
 - [bug-vouch-applies-abandoned-write](bug-vouch-applies-abandoned-write.md): Open: a `vouch` that loses commits can apply a write that was resolved as "not committed", and with a rolled-back disk it confirms that write's revision.
 - [bug-vouch-commits-abandoned-tail](bug-vouch-commits-abandoned-tail.md): A `vouch` committed a former leader's abandoned entries at the revisions of lost commits, which then counted as kept.
 - [bug-watch-across-failover](bug-watch-across-failover.md): A leader crash ended `etcdctl watch` instead of letting it resume.

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.revmirror.engine.snapshot.SnapshotManifest;
+import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.server.state.RevisionClock;
 import java.time.Instant;
 import java.util.Arrays;
@@ -18,7 +19,7 @@ import java.util.random.RandomGenerator;
  * different files.
  */
 public final class RestoredClusterId {
-  private static final int VERSION = 7;
+  private static final int VERSION = Topology.RESTORED_ID_VERSION;
 
   /** Higher revisions are not exact as doubles, in metrics and JSON. */
   private static final long MAX_REVISION = 1L << 53;

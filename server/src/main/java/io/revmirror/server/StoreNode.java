@@ -10,10 +10,12 @@ import io.revmirror.engine.snapshot.ZstdLibrary;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.admin.NodeStatus;
 import io.revmirror.protocol.cluster.RevokedIdentities;
+import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.runtime.Listener;
 import io.revmirror.protocol.runtime.WorkerPool;
+import io.revmirror.protocol.snapshot.BackupAttachment;
 import io.revmirror.raft.model.Member;
 import io.revmirror.raft.model.Membership;
 import io.revmirror.server.admin.AdminService;
@@ -28,6 +30,7 @@ import io.revmirror.server.scheduler.FairExecutor;
 import io.revmirror.server.service.ClientRegistry;
 import io.revmirror.server.service.ConnectionAcceptor;
 import io.revmirror.server.service.StoreService;
+import io.revmirror.server.state.ReplicatedState;
 import io.revmirror.server.storage.NodeStorage;
 import io.revmirror.server.storage.StorageFormat;
 import java.io.IOException;
@@ -98,8 +101,8 @@ public final class StoreNode implements AutoCloseable {
   }
 
   /**
-   * Like {@link #format}, but the new cluster starts with the content and the revoked identities of
-   * {@code backupFile}.
+   * Like {@link #format}, but the new cluster starts with the content, the revoked identities and
+   * the skipped revisions of {@code backupFile}.
    *
    * @param clusterId from {@link RestoredClusterId#generateId}
    * @return the first revision of the new cluster
@@ -109,11 +112,13 @@ public final class StoreNode implements AutoCloseable {
     ZstdLibrary.requireLoaded();
     long firstRevision;
     RevokedIdentities revocations;
+    List<SkippedRange> skippedRanges;
     try (SnapshotFile backup = SnapshotFile.open(disk, backupFile)) {
       firstRevision = RestoredClusterId.getFirstRevision(clusterId, backup.getManifest());
+      skippedRanges = RestoredRanges.listRanges(backup.getManifest(), firstRevision);
       revocations =
           requireNonNullElse(
-              RevokedIdentities.fromBackup(backup.getManifest()), RevokedIdentities.NONE);
+              BackupAttachment.decode(backup.getManifest()).revocations(), RevokedIdentities.NONE);
     }
     StorageFormat.restoreDirectory(
         config.storage(),
@@ -121,7 +126,8 @@ public final class StoreNode implements AutoCloseable {
         new NodeIdentity(clusterId, config.nodeId()),
         createFoundingMembership(config).withRevokedNames(revocations.names()),
         backupFile,
-        firstRevision);
+        firstRevision,
+        ReplicatedState.createRestoredAttachment(skippedRanges));
     return firstRevision;
   }
 

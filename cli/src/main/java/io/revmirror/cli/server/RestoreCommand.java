@@ -17,6 +17,7 @@ import io.revmirror.protocol.security.CertificateIdentity;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;
 import io.revmirror.protocol.security.TlsConfig;
+import io.revmirror.protocol.snapshot.BackupAttachment;
 import io.revmirror.server.NodeConfig;
 import io.revmirror.server.RestoredClusterId;
 import io.revmirror.server.StoreNode;
@@ -152,7 +153,7 @@ public final class RestoreCommand extends NodeCommand {
     try (SnapshotFile file = SnapshotFile.open(disk, backupFile)) {
       backup = file.getManifest();
     }
-    RevokedIdentities revocations = RevokedIdentities.fromBackup(backup);
+    RevokedIdentities revocations = BackupAttachment.decode(backup).revocations();
     if (revocations != null) {
       requireUnrevokedNode(revocations.names());
     }

@@ -9,8 +9,10 @@ import io.revmirror.engine.EngineView;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.engine.disk.SnapshotFileWriter;
 import io.revmirror.engine.model.KeyRange;
-import io.revmirror.protocol.cluster.RevokedIdentities;
+import io.revmirror.protocol.read.SkippedRange;
+import io.revmirror.protocol.snapshot.BackupAttachment;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
 
@@ -19,11 +21,13 @@ public final class ArchivedState implements AutoCloseable {
   private final Engine engine;
   private final EngineView view;
   private final Catalog catalog;
+  private final List<SkippedRange> skippedRanges;
 
-  ArchivedState(Engine engine, Catalog catalog) {
+  ArchivedState(Engine engine, Catalog catalog, List<SkippedRange> skippedRanges) {
     this.engine = engine;
     this.view = engine.openView();
     this.catalog = catalog;
+    this.skippedRanges = skippedRanges;
   }
 
   /** Returns the revision of this state. */
@@ -56,16 +60,16 @@ public final class ArchivedState implements AutoCloseable {
 
   /**
    * Writes or replaces {@code backupFile} in the format of {@code AdminClient.backup}. It has the
-   * identities that were revoked at the end of the backup, also for an earlier revision.
+   * revoked identities and the skipped revisions of the end of the backup, also for an earlier
+   * revision.
    */
   public void saveSnapshot(Path backupFile) {
-    RevokedIdentities revocations = catalog.revocations();
     Futures.joinFuture(
         SnapshotFileWriter.writeView(
             () -> SnapshotFileWriter.createUnlocked(new LocalDisk(), backupFile),
             view,
             catalog.clusterId(),
-            revocations == null ? new byte[0] : revocations.encodeAttachment(),
+            new BackupAttachment(catalog.revocations(), skippedRanges).encode(),
             ForkJoinPool.commonPool(),
             ForkJoinPool.getCommonPoolParallelism(),
             () -> false));

@@ -7,6 +7,7 @@ import io.revmirror.client.history.model.WriterActivity;
 import io.revmirror.client.internal.history.ActivityTable;
 import io.revmirror.client.internal.history.ArchiveReader;
 import io.revmirror.client.internal.history.TimeBounds;
+import io.revmirror.engine.Engine;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.snapshot.ZstdLibrary;
@@ -123,7 +124,13 @@ public final class BackupArchive {
 
   /** Loads the rows and indexes of {@code revision}, into as much memory as a mirror takes. */
   public ArchivedState loadState(long revision) throws IOException {
-    return new ArchivedState(reader.loadEngine(revision), reader.catalog());
+    Engine engine = reader.loadEngine(revision);
+    try {
+      return new ArchivedState(engine, reader.catalog(), reader.readSkippedRanges());
+    } catch (IOException | RuntimeException e) {
+      engine.close();
+      throw e;
+    }
   }
 
   ArchiveReader getReader() {

@@ -4,6 +4,7 @@ import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.Message;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,9 @@ public record Topology(long term, int leaderId, List<Member> members) implements
   /** Each election after a {@code vouch} advances the term past a multiple of this. */
   public static final long TERMS_PER_VOUCH = 10_000_000;
 
+  /** The UUID version of the id of a restored cluster. */
+  public static final int RESTORED_ID_VERSION = 7;
+
   public static Topology readFrom(ByteReader reader) {
     return new Topology(
         reader.readVarLong(), reader.readVarInt(), reader.readList(Member::readFrom));
@@ -23,6 +27,11 @@ public record Topology(long term, int leaderId, List<Member> members) implements
   @Override
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(term).writeVarInt(leaderId).writeList(members, Member::writeTo);
+  }
+
+  /** Returns whether a vouch may have occurred in the cluster, or in the source of its restore. */
+  public boolean mayHaveSkippedRanges(UUID clusterId) {
+    return term >= TERMS_PER_VOUCH || clusterId.version() == RESTORED_ID_VERSION;
   }
 
   public @Nullable Member findMember(int nodeId) {

@@ -1,5 +1,7 @@
 package io.revmirror.protocol.read;
 
+import io.revmirror.engine.batch.ChangeBatch;
+import io.revmirror.engine.batch.OriginSection;
 import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.ErrorCode;
@@ -12,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * revision, so any commit that had one is lost.
  */
 public record SkippedRange(long afterRevision, long beforeRevision, Tail tail) {
+  /** In a skipping batch: the clock, the mark, the compact revision and an empty list. */
+  private static final int PRECEDING_METADATA_VARINT_COUNT = 4;
+
   /**
    * The commits before a range that the vouch committed without knowing whether they had been. A
    * lost leader may have given their revisions to other commits.
@@ -38,6 +43,15 @@ public record SkippedRange(long afterRevision, long beforeRevision, Tail tail) {
             reader.readVarLong(),
             reader.readVarLong(),
             reader.readBoolean()));
+  }
+
+  /** Returns the range in the metadata of {@code batch}, which must skip revisions. */
+  public static SkippedRange fromBatch(ChangeBatch batch) {
+    ByteReader reader = OriginSection.skipSection(batch);
+    for (int index = 0; index < PRECEDING_METADATA_VARINT_COUNT; index++) {
+      reader.readVarLong();
+    }
+    return readFrom(reader);
   }
 
   public static boolean isLost(long revision, List<SkippedRange> ranges) {

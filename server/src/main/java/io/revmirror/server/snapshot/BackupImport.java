@@ -13,7 +13,11 @@ public final class BackupImport {
 
   /** Writes the rows of {@code backup} as the state at {@code revision}. Blocks. */
   public static void importBackup(
-      DataDirectory directory, SnapshotFile backup, long revision, SnapshotMetadata metadata)
+      DataDirectory directory,
+      SnapshotFile backup,
+      long revision,
+      SnapshotMetadata metadata,
+      byte[] stateAttachment)
       throws IOException {
     SnapshotManifest source = backup.getManifest();
     try (CheckpointStore store = new CheckpointStore(directory);
@@ -21,7 +25,7 @@ public final class BackupImport {
       for (int index = 0; index < source.getChunkCount(); index++) {
         file.writer().appendChunk(index, backup.readChunk(index));
       }
-      byte[] attachment = new CheckpointAttachment(metadata, new byte[0]).encode();
+      byte[] attachment = new CheckpointAttachment(metadata, stateAttachment).encode();
       file.commit(
           new SnapshotManifest(
               store.getClusterId(),

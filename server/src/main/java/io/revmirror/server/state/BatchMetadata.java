@@ -10,7 +10,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a change batch that only store nodes read. The batch's format version covers it.
+ * The part of a change batch that only store nodes read. The batch's format version covers it. A
+ * restore reads {@code skippedRange} with {@link SkippedRange#fromBatch}.
  *
  * @param clockMillis the cluster clock: the monotonic time that all leaders so far have measured.
  *     It never runs ahead of real time, whatever a wall clock does.

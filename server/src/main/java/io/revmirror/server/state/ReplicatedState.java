@@ -43,8 +43,8 @@ public final class ReplicatedState {
   /**
    * Continues from a checkpoint.
    *
-   * @param attachment the checkpoint's {@link #captureAttachment}, or an empty array for a new or
-   *     restored cluster
+   * @param attachment the checkpoint's {@link #captureAttachment} or {@link
+   *     #createRestoredAttachment}, or an empty array for a new cluster
    */
   public ReplicatedState(Engine engine, byte[] attachment, long conflictWindowBytes) {
     this.engine = engine;
@@ -124,16 +124,33 @@ public final class ReplicatedState {
     List<SkippedRange> capturedRanges = skippedRanges;
     List<EtcdDeletion> capturedDeletions = listUnrecordedDeletions();
     SessionTable copy = sessions.createCopy();
-    return () -> {
-      ByteWriter writer = new ByteWriter().writeVarLong(capturedRevision);
-      copy.writeTo(writer, isClusterUpgraded);
-      // Only an upgraded cluster fills these lists, so earlier versions never meet them.
-      if (!capturedRanges.isEmpty() || !capturedDeletions.isEmpty()) {
-        writer.writeList(capturedRanges, SkippedRange::writeTo);
-        writer.writeList(capturedDeletions, EtcdDeletion::writeTo);
-      }
-      return writer.toByteArray();
-    };
+    return () ->
+        encodeAttachment(
+            capturedRevision, copy, capturedRanges, capturedDeletions, isClusterUpgraded);
+  }
+
+  /** Returns the attachment of a restored cluster that inherits {@code skippedRanges}. */
+  public static byte[] createRestoredAttachment(List<SkippedRange> skippedRanges) {
+    return skippedRanges.isEmpty()
+        ? new byte[0]
+        : encodeAttachment(
+            0, new SessionTable(), skippedRanges, List.of(), /* isClusterUpgraded= */ true);
+  }
+
+  private static byte[] encodeAttachment(
+      long compactRevision,
+      SessionTable sessions,
+      List<SkippedRange> skippedRanges,
+      List<EtcdDeletion> deletions,
+      boolean isClusterUpgraded) {
+    ByteWriter writer = new ByteWriter().writeVarLong(compactRevision);
+    sessions.writeTo(writer, isClusterUpgraded);
+    // Only an upgraded cluster or its backup fills these lists, which earlier versions refuse.
+    if (!skippedRanges.isEmpty() || !deletions.isEmpty()) {
+      writer.writeList(skippedRanges, SkippedRange::writeTo);
+      writer.writeList(deletions, EtcdDeletion::writeTo);
+    }
+    return writer.toByteArray();
   }
 
   /** Returns the revision below which the etcd API refuses to read history, or 0. Thread-safe. */

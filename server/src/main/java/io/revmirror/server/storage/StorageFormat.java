@@ -38,7 +38,8 @@ public final class StorageFormat {
       NodeIdentity identity,
       Membership membership,
       Path backupFile,
-      long newRevision)
+      long newRevision,
+      byte[] stateAttachment)
       throws IOException {
     LogWrite initialWrite = LogWrite.createInitial(membership);
     LogPosition position = initialWrite.entries().getLast().getPosition();
@@ -54,7 +55,11 @@ public final class StorageFormat {
       try (DataDirectory directory =
           DataDirectory.openForRestore(disk, config.dataDirectory(), identity)) {
         BackupImport.importBackup(
-            directory, backup, newRevision, new SnapshotMetadata(position, membership));
+            directory,
+            backup,
+            newRevision,
+            new SnapshotMetadata(position, membership),
+            stateAttachment);
         createLog(
             config,
             directory,

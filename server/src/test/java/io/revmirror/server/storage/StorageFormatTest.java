@@ -58,7 +58,13 @@ class StorageFormatTest extends StorageTestBase {
     TestNode node = createNodeWithOnlyABackup();
 
     StorageFormat.restoreDirectory(
-        TestNode.SMALL_CONFIG, node.disk, node.identity, TestNode.MEMBERSHIP, BACKUP_FILE, 1000);
+        TestNode.SMALL_CONFIG,
+        node.disk,
+        node.identity,
+        TestNode.MEMBERSHIP,
+        BACKUP_FILE,
+        1000,
+        new byte[0]);
     node.start();
 
     assertThat(node.getRevision()).isEqualTo(1000);
@@ -112,14 +118,21 @@ class StorageFormatTest extends StorageTestBase {
                     node.identity,
                     TestNode.MEMBERSHIP,
                     BACKUP_FILE,
-                    1000))
+                    1000,
+                    new byte[0]))
         .isInstanceOf(MalformedDataException.class);
     assertThat(DataDirectory.isUsed(node.disk, TestNode.SMALL_CONFIG.dataDirectory())).isFalse();
   }
 
   private static void restoreBackup(TestNode node, NodeIdentity identity) throws IOException {
     StorageFormat.restoreDirectory(
-        TestNode.SMALL_CONFIG, node.disk, identity, TestNode.MEMBERSHIP, BACKUP_FILE, 1000);
+        TestNode.SMALL_CONFIG,
+        node.disk,
+        identity,
+        TestNode.MEMBERSHIP,
+        BACKUP_FILE,
+        1000,
+        new byte[0]);
   }
 
   private TestNode createNodeWithOnlyABackup() throws IOException {

@@ -31,9 +31,12 @@ import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.protocol.commit.Committed;
+import io.revmirror.protocol.read.DelayProbe;
+import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.EventLoop;
 import io.revmirror.protocol.runtime.WorkerPool;
+import io.revmirror.protocol.snapshot.BackupAttachment;
 import io.revmirror.protocol.transfer.DownloadOptions;
 import io.revmirror.protocol.transfer.FileSink;
 import io.revmirror.protocol.transfer.SnapshotDownload;
@@ -234,7 +237,10 @@ public final class DefaultAdminClient extends AdminClient {
         runAfterCheckpoint(
             new CheckpointRequest(false),
             timeout,
-            (status, revision) -> downloadSnapshot(status, revision, backupFile)));
+            (status, revision) ->
+                fetchSkippedRanges(status)
+                    .thenCompose(
+                        ranges -> downloadSnapshot(status, ranges, revision, backupFile))));
   }
 
   /** Replaces the endpoints, also for the retries of running operations. */
@@ -396,8 +402,20 @@ public final class DefaultAdminClient extends AdminClient {
             .toList());
   }
 
+  /** Yields at least the ranges up to the revision of {@code status}, which bounds a backup's. */
+  private CompletableFuture<List<SkippedRange>> fetchSkippedRanges(ClusterStatus status) {
+    NodeStatus leader = StatusChecks.getLeaderStatus(status);
+    if (!leader.topology().mayHaveSkippedRanges(leader.clusterId())) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    Endpoint endpoint = StatusChecks.requireLeader(status).endpoint();
+    return caller
+        .callNode(endpoint, new DelayProbe(), DelayProbe.class, CALL_TIMEOUT_NANOS)
+        .thenApply(DelayProbe::skippedRanges);
+  }
+
   private CompletableFuture<SnapshotManifest> downloadSnapshot(
-      ClusterStatus status, long minRevision, Path backupFile) {
+      ClusterStatus status, List<SkippedRange> skippedRanges, long minRevision, Path backupFile) {
     NodeStatus leader = StatusChecks.getLeaderStatus(status);
     Hello hello = NodeCaller.createHello(leader.clusterId());
     DownloadOptions options =
@@ -418,9 +436,11 @@ public final class DefaultAdminClient extends AdminClient {
                         environment.getDisk(),
                         backupFile.toAbsolutePath(),
                         manifest.withAttachment(
-                            new RevokedIdentities(
-                                    StatusChecks.getRevokedNames(status, manifest.revision()))
-                                .encodeAttachment())))
+                            new BackupAttachment(
+                                    new RevokedIdentities(
+                                        StatusChecks.getRevokedNames(status, manifest.revision())),
+                                    skippedRanges)
+                                .encode())))
             .getResult());
   }
 }

@@ -91,7 +91,7 @@ final class TermFence {
     }
     long minRevision =
         Math.max(revisionFloor.getRevision(), followsVouch(topology) ? 0 : probedRevision);
-    if (minRevision == 0 && topology.term() < Topology.TERMS_PER_VOUCH) {
+    if (minRevision == 0 && !topology.mayHaveSkippedRanges(connection.getWelcome().clusterId())) {
       acceptLeader(topology);
     } else if (pendingChecks.add(connection)) {
       Futures.addCallback(

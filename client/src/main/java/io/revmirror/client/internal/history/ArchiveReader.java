@@ -17,11 +17,14 @@ import io.revmirror.engine.row.RowSlice;
 import io.revmirror.engine.snapshot.ChunkDescriptor;
 import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.read.SkippedRange;
+import io.revmirror.protocol.snapshot.BackupAttachment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ForkJoinPool;
@@ -60,8 +63,35 @@ public record ArchiveReader(Disk disk, Path directory, Catalog catalog) {
    */
   public <T> T readSnapshotFor(long revision, SnapshotFunction<T> loader) throws IOException {
     catalog.requireRevisions(revision, revision);
+    return readFirstIntactSnapshot(catalog.listSnapshotsFor(revision), loader);
+  }
+
+  /** Returns the revisions that vouches had skipped at the readable end of the backup. */
+  public List<SkippedRange> readSkippedRanges() throws IOException {
+    return readFirstIntactSnapshot(catalog.snapshots().reversed(), this::collectSkippedRanges);
+  }
+
+  private List<SkippedRange> collectSkippedRanges(SnapshotEntry snapshot) throws IOException {
+    List<SkippedRange> ranges = new ArrayList<>();
+    try (SnapshotFile file = openSnapshot(snapshot)) {
+      ranges.addAll(BackupAttachment.decode(file.getManifest()).skippedRanges());
+    } catch (MalformedDataException e) {
+      throw createDamageFailure(snapshot, e);
+    }
+    forEachReadableBatch(
+        snapshot.revision(),
+        batch -> {
+          if (batch.skipsRevisions()) {
+            ranges.add(SkippedRange.fromBatch(batch));
+          }
+        });
+    return ranges;
+  }
+
+  private static <T> T readFirstIntactSnapshot(
+      List<SnapshotEntry> snapshots, SnapshotFunction<T> loader) throws IOException {
     Exception firstFailure = null;
-    for (SnapshotEntry snapshot : catalog.listSnapshotsFor(revision)) {
+    for (SnapshotEntry snapshot : snapshots) {
       try {
         return loader.apply(snapshot);
       } catch (IOException | UncheckedIOException | RevmirrorException e) {

@@ -12,6 +12,7 @@ import io.revmirror.engine.disk.SnapshotFileWriter;
 import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.cluster.RevokedIdentities;
+import io.revmirror.protocol.snapshot.BackupAttachment;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -246,7 +247,7 @@ public final class ArchiveWriter implements Closeable {
     if (manifest.revision() > getRevision()) {
       segments.add(Segment.createEmpty(manifest.revision(), manifest.historyHash()));
       confirmTime(() -> clock.getTimeMillis() - (getUptimeMillis() - downloadUptimeMillis));
-      revocations = RevokedIdentities.fromBackup(manifest);
+      revocations = BackupAttachment.decode(manifest).revocations();
     } else if (segments.getLast().fileBytes() > 0) {
       startSegment();
     }

@@ -1,0 +1,107 @@
+package io.revmirror.cli.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.TransactionOptions;
+import io.revmirror.client.history.model.BackupSchedule;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.server.embedded.EmbeddedCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A revision of the tail of a vouched log stays ambiguous in a restored cluster. */
+class RestoreAfterVouchTest extends BackupFixture {
+  private static final long TAIL_REVISION = 2;
+
+  @BeforeEach
+  void vouchForTail() throws IOException {
+    assertThat(commitWrites("", "a=tail")).isEqualTo(TAIL_REVISION);
+    waitUntilSaved();
+    vouchAndCommit(copyDisk(cluster.getDataDirectory(1)));
+    waitUntilSaved();
+    backup.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void backupFileKeepsTheAmbiguity(int restoreCount) throws IOException {
+    for (int index = 0; index < restoreCount; index++) {
+      Path backupFile = directory.resolve("file-" + index);
+      runCommand("backup", backupFile).waitForJson(0);
+      restoreCluster(backupFile, "");
+    }
+
+    assertTailRevisionIsAmbiguous();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --revision=" + TAIL_REVISION})
+  void continuousBackupAcrossTheVouchKeepsTheAmbiguity(String options) throws IOException {
+    restoreCluster(backupDirectory, options);
+
+    assertTailRevisionIsAmbiguous();
+  }
+
+  @Test
+  void continuousBackupAfterTheVouchKeepsTheAmbiguity() throws IOException {
+    backupDirectory = directory.resolve("later-backup");
+    startBackup(BackupSchedule.DEFAULT);
+    waitUntilSaved();
+    backup.close();
+    restoreCluster(backupDirectory, "");
+
+    assertTailRevisionIsAmbiguous();
+  }
+
+  @Test
+  void stateBeforeTheTailHasNoAmbiguousRevision() throws IOException {
+    restoreCluster(backupDirectory, " --revision=1");
+
+    assertThat(client.readAtLeast(TAIL_REVISION, view -> view.find(ROWS.selectAll())).value())
+        .isEmpty();
+  }
+
+  private void restoreCluster(Path source, String options) throws IOException {
+    cluster.close();
+    Path restored = Files.createTempDirectory(directory, "restored");
+    runCommand(
+            "restore --node-id=1 --members=1=127.0.0.1:7400" + options,
+            source,
+            "--data-dir",
+            restored.resolve("node-1/data"),
+            "--marker-dir",
+            restored.resolve("markers"))
+        .waitForJson(0);
+    cluster = EmbeddedCluster.start(restored, 1);
+    reconnectClient();
+  }
+
+  private void assertTailRevisionIsAmbiguous() {
+    assertThatThrownBy(() -> client.readAtLeast(TAIL_REVISION, view -> view.find(ROWS.selectAll())))
+        .hasMessageContaining("a vouch may have lost another commit");
+    assertThatThrownBy(() -> putWithGuard(TAIL_REVISION))
+        .isInstanceOfSatisfying(
+            RevmirrorException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.GUARD_FAILED));
+    assertThat(readRows()).containsEntry("a", "tail");
+    putWithGuard(
+        client.readFresh(view -> view.find(ROWS.selectAll())).value().getFirst().modRevision());
+    assertThat(readRows()).containsEntry("a", "edited");
+  }
+
+  private void putWithGuard(long modRevision) {
+    client.write(
+        TransactionOptions.DEFAULT,
+        transaction -> {
+          transaction.requireModRevision(ROWS, "a", modRevision);
+          transaction.put(ROWS, "a", "edited");
+        });
+  }
+}
