@@ -6,6 +6,6 @@ Cause: a stream was charged 2 KiB like a unary call, plus 320 bytes for its watc
 
 `RequestMeter` now charges a stream 4 KiB. Cost: a node admits about 60,000 such streams instead of 115,000.
 
-The live heap falls from 440 MB to 245 MB. A refused stream that a raw HTTP/2 client never closes still retains about 1.6 KB without a charge.
+The live heap falls from 440 MB to 245 MB. Refused streams had [a bug of their own](bug-etcd-ended-stream-retained.md).
 
 Test: `EtcdMemoryBudgetTest.watchStreamsAreChargedWhatTheyRetain`.

@@ -11,6 +11,7 @@ import io.revmirror.engine.model.Limits;
 import io.revmirror.etcd.call.Caller;
 import io.revmirror.etcd.call.CallerInterceptor;
 import io.revmirror.etcd.call.CredentialMonitor;
+import io.revmirror.etcd.call.EndedStreamCloser;
 import io.revmirror.etcd.call.Http2Transport;
 import io.revmirror.etcd.call.MonotonicRevision;
 import io.revmirror.etcd.call.RequestMarshaller;
@@ -78,6 +79,7 @@ public final class EtcdServer implements AutoCloseable {
             .permitKeepAliveTime(1, SECONDS)
             .permitKeepAliveWithoutCalls(true)
             .addTransportFilter(new CredentialMonitor(store, transport))
+            .addTransportFilter(new EndedStreamCloser(transport))
             .addStreamTracerFactory(requestMeter)
             .intercept(requestMeter)
             .intercept(new CallerInterceptor(store))
