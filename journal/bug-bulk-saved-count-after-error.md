@@ -6,7 +6,7 @@ A model testing the client found it in 24 of 150 jobs, while another thread fill
 
 **Fix.** Anything thrown while writes are queued, sent or awaited fails the writer for good. After an `Error` the call does not wait for the commits in flight, since
 the client may need the caller's memory to end them. They start no further attempt, and `getUnresolvedTransactionIds()` waits for them.
-A transaction whose start throws the error has no future, so its id cannot be listed; it starts no further attempt either.
+An error in the start of a transaction was [a bug of its own](bug-transaction-start-error-loses-id.md).
 
 The resume line of `import` is computed from this count. `deletePrefix` and revert count a commit only after it has returned, and end at any `Error`.
 

@@ -73,6 +73,7 @@ final class TransactionRun<T extends @Nullable Object> {
   /** Whether the {@code beforeCommit} action of this attempt has thrown. */
   private volatile boolean hasActionFailed;
 
+  private volatile boolean isDeadlineEnforced;
   private int attemptCount;
   private int expiredViewCount;
   private long bodyNanos;
@@ -108,20 +109,35 @@ final class TransactionRun<T extends @Nullable Object> {
 
   CompletableFuture<CommitResult<T>> start(boolean mayRunInline) {
     long floor = Math.max(minRevision, runner.backend.getRevisionFloor());
-    if (mayRunInline
-        && slots.getAdmission().state() == Future.State.SUCCESS
-        && !runner.backend.isBehind(floor)) {
-      runAttempt(floor);
-    } else {
-      waitForAdmission();
+    try {
+      if (mayRunInline
+          && slots.getAdmission().state() == Future.State.SUCCESS
+          && !runner.backend.isBehind(floor)) {
+        runAttempt(floor);
+      } else {
+        waitForAdmission();
+      }
+      enforceDeadline();
+    } catch (Error e) {
+      // Only the result can name an attempt that has been sent, and it ends by its deadline.
+      // That path allocates nothing, since the heap may still be full.
+      if (result.cancel(false)) {
+        slots.releaseSlots();
+        throw e;
+      }
     }
-    if (!result.isDone()) {
+    return result;
+  }
+
+  /** Two threads may both register the deadline, since an abort can be repeated. */
+  private void enforceDeadline() {
+    if (!isDeadlineEnforced && !result.isDone()) {
       runner.context.enforceDeadline(
           result,
           deadlineNanos,
           isBlocking ? cause -> executor.execute(() -> abortRun(cause)) : this::abortRun);
+      isDeadlineEnforced = true;
     }
-    return result;
   }
 
   private void waitForAdmission() {
@@ -279,6 +295,7 @@ final class TransactionRun<T extends @Nullable Object> {
 
   private void submitAttempt(T value, CommitSubmission submission) {
     if (slots.tryMarkSent(submission.payload())) {
+      enforceDeadline();
       trace.beginAttempt();
       Futures.addCallback(
           runner.sender.submitAttempt(submission),
