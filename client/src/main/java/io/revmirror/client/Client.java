@@ -185,10 +185,12 @@ public interface Client extends AutoCloseable {
   }
 
   /**
-   * Waits until an index answers queries, and returns a revision at which it does.
+   * Waits until an index answers queries, and returns a revision at which it does. A query may take
+   * until 500 ms after the call, so that a shorter {@code timeout} still finds a ready index.
    *
    * @throws RejectedException if the index does not exist or its build failed
-   * @throws UnavailableException with {@code INDEX_NOT_READY} after {@code timeout} or an interrupt
+   * @throws UnavailableException after {@code timeout} or an interrupt, with {@code
+   *     INDEX_NOT_READY} or the code of the last refused query
    */
   default long waitForIndex(String indexName, Duration timeout) {
     return IndexWaiter.waitForIndex(this, indexName, timeout);

@@ -22,6 +22,7 @@ import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.security.CertificateStatus;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -158,6 +159,12 @@ abstract class AbstractClient implements Client {
     return getContext()
         .<@Nullable Void, @Nullable Void>continueOnExecutor(
             barriers.startBarrier(revision), barriers.getTimeoutNanos(), _ -> null);
+  }
+
+  @Override
+  public final long waitForIndex(String indexName, Duration timeout) {
+    TransactionScope.requireOutsideBody(); // The reads run on other threads.
+    return Client.super.waitForIndex(indexName, timeout);
   }
 
   @Override
