@@ -184,6 +184,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-ended-view-answers](bug-ended-view-answers.md): An ended view answered `listIndexes()` and `getRevision()`.
 - [bug-etcd-compact-audit-address](bug-etcd-compact-audit-address.md): The audit line of an etcd `Compact` had no address.
 - [bug-etcd-compaction-responses](bug-etcd-compaction-responses.md): Unlike etcd, the etcd API refused a first `Compact(0)` and put a revision in the header of a compacted watch.
+- [bug-etcd-ended-stream-retained](bug-etcd-ended-stream-retained.md): An etcd stream that the node had refused or ended retained 1.6 KB outside the budget until its client closed it.
 - [bug-etcd-memory-outside-budget](bug-etcd-memory-outside-budget.md): Responses of etcd writes, small calls and connections had no bound on a node's memory.
 - [bug-etcd-parsed-requests](bug-etcd-parsed-requests.md): Concurrent etcd transactions with many operations exhausted a node's heap.
 - [bug-etcd-watch-stream-undercharged](bug-etcd-watch-stream-undercharged.md): etcd watch streams retained about 380 MiB under the budget of 256 MiB.
@@ -206,6 +207,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-import-saves-malformed-csv-rows](bug-import-saves-malformed-csv-rows.md): An import saved a ragged first CSV row with shifted cells, and a repeated header with a byte order mark as a row.
 - [bug-import-shifted-cells](bug-import-shifted-cells.md): A CSV import saved shifted cells if every row had an unquoted delimiter, or the header ended with one.
 - [bug-index-build-starves](bug-index-build-starves.md): Not reproduced: an index build takes over 90 s on saturated CPUs.
+- [bug-index-wait-exceeds-timeout](bug-index-wait-exceeds-timeout.md): Without a majority, `waitForIndex` with a timeout of 100 ms took the read timeout of 3 s.
 - [bug-inserts-use-quota-headroom](bug-inserts-use-quota-headroom.md): Inserts that also deleted an absent key used up the headroom, and a revocation was then refused
 - [bug-instant-under-old-leader](bug-instant-under-old-leader.md): During an upgrade from 0.3.0, a row with a `+0200` instant could be neither changed nor deleted.
 - [bug-intermediate-expiry](bug-intermediate-expiry.md): Connections and resumed TLS sessions outlived an expired intermediate certificate.
@@ -282,6 +284,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-stream-ignores-new-members](bug-stream-ignores-new-members.md): A watch ended and a continuous backup stalled once all of their endpoints had been replaced.
 - [bug-stream-revoked-backup-retries](bug-stream-revoked-backup-retries.md): A revoked continuous backup kept retrying while a removed node was running.
 - [bug-timed-out-id-expires](bug-timed-out-id-expires.md): An id that `orTimeout` reported as unknown resolved to `OUTCOME_EXPIRED` within minutes instead of 24 hours.
+- [bug-transaction-start-error-loses-id](bug-transaction-start-error-loses-id.md): If the start of a bulk commit threw an `OutOfMemoryError`, `getUnresolvedTransactionIds()` omitted a commit that could still be saved.
 - [bug-tsv-export-has-commas](bug-tsv-export-has-commas.md): `export x.tsv` wrote commas.
 - [bug-tutorial-revocation-at-quota](bug-tutorial-revocation-at-quota.md): The tutorial's `revokeUser` failed at a quota.
 - [bug-two-common-names](bug-two-common-names.md): A certificate with the subject `CN=alice,CN=Users,...` got the name `Users`, so revoking `alice` had no effect.
