@@ -5,14 +5,15 @@ The next run deleted all earlier snapshots and segments as unlisted.
 
 **Cause.** The writer used paths, and checked only that a file named `lock` exists.
 
-**Fix.** Before it writes, renames or deletes a listed file, it checks the directory's device and inode. If they have changed and the catalog is not its own, it exits.
+**Fix.** Before it writes, renames or deletes a listed file, it checks the directory's device and inode. It exits if they have changed and the catalog is not its own,
+or if the catalog shares no snapshot with its own.
 
-**Failed attempt.** c2dbeb40 accepted any catalog that shared a snapshot with its own, and did not check the deletions at its start. A model that checked it lost the later one of two copies,
-and all files of a volume that appeared during the start.
+**Failed attempts.** c2dbeb40 accepted any catalog that shared a snapshot with its own, and did not check the deletions at its start. A model that checked it lost the later one of two copies,
+and all files of a volume that appeared during the start. 21fcd267 checked only the inode, and another model lost a backup whose files were moved into the directory.
 
 | Rejected option, by reasoning | Why |
 |---|---|
 | Require the catalog that it wrote last | Putting back a copy of all files would stop the backup, and the next run would delete the later files. |
 | Keep a token in the lock file | Closing any handle of that file releases the POSIX lock. |
 
-**Tests.** `ArchiveFilesTest.backupThatReplacesTheDirectoryIsNotChanged`, and the control `earlierCatalogOfTheSameBackupIsReplaced`.
+**Tests.** `ArchiveFilesTest.backupThatReplacesTheDirectoryIsNotChanged`, `catalogOfAnotherBackupInTheSameDirectoryIsNotReplaced`, and the control `earlierCatalogOfTheSameBackupIsReplaced`.

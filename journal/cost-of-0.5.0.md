@@ -21,6 +21,13 @@ The same command at 631e438d, which adds the term of a floor, the commit hint, p
 | Transaction p99, ms | 7.1, 5.8, 5.5 | 6.1, 5.5, 5.7 |
 | Cores of a mirror for 50,000 raw reads a second | 0.062, 0.059, 0.053 | 0.064, 0.056, 0.054 |
 
+The same command at e6127eae, which adds the record of etcd deletes, renumbering, lazy index keys, idle sessions and the client's completion threads:
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| Transaction p50, ms | 1.87, 2.09, 1.89 | 1.93, 2.04, 1.87 |
+| Transaction p99, ms | 6.7, 6.8, 5.9 | 6.5, 6.4, 5.8 |
+
 `bin/revmirror bench reads --contenders MIRROR --records 1000000 --repeats 1 --seconds 1`, at dbad8cbe, in µs:
 
 | | 0.4.0 | 0.5.0 |

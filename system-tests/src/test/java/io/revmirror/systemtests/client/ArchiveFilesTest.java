@@ -452,6 +452,16 @@ class ArchiveFilesTest {
   }
 
   @Test
+  void catalogOfAnotherBackupInTheSameDirectoryIsNotReplaced() throws IOException {
+    SimulatedDisk.Image other = createBackup().copyImage();
+    SimulatedDisk disk = new SimulatedDisk(1);
+    try (ArchiveWriter writer = openWriter(disk)) {
+      assertThatThrownBy(() -> restoreFile(disk, writer, DIRECTORY.resolve("catalog"), other))
+          .hasMessageContaining("another backup");
+    }
+  }
+
+  @Test
   void earlierCatalogOfTheSameBackupIsReplaced() throws IOException {
     SimulatedDisk disk = createBackup();
     SimulatedDisk.Image earlier = disk.copyImage();

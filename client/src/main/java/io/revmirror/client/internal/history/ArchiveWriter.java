@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
@@ -361,20 +362,36 @@ public final class ArchiveWriter implements Closeable {
     lock.close();
   }
 
-  /** Throws if a directory with another catalog has replaced this one, as after a late mount. */
+  /** Throws if another backup has appeared in the directory, as after a late mount. */
   private void requireSameBackup() throws IOException {
     Object currentKey = disk.getDirectoryKey(directory);
-    if (!currentKey.equals(directoryKey) && CatalogFile.exists(disk, directory)) {
-      Catalog stored = CatalogFile.readCatalog(disk, directory);
-      if (!stored.snapshots().equals(savedCatalog.snapshots())
-          || !stored.segments().equals(savedCatalog.segments())) {
-        throw Failures.fromCode(
-            ErrorCode.PRECONDITION_FAILED,
-            directory
-                + " now holds another backup, as after a late mount; run the backup again to continue that one");
-      }
+    if (CatalogFile.exists(disk, directory) && !hasOwnCatalog(currentKey.equals(directoryKey))) {
+      throw Failures.fromCode(
+          ErrorCode.PRECONDITION_FAILED,
+          directory
+              + " now holds another backup, as after a late mount; run the backup again to continue that one");
     }
     directoryKey = currentKey;
+  }
+
+  /** The same directory may also have a damaged catalog, or an earlier one that was put back. */
+  private boolean hasOwnCatalog(boolean isSameDirectory) throws IOException {
+    Catalog stored;
+    try {
+      stored = CatalogFile.readCatalog(disk, directory);
+    } catch (IOException | RevmirrorException e) {
+      if (isSameDirectory) {
+        return true;
+      }
+      throw e;
+    }
+    if (!isSameDirectory) {
+      return stored.snapshots().equals(savedCatalog.snapshots())
+          && stored.segments().equals(savedCatalog.segments());
+    }
+    return stored.snapshots().isEmpty()
+        || !Collections.disjoint(stored.snapshots(), savedCatalog.snapshots())
+        || !Collections.disjoint(stored.snapshots(), snapshots);
   }
 
   private synchronized Catalog createCatalog() {
