@@ -98,6 +98,11 @@ final class PeerLink {
     return isConnectionRefused && accepted == null;
   }
 
+  /** Returns whether the only established connection is the one that this node dialed. */
+  boolean hasOnlyDialedConnection() {
+    return accepted == null && selectConnection() != null;
+  }
+
   Optional<String> describeDialFailure() {
     return selectConnection() != null || loggedDialFailure.isEmpty()
         ? Optional.empty()

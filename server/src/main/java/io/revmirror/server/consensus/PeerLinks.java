@@ -102,7 +102,14 @@ final class PeerLinks implements PeerConnection.Listener {
   }
 
   boolean hasLink(int id, int peerId) {
-    return placement.hasLink(id, peerId, context.config().raft().electionTimeoutNanos());
+    return placement.hasLink(id, peerId, context.config().raft().electionTimeoutNanos())
+        || (isConnectedWithoutReports(id) && isConnectedWithoutReports(peerId));
+  }
+
+  /** A peer reports only on a connection that it dialed, so not to a node that has moved. */
+  private boolean isConnectedWithoutReports(int peerId) {
+    PeerLink link = links.get(peerId);
+    return link != null && link.hasOnlyDialedConnection();
   }
 
   boolean isConnected(int peerId) {

@@ -141,7 +141,10 @@ public final class RaftDriver {
     return peers.findConfiguredIds(nodeId);
   }
 
-  /** Returns whether two peers report a link that carries a pre-vote before it times out. */
+  /**
+   * Returns whether two peers report a link that carries a pre-vote before it times out. A link
+   * between connected peers is assumed to work if neither can report to this node.
+   */
   public boolean hasPeerLink(int nodeId, int peerId) {
     context.coreLoop().checkThread();
     return peers.hasLink(nodeId, peerId);

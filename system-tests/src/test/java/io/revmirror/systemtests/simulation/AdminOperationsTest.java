@@ -294,6 +294,30 @@ class AdminOperationsTest {
     waitForResult(admin.removeMember(followerIds.get(1), TIMEOUT));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checksApproveAMovedLeaderThatNoFollowerCanDial(boolean isRemoved) throws IOException {
+    AdminClient movedAdmin = admin;
+    for (int nodeId = 1; nodeId <= 5; nodeId++) {
+      fleet.moveNode(nodeId);
+      movedAdmin = new DefaultAdminClient(fleet.getEndpoints(), adminProcess);
+      waitForResult(movedAdmin.waitUntilReady(TIMEOUT));
+    }
+    for (int nodeId = 1; nodeId < 5; nodeId++) {
+      waitForResult(movedAdmin.transferLeadership(nodeId, TIMEOUT));
+      waitForResult(movedAdmin.waitUntilSafeToStop(nodeId, Duration.ZERO));
+    }
+    waitForResult(movedAdmin.transferLeadership(5, TIMEOUT));
+
+    waitForResult(
+        isRemoved
+            ? movedAdmin.removeMember(5, TIMEOUT)
+            : movedAdmin.waitUntilSafeToStop(5, Duration.ZERO));
+    fleet.getNodeMachine(5).killProcess();
+
+    waitForResult(movedAdmin.revokeIdentity("app", TIMEOUT));
+  }
+
   /** Drops the packets of one direction, and runs until the nodes have reported that. */
   private void blockLinks(List<Integer> sourceIds, List<Integer> targetIds) {
     fleet.network.blockLinks(

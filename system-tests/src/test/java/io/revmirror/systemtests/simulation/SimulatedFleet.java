@@ -98,6 +98,16 @@ final class SimulatedFleet implements AutoCloseable {
     return endpoints.get(nodeId);
   }
 
+  /** Restarts a node with its disk at a new endpoint. Running nodes keep dialing the former one. */
+  void moveNode(int nodeId) throws IOException {
+    getNodeMachine(nodeId).losePower();
+    Machine machine = new Machine("moved" + nodeId, scheduler, network);
+    machine.getDisk().restoreImage(getNodeMachine(nodeId).getDisk().copyImage());
+    nodeMachines.put(nodeId, machine);
+    endpoints.put(nodeId, new Endpoint("moved" + nodeId, Endpoint.DEFAULT_PORT));
+    startNode(nodeId);
+  }
+
   void startNode(int nodeId) throws IOException {
     nodes.put(nodeId, StoreNode.start(createConfig(nodeId), getNodeMachine(nodeId).startProcess()));
   }
