@@ -267,6 +267,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-revoke-member-identity](bug-revoke-member-identity.md): `identity revoke` accepted the identity of a voter that was down, which then could not rejoin.
 - [bug-revoked-identity-still-served](bug-revoked-identity-still-served.md): A revoked identity could still write, read and watch: on calls that it had opened earlier, and through a node that was behind.
 - [bug-revoked-mirror-serves-chunks](bug-revoked-mirror-serves-chunks.md): A revoked mirror kept sending snapshot chunks to revoked identities.
+- [bug-running-learners-block-election](bug-running-learners-block-election.md): Open: Two running learners with longer logs keep a bare majority of the voters from electing a leader.
 - [bug-scan-conflicts-with-prefix-deletion](bug-scan-conflicts-with-prefix-deletion.md): A transaction that scanned from the first key conflicted with every prefix deletion.
 - [bug-server-early-signal](bug-server-early-signal.md): `server` exited with 1 and `CLOSED` on a SIGTERM while it parsed its options.
 - [bug-session-outcomes-unbounded](bug-session-outcomes-unbounded.md): The outcomes of closed clients grew until no node could download a checkpoint, and then until every checkpoint failed and filled the disk.

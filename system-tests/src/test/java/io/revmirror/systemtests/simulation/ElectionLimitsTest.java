@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -92,12 +93,7 @@ class ElectionLimitsTest {
   @Test
   void threeOfFiveVotersElectALeaderAfterTwoLearnersHaveStopped() throws IOException {
     AdminClient admin = startFleet(5);
-    for (int nodeId : List.of(6, 7)) {
-      Endpoint endpoint = fleet.addEmptyNode(nodeId);
-      fleet.startNode(nodeId);
-      fleet.scheduler.runUntilDone(admin.addMember(new Member(nodeId, endpoint, false), TIMEOUT));
-      fleet.scheduler.runUntilDone(admin.waitUntilReady(TIMEOUT));
-    }
+    addLearners(admin, List.of(6, 7));
     fleet.scheduler.runUntilDone(admin.transferLeadership(5, TIMEOUT));
     List.of(4, 5, 6, 7).forEach(nodeId -> fleet.getNodeMachine(nodeId).killProcess());
     fleet.runInterval(10);
@@ -108,6 +104,39 @@ class ElectionLimitsTest {
 
     fleet.scheduler.runUntilDone(admin.vouch(List.of(4, 5, 6, 7)));
     fleet.scheduler.runUntilDone(admin.waitForLeader(TIMEOUT));
+  }
+
+  @Test
+  void twoOfThreeVotersElectALeaderWhileTwoRunningLearnersHaveLongerLogs() throws IOException {
+    AdminClient admin = startFleet(3);
+    addLearners(admin, List.of(4, 5));
+    fleet.scheduler.runUntilDone(admin.transferLeadership(3, TIMEOUT));
+    fleet.runInterval(1);
+    fleet.network.blockLinks(
+        List.of(fleet.getNodeMachine(3)),
+        List.of(fleet.getNodeMachine(1), fleet.getNodeMachine(2)),
+        PARTITION_NANOS);
+    CompletableFuture<?> revocation = admin.revokeIdentity("app", TIMEOUT);
+    fleet.scheduler.runForMillis(50);
+    assertThat(revocation).isNotDone();
+    fleet.getNodeMachine(3).killProcess();
+    fleet.runInterval(10);
+
+    boolean hasLeader = fleet.scheduler.runUntilDone(admin.getStatus()).findLeader().isPresent();
+    ExpectedFailure.assertFails(
+        "a voter leads", () -> assertThat(hasLeader).as("a voter leads").isTrue());
+
+    fleet.scheduler.runUntilDone(admin.vouch(List.of(3)));
+    fleet.scheduler.runUntilDone(admin.waitForLeader(TIMEOUT));
+  }
+
+  private void addLearners(AdminClient admin, List<Integer> nodeIds) throws IOException {
+    for (int nodeId : nodeIds) {
+      Endpoint endpoint = fleet.addEmptyNode(nodeId);
+      fleet.startNode(nodeId);
+      fleet.scheduler.runUntilDone(admin.addMember(new Member(nodeId, endpoint, false), TIMEOUT));
+      fleet.scheduler.runUntilDone(admin.waitUntilReady(TIMEOUT));
+    }
   }
 
   private AdminClient startFleet(int nodeCount) throws IOException {
