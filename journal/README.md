@@ -150,6 +150,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-budget-cancels-healthy-calls](bug-budget-cancels-healthy-calls.md): A client that needed memory canceled other clients' responses that were still being read, and evicted healthy watches.
 - [bug-build-at-quota-blocks-repair](bug-build-at-quota-blocks-repair.md): At a quota, a waiting index build kept another index from being repaired.
 - [bug-bulk-close-hangs-after-error](bug-bulk-close-hangs-after-error.md): After an `OutOfMemoryError`, `BulkWriter.close()` could wait forever.
+- [bug-bulk-deletes-fill-disk-at-quota](bug-bulk-deletes-fill-disk-at-quota.md): Bulk deletes at the disk quota filled the file system, and a majority exited
 - [bug-bulk-job-on-own-executor](bug-bulk-job-on-own-executor.md): `deletePrefix` and `BulkWriter` timed out when they were called on the last free thread of the client's executor.
 - [bug-bulk-saved-count-after-error](bug-bulk-saved-count-after-error.md): After an `OutOfMemoryError`, `BulkWriter.getSavedCount()` counted past an unsaved write, so a resumed job lost rows.
 - [bug-bulk-unique-order](bug-bulk-unique-order.md): Under a unique index, a later commit of an import overtook an earlier one, so the bad row was saved and a good one blamed.

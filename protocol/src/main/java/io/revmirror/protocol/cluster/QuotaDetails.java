@@ -10,8 +10,11 @@ import java.util.List;
  *
  * @param availableDiskBytes the disk use at which {@link QuotaStatus#diskSpaceLow} begins
  * @param memoryQuotas the last known quota of each voter, also of one that is down
+ * @param isCheckpointOverdue whether the log has outgrown the headroom, and a checkpoint would free
+ *     it
  */
-public record QuotaDetails(long availableDiskBytes, List<MemoryQuota> memoryQuotas)
+public record QuotaDetails(
+    long availableDiskBytes, List<MemoryQuota> memoryQuotas, boolean isCheckpointOverdue)
     implements Message {
   /** The memory quota of one node. */
   public record MemoryQuota(int nodeId, long quotaBytes) {
@@ -25,11 +28,13 @@ public record QuotaDetails(long availableDiskBytes, List<MemoryQuota> memoryQuot
   }
 
   public static QuotaDetails readFrom(ByteReader reader) {
-    return new QuotaDetails(reader.readVarLong(), reader.readList(MemoryQuota::readFrom));
+    return new QuotaDetails(
+        reader.readVarLong(), reader.readList(MemoryQuota::readFrom), reader.readBoolean());
   }
 
   @Override
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(availableDiskBytes).writeList(memoryQuotas, MemoryQuota::writeTo);
+    writer.writeBoolean(isCheckpointOverdue);
   }
 }

@@ -16,9 +16,11 @@ import io.revmirror.server.validation.WriteRestriction;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -44,6 +46,7 @@ public final class QuotaMonitor {
   private final EventLoop coreLoop;
   private final SortedMap<Integer, QuotaStatus> reports = new TreeMap<>();
   private final Map<Integer, Long> availableDiskBytesByNode = new HashMap<>();
+  private final Set<Integer> overdueCheckpointNodeIds = new HashSet<>();
   private final VoterMemoryQuotas memoryQuotas = new VoterMemoryQuotas();
   private List<MemoryQuota> savedMemoryQuotas;
   private boolean isSaving;
@@ -84,6 +87,7 @@ public final class QuotaMonitor {
   public void onDetails(int peerId, QuotaDetails details) {
     availableDiskBytesByNode.put(peerId, details.availableDiskBytes());
     memoryQuotas.addMissingQuotas(details.memoryQuotas());
+    setCheckpointOverdue(peerId, details.isCheckpointOverdue());
   }
 
   /** Returns the details for peers, unless this node knows no limit. */
@@ -91,7 +95,11 @@ public final class QuotaMonitor {
     List<MemoryQuota> limitedQuotas = memoryQuotas.listLimitedQuotas();
     return limitedQuotas.isEmpty() && quotas.equals(Quotas.UNLIMITED)
         ? Optional.empty()
-        : Optional.of(new QuotaDetails(quotas.availableDiskBytes(), limitedQuotas));
+        : Optional.of(
+            new QuotaDetails(
+                quotas.availableDiskBytes(),
+                limitedQuotas,
+                overdueCheckpointNodeIds.contains(nodeId)));
   }
 
   /** Returns what this node refuses while it leads. */
@@ -104,6 +112,7 @@ public final class QuotaMonitor {
     QuotaStatus status = createStatus();
     onReport(nodeId, status);
     availableDiskBytesByNode.put(nodeId, quotas.availableDiskBytes());
+    setCheckpointOverdue(nodeId, storage.checkOverdueCheckpoint());
     reports.keySet().removeIf(id -> !membership.isVoter(id));
     memoryQuotas.retainVoters(membership);
     restriction =
@@ -112,6 +121,7 @@ public final class QuotaMonitor {
             reports,
             memoryQuotas.getQuotasByNode(),
             availableDiskBytesByNode,
+            overdueCheckpointNodeIds,
             membership,
             id -> id == nodeId || isPeerConnected.test(id));
   }
@@ -133,6 +143,14 @@ public final class QuotaMonitor {
         diskBytes,
         quotas.diskBytes(),
         diskBytes >= quotas.availableDiskBytes());
+  }
+
+  private void setCheckpointOverdue(int reportingNodeId, boolean isOverdue) {
+    if (isOverdue) {
+      overdueCheckpointNodeIds.add(reportingNodeId);
+    } else {
+      overdueCheckpointNodeIds.remove(reportingNodeId);
+    }
   }
 
   private void applyQuotas(Quotas measured) {

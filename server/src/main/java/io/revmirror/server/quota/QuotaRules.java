@@ -6,6 +6,7 @@ import io.revmirror.server.validation.WriteRestriction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.IntPredicate;
 
@@ -23,12 +24,14 @@ final class QuotaRules {
    * @param reports the last report of each voter, also of one that is down
    * @param memoryQuotas the last known quota of each voter, also of one without a report
    * @param availableDiskBytes {@link Quotas#availableDiskBytes} of each voter that reports it
+   * @param overdueCheckpointNodeIds the nodes whose log waits for an overdue checkpoint
    */
   static WriteRestriction selectRestriction(
       long memoryUsedBytes,
       SortedMap<Integer, QuotaStatus> reports,
       SortedMap<Integer, Long> memoryQuotas,
       Map<Integer, Long> availableDiskBytes,
+      Set<Integer> overdueCheckpointNodeIds,
       Membership membership,
       IntPredicate isConnected) {
     long headroomBytes = Long.MAX_VALUE;
@@ -43,6 +46,7 @@ final class QuotaRules {
     }
     boolean isSpaceLow = !isTolerable(lowSpaceIds, membership, isConnected);
     String diskCause = null;
+    boolean isCheckpointOverdue = false;
     for (Map.Entry<Integer, QuotaStatus> report : reports.reversed().entrySet()) {
       // A node that is down cannot report that deletes have made room.
       if (isConnected.test(report.getKey())) {
@@ -55,6 +59,9 @@ final class QuotaRules {
           limitBytes = Math.min(limitBytes, availableDiskBytes.getOrDefault(report.getKey(), 0L));
         }
         headroomBytes = Math.min(headroomBytes, addHeadroom(limitBytes) - status.diskUsedBytes());
+        isCheckpointOverdue |=
+            status.diskUsedBytes() >= limitBytes
+                && overdueCheckpointNodeIds.contains(report.getKey());
       }
     }
     if (diskCause == null && isSpaceLow) {
@@ -63,7 +70,8 @@ final class QuotaRules {
     }
     if (diskCause != null) {
       // Every commit grows the log, so only those that shrink the next checkpoint are allowed.
-      return new WriteRestriction(diskCause, -1, QuotaStatus.ANY_ROW_BYTES, headroomBytes);
+      return new WriteRestriction(
+          diskCause, -1, QuotaStatus.ANY_ROW_BYTES, headroomBytes, isCheckpointOverdue);
     }
     String cause = "";
     int maxRowBytes = QuotaStatus.ANY_ROW_BYTES;

@@ -67,6 +67,7 @@ public final class CheckpointWriter {
   private @Nullable Request activeRequest;
   private volatile @Nullable Request waitingRequest;
   private volatile int failureCount;
+  private volatile boolean isUrgent;
 
   /**
    * Creates a writer that runs {@code onRetry} some time after a failure, to get a new request.
@@ -123,6 +124,11 @@ public final class CheckpointWriter {
     lastRequestNanos = nanoClock.getAsLong();
     startWaitingRequest();
     return result;
+  }
+
+  /** While {@code isUrgent}, writes neither wait for their slot nor are paced. */
+  public void setUrgent(boolean isUrgent) {
+    this.isUrgent = isUrgent;
   }
 
   public boolean isWriting() {
@@ -199,7 +205,7 @@ public final class CheckpointWriter {
   }
 
   private boolean isPaced() {
-    return waitingRequest == null && failureCount == 0;
+    return waitingRequest == null && failureCount == 0 && !isUrgent;
   }
 
   private void finishRequest(Request request, @Nullable Throwable error) {

@@ -47,6 +47,11 @@ public final class NodeStorage {
   private static final long RETENTION_INTERVAL_NANOS = SECONDS.toNanos(1);
   private static final long MIN_CHECKPOINT_GAP_NANOS = SECONDS.toNanos(1);
 
+  /**
+   * After this, an overdue checkpoint has failed or stalled, and must not delay deletes further.
+   */
+  private static final long OVERDUE_CHECKPOINT_TIMEOUT_NANOS = SECONDS.toNanos(45);
+
   /** An open storage with the state that the node starts from. */
   public record Opened(
       NodeStorage storage, RecoveredState raftState, LoadedCheckpoint checkpoint) {}
@@ -67,6 +72,7 @@ public final class NodeStorage {
   private final CommitHint commitHint;
   private @Nullable SnapshotDownload<LoadedCheckpoint> download;
   private boolean isDamaged;
+  private @Nullable Long overdueStartNanos;
   private @Nullable CompletableFuture<Void> closeResult;
 
   private NodeStorage(
@@ -287,6 +293,23 @@ public final class NodeStorage {
    */
   public void setDiskQuota(long quotaBytes, long headroomEndBytes) {
     retention.setQuota(quotaBytes, headroomEndBytes);
+  }
+
+  /**
+   * Ends the pacing of checkpoints while one is overdue, and returns whether commits should wait
+   * for it. Call it periodically.
+   */
+  public boolean checkOverdueCheckpoint() {
+    boolean isOverdue = retention.isCheckpointOverdue();
+    checkpointWriter.setUrgent(isOverdue);
+    if (!isOverdue) {
+      overdueStartNanos = null;
+      return false;
+    }
+    if (overdueStartNanos == null) {
+      overdueStartNanos = environment.nanoTime();
+    }
+    return environment.nanoTime() - overdueStartNanos < OVERDUE_CHECKPOINT_TIMEOUT_NANOS;
   }
 
   /** Returns how many checkpoints have failed since the last one was written. */

@@ -174,6 +174,11 @@ final class Retention {
             || isLogOversized());
   }
 
+  /** Returns whether the headroom is used up, and a checkpoint would release much of the log. */
+  boolean isCheckpointOverdue() {
+    return getRequiredBytes() >= headroomEndBytes && isLogOversized();
+  }
+
   private boolean isLogOversized() {
     return log.getIndex().findIndexForSize(getMaxHistoryBytes() + quotaBytes / 8)
         > checkpoints.getNewestLogIndex();

@@ -18,8 +18,28 @@ final class HeadroomUsage {
   /** They free nothing, and each adds at most 8 KiB to a log that may have no room to shrink. */
   private static final int MAX_ABSENT_DELETE_COUNT = 1024;
 
+  /** What all commits together may add to the log while one checkpoint is overdue. */
+  private static final int MAX_OVERDUE_LOG_BYTES = 1 << 20;
+
+  /** The limit for one of them, so that the commits of a bulk job leave room for revocations. */
+  private static final int MAX_OVERDUE_COMMIT_BYTES = 64 << 10;
+
   private final Map<String, Long> bytesByPrefix = new HashMap<>();
   private int absentDeleteCount;
+  private long overdueLogBytes;
+
+  /** Counts a commit while a checkpoint is overdue, and returns true unless it exceeds a limit. */
+  boolean tryAddLogBytes(long logBytes) {
+    if (logBytes > Math.min(MAX_OVERDUE_COMMIT_BYTES, MAX_OVERDUE_LOG_BYTES - overdueLogBytes)) {
+      return false;
+    }
+    overdueLogBytes += logBytes;
+    return true;
+  }
+
+  void clearLogBytes() {
+    overdueLogBytes = 0;
+  }
 
   /** Counts deletes that find no row and no headroom, and returns true unless they are too many. */
   boolean tryAddAbsentDeletes(int count) {

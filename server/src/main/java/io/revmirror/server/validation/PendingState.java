@@ -140,6 +140,9 @@ public final class PendingState {
     if (restriction.allowsGrowth()) {
       headroomUsage.clear();
     }
+    if (!restriction.isCheckpointOverdue()) {
+      headroomUsage.clearLogBytes();
+    }
   }
 
   /** Throws a {@link CommitException} if the quotas refuse {@code commit}. */

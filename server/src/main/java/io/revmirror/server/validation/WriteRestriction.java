@@ -11,9 +11,15 @@ import io.revmirror.server.index.MemberChange;
  * @param maxRowBytes the longest key and value that a row may grow to
  * @param headroomBytes what remains of the headroom. While it is positive, small updates may exceed
  *     {@code maxGrowthBytes}, so that a permission can still be revoked.
+ * @param isCheckpointOverdue whether a checkpoint must free a voter's log first. Deletes grow the
+ *     log too, so only a bounded amount of small commits is accepted meanwhile.
  */
 public record WriteRestriction(
-    String cause, long maxGrowthBytes, int maxRowBytes, long headroomBytes) {
+    String cause,
+    long maxGrowthBytes,
+    int maxRowBytes,
+    long headroomBytes,
+    boolean isCheckpointOverdue) {
   public static final WriteRestriction NONE =
       new WriteRestriction("", Long.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE);
 
@@ -28,6 +34,11 @@ public record WriteRestriction(
    */
   private static final int MAX_SMALL_UPDATE_BYTES = 256;
 
+  /** Creates a restriction under which no checkpoint is overdue. */
+  public WriteRestriction(String cause, long maxGrowthBytes, int maxRowBytes, long headroomBytes) {
+    this(cause, maxGrowthBytes, maxRowBytes, headroomBytes, false);
+  }
+
   public boolean allowsGrowth() {
     return maxGrowthBytes > 0;
   }
@@ -41,6 +52,23 @@ public record WriteRestriction(
     if (!cause.isEmpty() && !isAllowed(commit, usage)) {
       throw new CommitException(ErrorCode.QUOTA_EXCEEDED, cause);
     }
+    if (isCheckpointOverdue && !usage.tryAddLogBytes(estimateLogBytes(commit))) {
+      throw new CommitException(
+          ErrorCode.OVERLOADED,
+          "the log exceeds the disk quota until a checkpoint is written; retry after a delay");
+    }
+  }
+
+  private static long estimateLogBytes(ChangeSet commit) {
+    long logBytes = 0;
+    for (RowChange change : commit.rowChanges()) {
+      logBytes +=
+          Math.max(change.key().length, RowChange.getDataBytes(change.row())) + ROW_OVERHEAD_BYTES;
+    }
+    for (MemberChange change : commit.memberChanges()) {
+      logBytes += change.indexKey().length + change.key().length + MEMBER_OVERHEAD_BYTES;
+    }
+    return logBytes;
   }
 
   private boolean isAllowed(ChangeSet commit, HeadroomUsage usage) {

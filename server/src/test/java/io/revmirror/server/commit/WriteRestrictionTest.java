@@ -166,6 +166,52 @@ class WriteRestrictionTest {
     assertThat(leader.getView().getCatalog().findByName("by_tag").isReady()).isTrue();
   }
 
+  @Test
+  void overdueCheckpointDelaysLargeDeletesButNotSmallOnes() {
+    session.createIndex(BY_TAG);
+    TestTransaction load = session.beginTransaction();
+    for (int index = 0; index < 200; index++) {
+      load.putRow("d/" + index, "{'tags':'" + "x".repeat(400) + "'}");
+    }
+    load.expectCommit();
+
+    setCheckpointOverdue(true);
+    beginDeletion("d/", 200).expectFailure(ErrorCode.OVERLOADED);
+    beginDeletion("d/", 1).expectCommit();
+    session.beginTransaction().putRow("new", "x".repeat(100_000)).expectFailure(QUOTA_EXCEEDED);
+
+    setCheckpointOverdue(false);
+    beginDeletion("d/", 200).expectCommit();
+  }
+
+  @Test
+  void smallDeletesAreBoundedForEachOverdueCheckpoint() {
+    String prefix = "x".repeat(950);
+    for (int checkpointCount = 0; checkpointCount < 2; checkpointCount++) {
+      setCheckpointOverdue(true);
+      for (int commitCount = 0; commitCount < 20; commitCount++) {
+        beginDeletion(prefix, 50).expectCommit();
+      }
+      beginDeletion(prefix, 50).expectFailure(ErrorCode.OVERLOADED);
+      setCheckpointOverdue(false);
+    }
+  }
+
+  private void setCheckpointOverdue(boolean isOverdue) {
+    leader
+        .getPipeline()
+        .setWriteRestriction(
+            new WriteRestriction("full", -1, Integer.MAX_VALUE, 1 << 20, isOverdue));
+  }
+
+  private TestTransaction beginDeletion(String prefix, int rowCount) {
+    TestTransaction transaction = session.beginTransaction();
+    for (int index = 0; index < rowCount; index++) {
+      transaction.deleteRow(prefix + index);
+    }
+    return transaction;
+  }
+
   private void setHeadroom(long headroomBytes) {
     leader
         .getPipeline()

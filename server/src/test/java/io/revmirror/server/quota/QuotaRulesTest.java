@@ -90,12 +90,33 @@ class QuotaRulesTest {
     assertThat(selectRestriction(5, statuses).allowsGrowth()).isFalse();
   }
 
+  @Test
+  void overdueCheckpointCountsOnlyOnAConnectedNodeWhoseLimitApplies() {
+    QuotaStatus full = new QuotaStatus(50, 100, ANY_ROW, 200, 100, false);
+    QuotaStatus[] statuses = {full, full, LOW_SPACE, HEALTHY, HEALTHY};
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      assertThat(
+              selectRestriction(Set.of(2), Map.of(), Set.of(nodeId), statuses)
+                  .isCheckpointOverdue())
+          .as("node %d", nodeId)
+          .isEqualTo(nodeId == 1);
+    }
+  }
+
   private static WriteRestriction selectRestriction(int disconnectedId, QuotaStatus... statuses) {
     return selectRestriction(Set.of(disconnectedId), Map.of(), statuses);
   }
 
   private static WriteRestriction selectRestriction(
       Set<Integer> disconnectedIds, Map<Integer, Long> availableBytes, QuotaStatus... statuses) {
+    return selectRestriction(disconnectedIds, availableBytes, Set.of(), statuses);
+  }
+
+  private static WriteRestriction selectRestriction(
+      Set<Integer> disconnectedIds,
+      Map<Integer, Long> availableBytes,
+      Set<Integer> overdueIds,
+      QuotaStatus... statuses) {
     SortedMap<Integer, QuotaStatus> reports = new TreeMap<>();
     SortedMap<Integer, Long> memoryQuotas = new TreeMap<>();
     for (QuotaStatus status : statuses) {
@@ -106,6 +127,12 @@ class QuotaRulesTest {
         Membership.of(
             reports.keySet().stream().map(id -> new Member(id, "store:" + id, true)).toList());
     return QuotaRules.selectRestriction(
-        50, reports, memoryQuotas, availableBytes, membership, id -> !disconnectedIds.contains(id));
+        50,
+        reports,
+        memoryQuotas,
+        availableBytes,
+        overdueIds,
+        membership,
+        id -> !disconnectedIds.contains(id));
   }
 }

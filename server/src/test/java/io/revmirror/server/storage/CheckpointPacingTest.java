@@ -29,6 +29,22 @@ class CheckpointPacingTest extends StorageTestBase {
   }
 
   @Test
+  void overdueCheckpointIsNotPacedAndEndsTheWaitEvenAboveTheQuota() throws IOException {
+    TestNode node = startNode(110);
+    scheduler.runForMillis(10_000);
+    CompletableFuture<Void> result = node.startCheckpoint(false);
+    assertThat(node.storage.checkOverdueCheckpoint()).isFalse();
+
+    node.storage.setDiskQuota(1 << 20, 2 << 20);
+    assertThat(node.storage.checkOverdueCheckpoint()).isTrue();
+    scheduler.runForMillis(100);
+
+    assertThat(result).isCompleted();
+    assertThat(node.storage.getRequiredDiskBytes()).isGreaterThan(2 << 20);
+    assertThat(node.storage.checkOverdueCheckpoint()).isFalse();
+  }
+
+  @Test
   void waitingRequestEndsThePacing() throws IOException {
     TestNode node = startNode(110);
     scheduler.runForMillis(10_000);

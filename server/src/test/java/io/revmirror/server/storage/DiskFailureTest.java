@@ -76,6 +76,20 @@ class DiskFailureTest extends StorageTestBase {
   }
 
   @Test
+  void waitForAnOverdueCheckpointTimesOutIfItKeepsFailing() throws IOException {
+    TestNode node = startNode(100);
+    node.disk.setCapacityBytes(node.disk.getUsedBytes() + 1000);
+    node.storage.setDiskQuota(16_384, 24_576);
+    assertThat(node.storage.checkOverdueCheckpoint()).isTrue();
+
+    scheduler.runForMillis(44_000);
+    assertThat(node.storage.checkOverdueCheckpoint()).isTrue();
+    scheduler.runForMillis(2000);
+    assertThat(node.storage.checkOverdueCheckpoint()).isFalse();
+    assertThat(node.storage.getCheckpointFailureCount()).isPositive();
+  }
+
+  @Test
   void checkpointWhoseRenameCannotBeSyncedLeavesNoFile() throws IOException {
     TestNode node = startNode(4);
     scheduler.runForMillis(2000);
