@@ -145,7 +145,7 @@ final class Retention {
     boolean mayShrink =
         getRequiredBytes() >= (isCheckpointSpaceHeld ? headroomEndBytes : quotaBytes)
             && feed.getRevision() != checkpoints.getNewestRevision();
-    if ((releasesLog || mayShrink) && feed.getRevision() > Engine.INITIAL_REVISION) {
+    if (releasesLog || (mayShrink && feed.getRevision() > Engine.INITIAL_REVISION)) {
       lastRequestIndex = index.getLastPosition().index();
       requester.run();
     }

@@ -4,10 +4,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.engine.ExpectedFailure;
+import io.revmirror.engine.batch.ChangeBatchBuilder;
 import io.revmirror.engine.disk.DiskFile;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.snapshot.HoldReply;
 import io.revmirror.protocol.snapshot.HoldRequest;
+import io.revmirror.raft.model.LogEntry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -50,6 +52,21 @@ class RetentionTest extends StorageTestBase {
 
     scheduler.runForMillis(5000);
     assertThat(node.listFiles("checkpoint-")).as("without a new commit").isEqualTo(checkpoints);
+  }
+
+  @Test
+  void quotaCausesACheckpointBeforeTheFirstCommit() throws IOException {
+    TestNode node = startNode(TestNode.SMALL_CONFIG.withMaxHistoryBytes(1 << 30), 1);
+    LogEntry first = history.getEntry(2);
+    byte[] payload = new ChangeBatchBuilder(1, 0).build(new byte[1000]).getBytes();
+    for (int offset = 0; offset < 100; offset++) {
+      node.writeEntry(new LogEntry(first.index() + offset, first.term(), first.type(), payload));
+      scheduler.runForMillis(1);
+    }
+
+    node.storage.setDiskQuota(16_384, 24_576);
+    scheduler.runForMillis(5000);
+    assertThat(node.listFiles("checkpoint-")).hasSize(1);
   }
 
   @Test
