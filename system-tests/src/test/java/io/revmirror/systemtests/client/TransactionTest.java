@@ -428,6 +428,23 @@ class TransactionTest {
   }
 
   @Test
+  void bodySeesItsOwnRestartOfAFailedBuild() {
+    IndexSpec spec = IndexSpec.of("failing", "failing/", IndexField.ofJson("/field"));
+    client.put(TEXT, "failing/1", "not JSON");
+    client.createIndex(spec);
+    assertFailsWith(
+        ErrorCode.INDEX_FAILED, () -> client.waitForIndex(spec.name(), ClientFixture.TIMEOUT));
+
+    client.write(
+        txn -> {
+          txn.createIndex(spec);
+          assertFailsWith(
+              ErrorCode.INDEX_NOT_READY, () -> txn.count(Table.RAW.getIndex(spec.name())));
+        });
+    client.dropIndex(spec.name());
+  }
+
+  @Test
   void queryCopiesItsBound() {
     client.put(TEXT, "x", "");
     byte[] bound = {'x'};

@@ -8,6 +8,7 @@ import io.revmirror.engine.IndexMemberVisitor;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.IndexState;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
@@ -74,13 +75,15 @@ public final class TransactionBuffer implements SourceView {
     IndexCatalog catalog = getBase().getCatalog();
     // The creation or drop of an index is the only write of its transaction.
     return switch (writes.isEmpty() ? null : writes.getFirst()) {
-      case Write.CreateIndex(IndexSpec spec) when catalog.findByName(spec.name()) == null ->
-          catalog.withIndex(
-              IndexDefinition.ofBuilding(catalog.nextIndexId(), spec, spec.keyPrefix()));
-      case Write.DropIndex(String name) -> {
-        IndexDefinition dropped = catalog.findByName(name);
-        yield dropped == null ? catalog : catalog.withoutIndex(dropped.id());
+      case Write.CreateIndex(IndexSpec spec) -> {
+        IndexDefinition existing = catalog.findByName(spec.name());
+        yield existing != null && existing.state() != IndexState.FAILED
+            ? catalog
+            : removeIndex(catalog, spec.name())
+                .withIndex(
+                    IndexDefinition.ofBuilding(catalog.nextIndexId(), spec, spec.keyPrefix()));
       }
+      case Write.DropIndex(String name) -> removeIndex(catalog, name);
       case null, default -> catalog;
     };
   }
@@ -305,6 +308,11 @@ public final class TransactionBuffer implements SourceView {
     } else if (write instanceof Write.Delete delete) {
       readSet.addKey(delete.key());
     }
+  }
+
+  private static IndexCatalog removeIndex(IndexCatalog catalog, String name) {
+    IndexDefinition index = catalog.findByName(name);
+    return index == null ? catalog : catalog.withoutIndex(index.id());
   }
 
   private void addWrite(Write write, int byteCount) {
