@@ -8,7 +8,6 @@ import io.revmirror.engine.extract.ProductListener;
 import io.revmirror.engine.extract.RowParser;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.engine.model.IndexDefinition;
-import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.IndexState;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
@@ -17,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +33,21 @@ import org.jspecify.annotations.Nullable;
 public final class IndexDeriver {
   /** The indexes that cover every key with {@code keyPrefix}. */
   private record IndexGroup(
-      byte[] keyPrefix, List<IndexKeyExtractor> extractors, RowParser parser) {}
+      byte[] keyPrefix,
+      List<IndexKeyExtractor> extractors,
+      AtomicReference<@Nullable RowParser> cachedParser) {
+    /** Creates it at its first use, because every step of a build creates all groups again. */
+    RowParser parser() {
+      RowParser parser = cachedParser.get();
+      if (parser == null) {
+        parser =
+            new RowParser(
+                extractors.stream().map(extractor -> extractor.getIndex().spec()).toList());
+        cachedParser.set(parser);
+      }
+      return parser;
+    }
+  }
 
   /** Descending by prefix, so the first group that matches a key has all of its indexes. */
   private final List<IndexGroup> groups = new ArrayList<>();
@@ -52,9 +66,7 @@ public final class IndexDeriver {
           extractors.stream()
               .filter(extractor -> extractor.getIndex().spec().coversKey(keyPrefix))
               .toList();
-      List<IndexSpec> specs =
-          covering.stream().map(extractor -> extractor.getIndex().spec()).toList();
-      groups.add(new IndexGroup(keyPrefix, covering, new RowParser(specs)));
+      groups.add(new IndexGroup(keyPrefix, covering, new AtomicReference<>()));
     }
   }
 

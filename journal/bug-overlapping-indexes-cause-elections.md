@@ -1,0 +1,9 @@
+# Creating hundreds of indexes with nested prefixes and long pointers caused repeated elections.
+
+A model testing the core found it, also in 0.4.0, with 16 pointers of 1,000 characters in each index.
+
+**Cause.** Each change of the catalog compiled, on the consensus thread, the pointers of every covering index once for each prefix.
+
+**Fix.** A prefix's pointers are compiled when a row under it is first written.
+
+**Test.** `IndexDeriverTest`.
