@@ -181,6 +181,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-embedded-cluster-port-race](bug-embedded-cluster-port-race.md): `EmbeddedCluster` could lose a node's port to another socket, which failed tests now and then.
 - [bug-empty-array-hides-row](bug-empty-array-hides-row.md): An index that starts with a key segment omitted rows whose shared array is empty.
 - [bug-empty-flush-revision](bug-empty-flush-revision.md): `BulkWriter.flush()` without writes returned 0, which `waitForPropagation` rejects.
+- [bug-empty-store-stays-at-quota](bug-empty-store-stays-at-quota.md): A store without any commit stayed at its disk quota.
 - [bug-empty-subject-counts-as-store](bug-empty-subject-counts-as-store.md): A certificate with an empty subject counted as the store, so `revert` undid its revocations and it could not be revoked.
 - [bug-ended-view-answers](bug-ended-view-answers.md): An ended view answered `listIndexes()` and `getRevision()`.
 - [bug-etcd-compact-audit-address](bug-etcd-compact-audit-address.md): The audit line of an etcd `Compact` had no address.
@@ -234,6 +235,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-one-invalid-node-certificate](bug-one-invalid-node-certificate.md): One node with an expired certificate made every administrative command fail, `identity revoke` and `backup` included.
 - [bug-other-rows-split-shared-cooldown](bug-other-rows-split-shared-cooldown.md): Open: frequent writes to other rows let slow range readers exceed their quarter of a hot key.
 - [bug-overlapping-backups](bug-overlapping-backups.md): `backup FILE` reported success for a file that could not be restored, if a second backup to FILE overlapped.
+- [bug-overlapping-indexes-cause-elections](bug-overlapping-indexes-cause-elections.md): Creating hundreds of indexes with nested prefixes and long pointers caused repeated elections.
 - [bug-page-counts-retain-start-keys](bug-page-counts-retain-start-keys.md): Descending etcd ranges with long start keys exhausted a node's heap.
 - [bug-partial-message-as-silence](bug-partial-message-as-silence.md): A partly received message counted as silence, so one large commit kept mirrors on a slow link `STALE` for good.
 - [bug-partial-renewal-not-reported](bug-partial-renewal-not-reported.md): `certs renew A B` did not report that it had renewed A when B failed.

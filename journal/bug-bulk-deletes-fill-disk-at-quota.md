@@ -24,3 +24,4 @@ again. Nodes of 0.4.0 send no such report.
 Tests: `WriteRestrictionTest.overdueCheckpointDelaysLargeDeletesButNotSmallOnes` and `smallDeletesAreBoundedForEachOverdueCheckpoint`,
 `CheckpointPacingTest.overdueCheckpointIsNotPacedAndEndsTheWaitEvenAboveTheQuota`,
 `DiskFailureTest.waitForAnOverdueCheckpointTimesOutIfItKeepsFailing`, `QuotaRulesTest.overdueCheckpointCountsOnlyOnAConnectedNodeWhoseLimitApplies`.
+`DiskFailureTest.deletesKeepWaitingForASlowCheckpoint` is an expected failure.

@@ -14,3 +14,5 @@ without that row opened a second queue.
 **Failed attempt.** A queue and a cooldown at every deferred position stalled the writer for up to 66% of the simulated time.
 
 **Tests.** `OverlappingLeaseTest.slowReadersShareTheQuarterOfAHotKeyWhileOtherRowsAreWritten`, and its `FarMoreOften` variant, an expected failure.
+
+A model that checked 033bd57d on a loaded machine measured 25 to 46% in five runs with 100 other puts a second, so that case is not reliably fixed either.

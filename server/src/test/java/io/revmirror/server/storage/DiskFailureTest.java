@@ -2,6 +2,7 @@ package io.revmirror.server.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.revmirror.engine.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -73,6 +74,19 @@ class DiskFailureTest extends StorageTestBase {
         .isEqualTo(40);
     node.restart();
     assertThat(node.getRevision()).isEqualTo(40);
+  }
+
+  @Test
+  void deletesKeepWaitingForASlowCheckpoint() throws IOException {
+    TestNode node = startNode(100);
+    node.environment.setPoolPaused("checkpoint-writer", true);
+    node.storage.setDiskQuota(16_384, 24_576);
+    assertThat(node.storage.checkOverdueCheckpoint()).isTrue();
+
+    scheduler.runForMillis(46_000);
+    boolean isWaiting = node.storage.checkOverdueCheckpoint();
+    node.environment.setPoolPaused("checkpoint-writer", false);
+    ExpectedFailure.assertFails("isWaiting", () -> assertThat(isWaiting).as("isWaiting").isTrue());
   }
 
   @Test
