@@ -280,6 +280,8 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-stale-transaction-results](bug-stale-transaction-results.md): On a lagging mirror, `getRevision()` in a writing body, an exception of `beforeCommit` and an `UnavailableException` of the body were stale.
 - [bug-status-page-on-starting-node](bug-status-page-on-starting-node.md): A node that had not joined yet showed the status of the whole cluster to a revoked identity.
 - [bug-stop-checks-ignore-follower-links](bug-stop-checks-ignore-follower-links.md): `safe-to-stop` and `member remove` approved a leader whose followers could not reach each other, and the cluster stayed without a leader.
+- [bug-stop-checks-ignore-slow-leader-links](bug-stop-checks-ignore-slow-leader-links.md): `member remove` and `safe-to-stop` approved a follower although the leader's remaining links were too slow for an election.
+- [bug-stop-checks-miss-indirectly-configured-node](bug-stop-checks-miss-indirectly-configured-node.md): `safe-to-stop` missed a stopped node that only the configuration of a running non-member listed.
 - [bug-stop-checks-refuse-moved-leader](bug-stop-checks-refuse-moved-leader.md): `safe-to-stop` and `member remove` refused a healthy leader that had moved to a new endpoint.
 - [bug-stop-with-stalled-disk](bug-stop-with-stalled-disk.md): A node with a stalled disk never exited after SIGTERM.
 - [bug-stopped-learners-block-election](bug-stopped-learners-block-election.md): Two learners, left by `member add` commands that timed out, kept three of five voters from electing a leader, and `safe-to-stop` approved.

@@ -9,7 +9,7 @@ import io.revmirror.raft.model.Membership;
 import io.revmirror.server.consensus.RaftDriver;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,8 +68,8 @@ final class ElectionCheck {
       return null;
     }
     List<String> causes = new ArrayList<>(describeMissingLinks());
-    List<Integer> learnerIds = listUnreachableLearnerIds(leaderId);
-    List<Integer> stoppedIds = listUnreachableUnknownIds(leaderId);
+    List<Integer> learnerIds = listUnreachableLearnerIds(this::isRunning);
+    List<Integer> stoppedIds = listUnreachableUnknownIds(this::isRunning);
     if (!learnerIds.isEmpty() || !stoppedIds.isEmpty()) {
       causes.add(
           "stopped nodes may be voters; start or remove the learners %s and the nodes %s, which only `members` lists"
@@ -84,18 +84,17 @@ final class ElectionCheck {
             .formatted(excludedId, String.join("; ", causes)));
   }
 
-  /** Describes the missing links between running nodes, unless the leader's own links decide. */
+  /** Describes the missing links from the possible candidates to running nodes. */
   List<String> describeMissingLinks() {
-    if (healthyVoterIds.contains(leaderId)) {
-      return List.of();
-    }
+    List<Integer> candidateIds =
+        healthyVoterIds.contains(leaderId) ? List.of(leaderId) : healthyVoterIds;
     List<Integer> runningIds = new ArrayList<>(healthyVoterIds);
     learners.forEach(learner -> runningIds.add(learner.id()));
     runningIds.addAll(unknownIds);
-    runningIds.removeAll(listUnreachableLearnerIds(leaderId));
-    runningIds.removeAll(listUnreachableUnknownIds(leaderId));
+    runningIds.removeAll(listUnreachableLearnerIds(this::isRunning));
+    runningIds.removeAll(listUnreachableUnknownIds(this::isRunning));
     List<String> descriptions = new ArrayList<>();
-    for (int voterId : healthyVoterIds) {
+    for (int voterId : candidateIds) {
       List<Integer> peerIds = runningIds.stream().filter(id -> !canReach(voterId, id)).toList();
       if (!peerIds.isEmpty()) {
         descriptions.add("node " + voterId + " reports no working link to nodes " + peerIds);
@@ -121,41 +120,54 @@ final class ElectionCheck {
     return PossibleVoterRule.hasEnoughGrants(
         grantingIds.stream().filter(id -> canReach(candidateId, id)).count(),
         voterCount,
-        listUnreachableLearnerIds(candidateId).size(),
-        listUnreachableUnknownIds(candidateId).size());
+        listUnreachableLearnerIds(id -> canReach(candidateId, id)).size(),
+        listUnreachableUnknownIds(id -> canReach(candidateId, id)).size());
   }
 
-  private List<Integer> listUnreachableLearnerIds(int candidateId) {
+  private List<Integer> listUnreachableLearnerIds(IntPredicate isReachable) {
     return learners.stream()
         .filter(
             learner ->
-                learner.id() == excludedId
-                    || !learner.active()
-                    || !canReach(candidateId, learner.id()))
+                learner.id() == excludedId || !learner.active() || !isReachable.test(learner.id()))
         .map(FollowerStatus::id)
         .toList();
   }
 
-  private List<Integer> listUnreachableUnknownIds(int candidateId) {
-    return unknownIds.stream().filter(id -> !canReach(candidateId, id)).toList();
+  private List<Integer> listUnreachableUnknownIds(IntPredicate isReachable) {
+    return unknownIds.stream().filter(id -> !isReachable.test(id)).toList();
   }
 
   private boolean canReach(int candidateId, int peerId) {
     return candidateId == peerId
-        || (candidateId == leaderId
-            ? driver.isPeerConnected(peerId)
-            : driver.hasPeerLink(candidateId, peerId));
+        || (driver.hasPeerLink(candidateId, peerId)
+            && (candidateId != leaderId || isRunning(peerId)));
   }
 
-  /** Returns the nodes that only the configuration of a remaining, running member lists. */
+  private boolean isRunning(int id) {
+    return id == leaderId || driver.isPeerConnected(id);
+  }
+
+  /**
+   * Returns the non-members that a candidate would ask for a pre-vote: it extends its electorate by
+   * the configuration of each node that responds.
+   */
   private List<Integer> listUnknownIds(Membership membership) {
-    return membership.members().stream()
-        .map(Member::id)
-        .filter(id -> id != excludedId && canReach(leaderId, id))
-        .flatMap(id -> Stream.ofNullable(driver.findConfiguredIds(id)).flatMap(List::stream))
-        .filter(id -> membership.findMember(id) == null)
-        .filter(id -> id != membership.leavingId() && !membership.removedIds().contains(id))
-        .distinct()
-        .toList();
+    List<Integer> electorateIds = new ArrayList<>();
+    membership.members().forEach(member -> electorateIds.add(member.id()));
+    for (int index = 0; index < electorateIds.size(); index++) {
+      int respondentId = electorateIds.get(index);
+      List<Integer> configuredIds = driver.findConfiguredIds(respondentId);
+      if (configuredIds == null || respondentId == excludedId || !isRunning(respondentId)) {
+        continue;
+      }
+      for (int id : configuredIds) {
+        if (!electorateIds.contains(id)
+            && id != membership.leavingId()
+            && !membership.removedIds().contains(id)) {
+          electorateIds.add(id);
+        }
+      }
+    }
+    return electorateIds.stream().filter(id -> membership.findMember(id) == null).toList();
   }
 }

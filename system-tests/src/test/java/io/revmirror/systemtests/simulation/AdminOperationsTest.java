@@ -318,6 +318,49 @@ class AdminOperationsTest {
     waitForResult(movedAdmin.revokeIdentity("app", TIMEOUT));
   }
 
+  @Test
+  void checksOfAFollowerDoNotCountSlowLinksOfTheLeader() {
+    List<Integer> followerIds = fleet.getFollowerIds();
+    List<Machine> slowMachines = followerIds.stream().limit(2).map(fleet::getNodeMachine).toList();
+    Machine leader = fleet.getNodeMachine(waitForResult(admin.waitForLeader(TIMEOUT)).id());
+    fleet.network.addFixedDelay(
+        List.of(leader), slowMachines, MILLISECONDS.toNanos(500), FAULT_NANOS);
+    fleet.runInterval(3);
+
+    assertRefusedForMissingLink(followerIds.getLast());
+    waitForResult(admin.removeMember(followerIds.getFirst(), TIMEOUT));
+  }
+
+  @Test
+  void safeToStopApprovesAFollowerRightAfterOtherFollowersStart() throws IOException {
+    List<Integer> followerIds = fleet.getFollowerIds();
+    followerIds.subList(0, 2).forEach(id -> fleet.getNodeMachine(id).killProcess());
+    fleet.runInterval(5);
+    for (int nodeId : followerIds.subList(0, 2)) {
+      fleet.startNode(nodeId);
+    }
+    waitForResult(admin.waitUntilReady(TIMEOUT));
+
+    waitForResult(admin.waitUntilSafeToStop(followerIds.getLast(), Duration.ZERO));
+  }
+
+  @Test
+  void safeToStopCountsAStoppedNodeThatOnlyARunningNonMemberLists() throws IOException {
+    List<Integer> followerIds = fleet.getFollowerIds();
+    fleet.addEmptyNode(6);
+    followerIds.subList(0, 2).forEach(id -> fleet.getNodeMachine(id).killProcess());
+    fleet.startNode(followerIds.getFirst());
+    fleet.addEmptyNode(7);
+    fleet.startNode(6);
+    int leaderId = waitForResult(admin.waitForLeader(TIMEOUT)).id();
+
+    assertFails(admin.waitUntilSafeToStop(leaderId, TIMEOUT), ErrorCode.NOT_READY);
+    fleet.startNode(7);
+    waitForResult(admin.waitUntilSafeToStop(leaderId, TIMEOUT));
+    fleet.getNodeMachine(leaderId).killProcess();
+    waitForResult(admin.waitForLeader(TIMEOUT));
+  }
+
   /** Drops the packets of one direction, and runs until the nodes have reported that. */
   private void blockLinks(List<Integer> sourceIds, List<Integer> targetIds) {
     fleet.network.blockLinks(
