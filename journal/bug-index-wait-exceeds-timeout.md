@@ -8,3 +8,6 @@ A model testing the client found it.
 A read may take until 500 ms after the call, so that a timeout below one round trip still finds a ready index. An unanswered call with a shorter timeout therefore takes 500 ms.
 
 **Test.** `IndexWaitTest`.
+
+**Regression.** A model that checked 68bab073 found that `completeOnTimeout` starts a JDK thread, which retained the application's class loader.
+The caller now waits itself (`ApplicationHostTest.waitForIndexLeavesTheContextClassLoaderCollectable`).

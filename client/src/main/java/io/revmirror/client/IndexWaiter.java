@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 
 /** Polls until an index build has ended. */
@@ -57,13 +59,20 @@ final class IndexWaiter {
       return CompletableFuture.supplyAsync(
               () -> OptionalLong.of(client.readFresh(view -> view.count(index)).revision()),
               Thread.ofPlatform().name("revmirror-index-query").daemon()::start)
-          .completeOnTimeout(OptionalLong.empty(), deadlineNanos - System.nanoTime(), NANOSECONDS)
-          .join();
-    } catch (CompletionException e) {
+          // The JDK's thread for completeOnTimeout would retain the context class loader.
+          .get(deadlineNanos - System.nanoTime(), NANOSECONDS);
+    } catch (TimeoutException _) {
+      return OptionalLong.empty();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return OptionalLong.empty();
+    } catch (ExecutionException e) {
       if (e.getCause() instanceof Error error) {
         throw error;
       }
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+      throw e.getCause() instanceof RuntimeException cause
+          ? cause
+          : new CompletionException(e.getCause());
     }
   }
 }

@@ -17,6 +17,8 @@ import io.revmirror.client.UnavailableException;
 import io.revmirror.client.View;
 import io.revmirror.client.internal.UnboundedExecutor;
 import io.revmirror.client.internal.api.DefaultClientProvider;
+import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.SystemEnvironment;
 import io.revmirror.server.embedded.EmbeddedCluster;
@@ -289,6 +291,17 @@ class ApplicationHostTest {
   /** The host name has an address that refuses connections before the one that works. */
   @Test
   void applicationUsesAllAddressesOutlivesHeapExhaustionAndUnloads() throws Exception {
+    assertThat(runInContainer("runScenario"))
+        .contains("Restarted the client", "recovered: after", "unloaded");
+  }
+
+  @Test
+  void waitForIndexLeavesTheContextClassLoaderCollectable() throws Exception {
+    assertThat(runInContainer("createAndAwaitIndex")).contains("unloaded");
+  }
+
+  /** Returns the output of a JVM that calls {@code methodName} of {@link Application}. */
+  private static String runInContainer(String methodName) throws IOException, InterruptedException {
     Path hostsFile =
         Files.writeString(
             directory.resolve("hosts"), "127.0.0.2 store.test\n127.0.0.1 store.test\n");
@@ -303,14 +316,14 @@ class ApplicationHostTest {
                 "-cp",
                 System.getProperty("java.class.path"),
                 Container.class.getName(),
-                "store.test:" + cluster.getEndpoints().getFirst().port())
+                "store.test:" + cluster.getEndpoints().getFirst().port(),
+                methodName)
             .redirectErrorStream(true)
             .redirectOutput(outputFile.toFile())
             .start();
     try {
       process.waitFor(Duration.ofSeconds(60));
-      assertThat(Files.readString(outputFile))
-          .contains("Restarted the client", "recovered: after", "unloaded");
+      return Files.readString(outputFile);
     } finally {
       process.destroyForcibly();
     }
@@ -321,7 +334,7 @@ class ApplicationHostTest {
     private Container() {}
 
     public static void main(String[] arguments) throws Exception {
-      WeakReference<ClassLoader> loader = runApplication(arguments[0]);
+      WeakReference<ClassLoader> loader = runApplication(arguments[0], arguments[1]);
       while (!loader.refersTo(null)) {
         System.gc();
         Thread.sleep(200);
@@ -329,7 +342,8 @@ class ApplicationHostTest {
       System.out.println("unloaded");
     }
 
-    private static WeakReference<ClassLoader> runApplication(String endpoints) throws Exception {
+    private static WeakReference<ClassLoader> runApplication(String endpoints, String methodName)
+        throws Exception {
       List<URL> urls = new ArrayList<>();
       for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
         urls.add(Path.of(entry).toUri().toURL());
@@ -338,7 +352,7 @@ class ApplicationHostTest {
           new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
         loader
             .loadClass(Application.class.getName())
-            .getMethod("runScenario", String.class)
+            .getMethod(methodName, String.class)
             .invoke(null, endpoints);
         return new WeakReference<>(loader);
       }
@@ -350,6 +364,16 @@ class ApplicationHostTest {
     private static volatile Object[] retainedArrays;
 
     private Application() {}
+
+    public static void createAndAwaitIndex(String endpoints) {
+      Thread.currentThread().setContextClassLoader(Application.class.getClassLoader());
+      try (StoreClient store = StoreClient.builder().endpoints(endpoints).connect()) {
+        store.createIndex(IndexSpec.of("awaited", "awaited/", IndexField.ofJson("/field")));
+        store.waitForIndex("awaited", Duration.ofSeconds(30));
+      } finally {
+        Thread.currentThread().setContextClassLoader(null);
+      }
+    }
 
     public static void runScenario(String endpoints) throws InterruptedException {
       try (Mirror mirror = Mirror.builder().endpoints(endpoints).connect();
