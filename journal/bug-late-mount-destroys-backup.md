@@ -10,6 +10,7 @@ or if the catalog shares no snapshot with its own.
 
 **Failed attempts.** c2dbeb40 accepted any catalog that shared a snapshot with its own, and did not check the deletions at its start. A model that checked it lost the later one of two copies,
 and all files of a volume that appeared during the start. 21fcd267 checked only the inode, and another model lost a backup whose files were moved into the directory.
+After e6aa5eef exited in that case, a third found that the next run deleted the running backup's files, so those now move to a subdirectory.
 
 | Rejected option, by reasoning | Why |
 |---|---|

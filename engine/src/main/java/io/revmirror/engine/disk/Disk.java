@@ -30,7 +30,7 @@ public interface Disk {
   /** Creates {@code directory} and its missing parents durably. */
   void createDirectories(Path directory) throws IOException;
 
-  /** Renames a file atomically within one directory, replacing {@code target} if it exists. */
+  /** Renames a file atomically within one file system, replacing {@code target} if it exists. */
   void rename(Path source, Path target) throws IOException;
 
   /** Deletes a file if it exists. */

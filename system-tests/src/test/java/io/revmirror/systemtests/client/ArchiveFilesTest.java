@@ -452,12 +452,31 @@ class ArchiveFilesTest {
   }
 
   @Test
-  void catalogOfAnotherBackupInTheSameDirectoryIsNotReplaced() throws IOException {
-    SimulatedDisk.Image other = createBackup().copyImage();
-    SimulatedDisk disk = new SimulatedDisk(1);
-    try (ArchiveWriter writer = openWriter(disk)) {
-      assertThatThrownBy(() -> restoreFile(disk, writer, DIRECTORY.resolve("catalog"), other))
-          .hasMessageContaining("another backup");
+  void catalogOfAnotherBackupInTheSameDirectoryIsNotReplaced(@TempDir Path parent)
+      throws IOException {
+    Disk disk = new LocalDisk();
+    Path other = parent.resolve("other");
+    try (ArchiveWriter writer = openWriter(disk, other, BackupSchedule.DEFAULT);
+        Engine engine = OffHeapEngine.createEmpty(1, 0)) {
+      addSnapshot(disk, writer, engine);
+      writer.saveCatalog();
+    }
+    Path directory = parent.resolve("backup");
+    writeFiles(directory, createBackup().copyImage());
+    try (ArchiveWriter writer = openWriter(disk, directory, BackupSchedule.DEFAULT)) {
+      Files.write(directory.resolve("catalog"), Files.readAllBytes(other.resolve("catalog")));
+      assertThatThrownBy(writer::saveCatalog).hasMessageContaining("another backup");
+    }
+    assertThat(directory.resolve("catalog")).hasSameBinaryContentAs(other.resolve("catalog"));
+
+    openWriter(disk, directory, BackupSchedule.DEFAULT).close();
+    String displacedName =
+        disk.listNames(directory).stream()
+            .filter(name -> name.startsWith("displaced-"))
+            .findAny()
+            .orElseThrow();
+    try (ArchivedState state = BackupArchive.open(directory.resolve(displacedName)).loadState(13)) {
+      assertThat(state.countRows(new byte[0])).isEqualTo(1);
     }
   }
 

@@ -366,12 +366,32 @@ public final class ArchiveWriter implements Closeable {
   private void requireSameBackup() throws IOException {
     Object currentKey = disk.getDirectoryKey(directory);
     if (CatalogFile.exists(disk, directory) && !hasOwnCatalog(currentKey.equals(directoryKey))) {
+      if (currentKey.equals(directoryKey)) {
+        moveToSubdirectory();
+      }
       throw Failures.fromCode(
           ErrorCode.PRECONDITION_FAILED,
           directory
               + " now holds another backup, as after a late mount; run the backup again to continue that one");
     }
     directoryKey = currentKey;
+  }
+
+  /** The next run would delete the files that only this writer's catalog lists. */
+  private void moveToSubdirectory() throws IOException {
+    Set<String> foreignNames =
+        CatalogFile.readCatalog(disk, directory).getFileBytesByName().keySet();
+    Path subdirectory = directory.resolve("displaced-" + UUID.randomUUID());
+    disk.createDirectories(subdirectory);
+    CatalogFile.writeCatalog(disk, subdirectory, savedCatalog);
+    for (String name : savedCatalog.getFileBytesByName().keySet()) {
+      if (!foreignNames.contains(name) && disk.exists(directory.resolve(name))) {
+        disk.rename(directory.resolve(name), subdirectory.resolve(name));
+      }
+    }
+    disk.syncDirectory(subdirectory);
+    disk.syncDirectory(directory);
+    LOGGER.error("Another backup has replaced this one, which is now in {}", subdirectory);
   }
 
   /** The same directory may also have a damaged catalog, or an earlier one that was put back. */
