@@ -13,3 +13,6 @@ A backup that ended before the vouch has no range.
 **Rejected.** Treating every restored revision as ambiguous needs no format change, but would fail the first guard on each row after any restore.
 
 **Test.** `RestoreAfterVouchTest`.
+
+**Regression.** A model that checked 80df97b5 found a mirror that refused all reads after such a restore, because its floor from the former cluster lay in an inherited range.
+That floor is now exempt (`ClusterConnectionsTest.floorOfTheFormerClusterMayBeLostInTheRestoredOne`).

@@ -163,6 +163,11 @@ public final class ClusterConnections {
    * Thread-safe.
    */
   public void requireNotLost(long revision) {
+    // A client follows a restore whatever commits it had seen in the former cluster.
+    requireKept(revision == inheritedFloor ? 0 : revision);
+  }
+
+  private void requireKept(long revision) {
     ClusterFloor floor = revisionFloor;
     long lostRevision = floor.isLost(revision) ? revision : floor.getLateLostRevision();
     if (lostRevision != 0) {
@@ -174,7 +179,7 @@ public final class ClusterConnections {
 
   /** Like {@link #requireNotLost}, for a caller's revision, whose term is unknown. Thread-safe. */
   public void requireUnambiguous(long revision) {
-    requireNotLost(revision);
+    requireKept(revision);
     if (revisionFloor.isAmbiguous(revision)) {
       throw Failures.fromCode(ErrorCode.HISTORY_MISMATCH, SkippedRange.describeAmbiguity(revision));
     }
@@ -305,7 +310,12 @@ public final class ClusterConnections {
   }
 
   private void publishProblem() {
-    hasConnectedNode = !connectedLinks.isEmpty();
+    // A silent node keeps the connection of a client that the others have revoked.
+    hasConnectedNode =
+        leader != null
+            || (!connectedLinks.isEmpty()
+                && streamDialFailures()
+                    .noneMatch(failure -> Failures.isAccessDenied(failure.getCode())));
     problem = leader == null ? String.valueOf(createNoQuorumFailure().getMessage()) : "";
   }
 

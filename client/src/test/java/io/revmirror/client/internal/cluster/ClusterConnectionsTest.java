@@ -3,6 +3,7 @@ package io.revmirror.client.internal.cluster;
 import static io.revmirror.client.internal.ScriptedCluster.CLUSTER_ID;
 import static io.revmirror.client.internal.ScriptedCluster.OTHER_CLUSTER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.revmirror.client.internal.ScriptedCluster;
 import io.revmirror.client.internal.ScriptedNode;
@@ -15,6 +16,7 @@ import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.cluster.Welcome;
 import io.revmirror.protocol.commit.CommitWindow;
+import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;
@@ -180,6 +182,29 @@ class ClusterConnectionsTest {
     assertThat(connections.findPeerRefusal(identity))
         .extracting(Failure::code)
         .isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void refusesPeersIfOnlyAFollowerKeepsTheConnectionOfARevokedClient() {
+    for (ScriptedNode node : cluster.nodes.subList(0, 2)) {
+      node.setFixedReply(Hello.class, new Failure(ErrorCode.PERMISSION_DENIED, "revoked"));
+      node.restartInCluster(CLUSTER_ID);
+    }
+    cluster.scheduler.runForMillis(1000);
+
+    assertThat(connections.findPeerRefusal(new Identity("peer", Role.READER, List.of())))
+        .isNotNull();
+  }
+
+  @Test
+  void floorOfTheFormerClusterMayBeLostInTheRestoredOne() {
+    connections.raiseRevisionFloor(7);
+    cluster.nodes.forEach(node -> node.restartInCluster(OTHER_CLUSTER_ID));
+    cluster.scheduler.runForMillis(3000);
+    connections.recordSkippedRange(new SkippedRange(5, 100, new SkippedRange.Tail(5, 0, 0, false)));
+
+    connections.requireNotLost(connections.getRevisionFloor());
+    assertThatThrownBy(() -> connections.requireUnambiguous(7)).hasMessageContaining("revision 7");
   }
 
   @Test
