@@ -253,6 +253,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-renewal-of-copied-certificate](bug-renewal-of-copied-certificate.md): `certs renew` wrote an admin key into the directory of a reader that held a copy of the admin's public certificate.
 - [bug-renumbering-exceeds-commit-limit](bug-renumbering-exceeds-commit-limit.md): With `max-commit-bytes` at 8 MiB, a renumbering could exceed the limit on every retry.
 - [bug-resolve-inside-body](bug-resolve-inside-body.md): `resolveCommit` and `waitForPropagation` worked inside a transaction body.
+- [bug-restore-confirms-omitted-revision](bug-restore-confirms-omitted-revision.md): Open: after a restore, a barrier or minimum revision confirms a commit that the backup lacks.
 - [bug-restore-forgets-ambiguous-revisions](bug-restore-forgets-ambiguous-revisions.md): After a `vouch` and a `restore`, a guard on a lost commit's revision matched the abandoned write again.
 - [bug-restore-of-revoked-node](bug-restore-of-revoked-node.md): A restored cluster never started if a founding node had a revoked name, and `ready` named a false cause.
 - [bug-resumed-watches-exhaust-heap](bug-resumed-watches-exhaust-heap.md): Watches and subscribers that resumed from the log each held their own copy of it, and exhausted the heap of one node after another.

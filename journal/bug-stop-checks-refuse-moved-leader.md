@@ -10,3 +10,4 @@ It was a regression of the [check of the followers' links](bug-stop-checks-ignor
 **Cost.** As in 0.4.0, the checks miss a partition between two such followers. Detecting it needs reports on accepted connections, which would change the traffic from which leader placement measures loss.
 
 **Test.** `AdminOperationsTest.checksApproveAMovedLeaderThatNoFollowerCanDial`.
+The cost is an expected failure, `safeToStopRefusesAMovedLeaderWhoseFollowersArePartitioned`.

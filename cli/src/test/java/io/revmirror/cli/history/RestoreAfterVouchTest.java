@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.history.model.BackupSchedule;
+import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.IOException;
@@ -66,6 +67,20 @@ class RestoreAfterVouchTest extends BackupFixture {
 
     assertThat(client.readAtLeast(TAIL_REVISION, view -> view.find(ROWS.selectAll())).value())
         .isEmpty();
+  }
+
+  @Test
+  void barrierRefusesARevisionThatTheRestoreOmitted() throws IOException {
+    Path backupFile = directory.resolve("file");
+    runCommand("backup", backupFile).waitForJson(0);
+    long revision = commitWrites("", "a=revoked");
+    restoreCluster(backupFile, "");
+
+    ExpectedFailure.assertFails(
+        "to raise a throwable",
+        () ->
+            assertThatThrownBy(() -> client.waitForPropagation(revision))
+                .hasMessageContaining("revision " + revision));
   }
 
   private void restoreCluster(Path source, String options) throws IOException {

@@ -8,6 +8,7 @@ import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.admin.NodeReport;
 import io.revmirror.client.internal.admin.DefaultAdminClient;
+import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.cluster.Member;
@@ -227,6 +228,17 @@ class AdminOperationsTest {
   }
 
   @Test
+  void safeToStopRefusesAMovedLeaderWhoseFollowersArePartitioned() throws IOException {
+    AdminClient movedAdmin = moveAllNodes();
+    waitForResult(movedAdmin.transferLeadership(5, TIMEOUT));
+    blockLinks(fleet.getFollowerIds(), fleet.getFollowerIds());
+
+    CompletableFuture<?> check = movedAdmin.waitUntilSafeToStop(5, Duration.ZERO);
+    ExpectedFailure.assertFails(
+        "completed exceptionally", () -> assertFails(check, ErrorCode.NOT_READY));
+  }
+
+  @Test
   void checksRefuseALeaderWhoseOnlySuccessorMayHaveAShorterLog() {
     int leaderId = waitForResult(admin.waitForLeader(TIMEOUT)).id();
     int successorId = fleet.getFollowerIds().getFirst();
@@ -297,12 +309,7 @@ class AdminOperationsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void checksApproveAMovedLeaderThatNoFollowerCanDial(boolean isRemoved) throws IOException {
-    AdminClient movedAdmin = admin;
-    for (int nodeId = 1; nodeId <= 5; nodeId++) {
-      fleet.moveNode(nodeId);
-      movedAdmin = new DefaultAdminClient(fleet.getEndpoints(), adminProcess);
-      waitForResult(movedAdmin.waitUntilReady(TIMEOUT));
-    }
+    AdminClient movedAdmin = moveAllNodes();
     for (int nodeId = 1; nodeId < 5; nodeId++) {
       waitForResult(movedAdmin.transferLeadership(nodeId, TIMEOUT));
       waitForResult(movedAdmin.waitUntilSafeToStop(nodeId, Duration.ZERO));
@@ -380,6 +387,16 @@ class AdminOperationsTest {
   }
 
   /** Cuts the power of all nodes, and starts {@code nodeIds} and the other machines. */
+  private AdminClient moveAllNodes() throws IOException {
+    AdminClient movedAdmin = admin;
+    for (int nodeId = 1; nodeId <= 5; nodeId++) {
+      fleet.moveNode(nodeId);
+      movedAdmin = new DefaultAdminClient(fleet.getEndpoints(), adminProcess);
+      waitForResult(movedAdmin.waitUntilReady(TIMEOUT));
+    }
+    return movedAdmin;
+  }
+
   private void rebootOnly(int... nodeIds) throws IOException {
     for (int nodeId = 1; nodeId <= 5; nodeId++) {
       fleet.getNodeMachine(nodeId).losePower();
