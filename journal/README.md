@@ -150,6 +150,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-budget-cancels-healthy-calls](bug-budget-cancels-healthy-calls.md): A client that needed memory canceled other clients' responses that were still being read, and evicted healthy watches.
 - [bug-build-at-quota-blocks-repair](bug-build-at-quota-blocks-repair.md): At a quota, a waiting index build kept another index from being repaired.
 - [bug-bulk-close-hangs-after-error](bug-bulk-close-hangs-after-error.md): After an `OutOfMemoryError`, `BulkWriter.close()` could wait forever.
+- [bug-bulk-delete-blocks-revocation](bug-bulk-delete-blocks-revocation.md): Open: a bulk delete at the disk quota makes the first step of a revocation fail.
 - [bug-bulk-deletes-fill-disk-at-quota](bug-bulk-deletes-fill-disk-at-quota.md): Bulk deletes at the disk quota filled the file system, and a majority exited
 - [bug-bulk-job-on-own-executor](bug-bulk-job-on-own-executor.md): `deletePrefix` and `BulkWriter` timed out when they were called on the last free thread of the client's executor.
 - [bug-bulk-saved-count-after-error](bug-bulk-saved-count-after-error.md): After an `OutOfMemoryError`, `BulkWriter.getSavedCount()` counted past an unsaved write, so a resumed job lost rows.
@@ -175,6 +176,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-demo-signal](bug-demo-signal.md): Ctrl-C on `demo` without `--json` printed `UNAVAILABLE` instead of `CLOSED`.
 - [bug-distant-etcd-client](bug-distant-etcd-client.md): An etcd client could not write if its round trip exceeded 1 s or half its timeout, and hung if it had no deadline.
 - [bug-distant-mirror-starves](bug-distant-mirror-starves.md): Open: a mirror 100 to 200 ms away fails many of its transactions on hot keys.
+- [bug-download-beside-checkpoint-fills-disk](bug-download-beside-checkpoint-fills-disk.md): Open: at the disk quota, a follower that downloads a snapshot while it writes a checkpoint fills its file system.
 - [bug-download-starves-at-disk-quota](bug-download-starves-at-disk-quota.md): At the disk quota, a download that was slower than one checkpoint never finished
 - [bug-earlier-client-reads-after-lost-commit](bug-earlier-client-reads-after-lost-commit.md): Open: a client before 0.5.0 that has seen a commit that a `vouch` loses continues to read the kept history.
 - [bug-earlier-mirror-queries-unrepaired-index](bug-earlier-mirror-queries-unrepaired-index.md): During an upgrade, a mirror of 0.4.0 still answered from an index that omits rows with empty arrays.

@@ -18,3 +18,6 @@ After e6aa5eef exited in that case, a third found that the next run deleted the 
 | Keep a token in the lock file | Closing any handle of that file releases the POSIX lock. |
 
 **Tests.** `ArchiveFilesTest.backupThatReplacesTheDirectoryIsNotChanged`, `catalogOfAnotherBackupInTheSameDirectoryIsNotReplaced`, and the control `earlierCatalogOfTheSameBackupIsReplaced`.
+
+**Open.** A later copy of the same backup that is moved into the directory shares a snapshot too, so its catalog is overwritten. Comparing the catalogs' revisions was not tried.
+`laterCatalogOfTheSameBackupIsNotReplaced` is an expected failure.

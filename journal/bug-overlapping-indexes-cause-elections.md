@@ -7,3 +7,6 @@ A model testing the core found it, also in 0.4.0, with 16 pointers of 1,000 char
 **Fix.** A prefix's pointers are compiled when a row under it is first written.
 
 **Test.** `IndexDeriverTest`.
+
+**Open.** Each change of the catalog still discards the compiled pointers. Beside a writer of all prefixes, a model that checked the fix saw three elections in each of two runs on a loaded machine,
+and one in each control. `ArrayProductCostTest.unrelatedIndexDoesNotMakeAWriteCompilePointersAgain` is an expected failure.

@@ -135,6 +135,35 @@ class ArrayProductCostTest {
     assertThat(leader.getValue("p/1")).isEqualTo(value);
   }
 
+  @Test
+  void unrelatedIndexDoesNotMakeAWriteCompilePointersAgain() {
+    for (int length = 1; length <= 64; length++) {
+      session.createIndex(
+          IndexSpec.of(
+              "nested" + length,
+              "p".repeat(length),
+              IndexField.ofJson("/" + length + "/x".repeat(30) + "x".repeat(900))));
+    }
+    var _ = measureWriteOfNestedPrefixes();
+    long cachedBytes = measureWriteOfNestedPrefixes();
+    session.createIndex(IndexSpec.of("unrelated", "q", IndexField.ofJson("/a")));
+    long addedBytes = measureWriteOfNestedPrefixes() - cachedBytes;
+
+    ExpectedFailure.assertFails(
+        "addedBytes",
+        () -> assertThat(addedBytes).as("addedBytes").isLessThan(MAX_INLINE_ALLOCATED_BYTES));
+  }
+
+  private long measureWriteOfNestedPrefixes() {
+    TestTransaction transaction = session.beginTransaction().makeExpensive();
+    for (int length = 1; length <= 64; length++) {
+      transaction.putRow("p".repeat(length), "{}");
+    }
+    long initialBytes = threads.getCurrentThreadAllocatedBytes();
+    transaction.expectCommit();
+    return threads.getCurrentThreadAllocatedBytes() - initialBytes;
+  }
+
   private void assertRejectedWithoutKeys(TestTransaction transaction) {
     long initialBytes = threads.getCurrentThreadAllocatedBytes();
     Message reply = awaitResult(transaction.submit());

@@ -3,6 +3,7 @@ package io.revmirror.server.commit;
 import static io.revmirror.protocol.ErrorCode.QUOTA_EXCEEDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.protocol.ErrorCode;
@@ -195,6 +196,17 @@ class WriteRestrictionTest {
       beginDeletion(prefix, 50).expectFailure(ErrorCode.OVERLOADED);
       setCheckpointOverdue(false);
     }
+  }
+
+  @Test
+  void revocationSucceedsWhileACheckpointIsOverdue() {
+    leader
+        .getPipeline()
+        .setWriteRestriction(new WriteRestriction("full", -1, Integer.MAX_VALUE, 0, true));
+    TestTransaction revocation =
+        session.beginTransaction().putRow("revoked/ann", "{}").deleteRow("grants/ann/");
+
+    ExpectedFailure.assertFails("QUOTA_EXCEEDED", revocation::expectCommit);
   }
 
   private void setCheckpointOverdue(boolean isOverdue) {

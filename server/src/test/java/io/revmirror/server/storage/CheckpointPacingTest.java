@@ -1,8 +1,12 @@
 package io.revmirror.server.storage;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.revmirror.engine.ExpectedFailure;
 import java.io.IOException;
+import java.util.IntSummaryStatistics;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +46,27 @@ class CheckpointPacingTest extends StorageTestBase {
     assertThat(result).isCompleted();
     assertThat(node.storage.getRequiredDiskBytes()).isGreaterThan(2 << 20);
     assertThat(node.storage.checkOverdueCheckpoint()).isFalse();
+  }
+
+  @Test
+  void downloadAndOwnCheckpointDoNotTakeSpaceAtOnce() throws IOException {
+    TestNode source = startNode(120);
+    source.writeCheckpoint(false);
+    TestNode node = startNode(110);
+    scheduler.runForMillis(10_000);
+    CompletableFuture<Void> checkpoint = node.startCheckpoint(false);
+    scheduler.runUntil(() -> !node.listFiles("checkpoint-").isEmpty(), SECONDS.toNanos(1));
+    var download = node.storage.downloadCheckpoint(List.of(source.endpoint), 111);
+    IntSummaryStatistics fileCounts = new IntSummaryStatistics();
+    while (!download.isDone() && !checkpoint.isDone()) {
+      fileCounts.accept(node.listFiles("checkpoint-").size());
+      scheduler.runForMillis(1);
+    }
+    scheduler.runUntilDone(download).engine().close();
+    scheduler.runForMillis(1000);
+
+    ExpectedFailure.assertFails(
+        "fileCount", () -> assertThat(fileCounts.getMax()).as("fileCount").isLessThan(2));
   }
 
   @Test

@@ -481,6 +481,26 @@ class ArchiveFilesTest {
   }
 
   @Test
+  void laterCatalogOfTheSameBackupIsNotReplaced() throws IOException {
+    SimulatedDisk later = createBackup();
+    try (ArchiveWriter writer = openWriter(later)) {
+      writer.appendBatch(createBatch(13, writer.getHistoryHash()));
+      writer.saveCatalog();
+    }
+    SimulatedDisk disk = createBackup();
+    try (ArchiveWriter writer = openWriter(disk)) {
+      ExpectedFailure.assertFails(
+          "to raise a throwable",
+          () ->
+              assertThatThrownBy(
+                      () ->
+                          restoreFile(
+                              disk, writer, DIRECTORY.resolve("catalog"), later.copyImage()))
+                  .hasMessageContaining("another backup"));
+    }
+  }
+
+  @Test
   void earlierCatalogOfTheSameBackupIsReplaced() throws IOException {
     SimulatedDisk disk = createBackup();
     SimulatedDisk.Image earlier = disk.copyImage();
