@@ -5,38 +5,56 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.client.Client;
+import io.revmirror.client.CommitOutcome;
+import io.revmirror.client.CommitResult;
 import io.revmirror.client.StoreClient;
+import io.revmirror.engine.model.TransactionId;
 import io.revmirror.testkit.ApplicationThread;
 import io.revmirror.testkit.Machine;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /** All times are simulated. */
 class IdleSessionTest {
-  @Test
-  void clientOpensANewSessionOnlyAfter45MinutesWithoutACommit() throws IOException {
-    try (SimulatedFleet fleet = new SimulatedFleet(1, 1, 0, MILLISECONDS.toNanos(2))) {
-      Machine machine = new Machine("app", fleet.scheduler, fleet.network);
-      Client client =
-          fleet.configureBuilder(StoreClient.builder(), machine.startProcess()).connect();
-      List<Long> sessionIds = new ArrayList<>();
-      for (int idleMinutes : List.of(25, 25, 46, 1)) {
-        ApplicationThread.start(
-            machine.getProcess(),
-            () ->
-                client.write(
-                    transaction -> {
-                      transaction.put(new byte[] {1}, new byte[0]);
-                      transaction.beforeCommit(id -> sessionIds.add(id.sessionId()));
-                    }));
-        fleet.scheduler.runFor(MINUTES.toNanos(idleMinutes));
-      }
+  @AutoClose private final SimulatedFleet fleet;
+  private final Machine machine;
+  private final Client client;
 
-      assertThat(sessionIds).hasSize(4);
-      assertThat(sessionIds.subList(0, 3)).containsOnly(sessionIds.getFirst());
-      assertThat(sessionIds.getLast()).isNotEqualTo(sessionIds.getFirst());
-    }
+  IdleSessionTest() throws IOException {
+    fleet = new SimulatedFleet(1, 1, 0, MILLISECONDS.toNanos(2));
+    machine = new Machine("app", fleet.scheduler, fleet.network);
+    client = fleet.configureBuilder(StoreClient.builder(), machine.startProcess()).connect();
+  }
+
+  @Test
+  void clientRefreshesItsSessionOnlyAfter45MinutesWithoutACommit() {
+    List<CommitResult<?>> commits =
+        Stream.of(0, 25, 25, 46, 1).<CommitResult<?>>map(this::commitAfter).toList();
+
+    long sessionId = commits.getFirst().transactionId().sessionId();
+    assertThat(commits).allMatch(commit -> commit.transactionId().sessionId() == sessionId);
+    assertThat(commits)
+        .extracting(commit -> commit.transactionId().sequence())
+        .containsExactly(1L, 2L, 3L, 5L, 6L);
+    assertThat(runTask(() -> client.resolveCommit(new TransactionId(sessionId, 4))))
+        .isEqualTo(new CommitOutcome(true, commits.get(2).revision()));
+  }
+
+  private CommitResult<?> commitAfter(int idleMinutes) {
+    fleet.scheduler.runFor(MINUTES.toNanos(idleMinutes));
+    return runTask(() -> client.write(transaction -> transaction.put(new byte[] {1}, new byte[0])));
+  }
+
+  private <T> T runTask(Supplier<T> task) {
+    CompletableFuture<T> result =
+        CompletableFuture.supplyAsync(
+            task, action -> ApplicationThread.start(machine.getProcess(), action));
+    fleet.scheduler.runUntil(result::isDone, MINUTES.toNanos(1));
+    return result.resultNow();
   }
 }

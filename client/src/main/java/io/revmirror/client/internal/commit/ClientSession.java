@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers the attempts of one client session, and tells the store which outcomes it must retain:
@@ -118,7 +119,7 @@ final class ClientSession {
       long minRevision,
       long grantToken,
       boolean allowsDelayedReply,
-      Admission admission) {
+      @Nullable Admission admission) {
     releaseReportedAttempts();
     return new CommitRequest(
         transactionId,

@@ -1,23 +1,40 @@
 package io.revmirror.client.internal.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
 import io.revmirror.engine.model.TransactionId;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.commit.CommitRequest;
+import io.revmirror.protocol.commit.Committed;
+import io.revmirror.protocol.commit.Conflict;
 import io.revmirror.protocol.commit.OpenSession;
+import io.revmirror.protocol.commit.RetryTiming;
 import io.revmirror.protocol.commit.SessionOpened;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Opens a client session when an attempt first needs one, so that readers never write the log. */
+/**
+ * Opens a client session, or refreshes an idle one, when an attempt needs it, so that readers never
+ * write the log.
+ */
 final class SessionOpener {
   /**
    * The store counts a session's lifetime from its last commit, and does not see an attempt that
    * never arrives. It keeps a session longer than promised by more than this.
    */
   private static final long MAX_IDLE_NANOS = TimeUnit.MINUTES.toNanos(45);
+
+  private static final CommitPayload EMPTY_PAYLOAD =
+      new CommitPayload(
+          0, List.of(), List.of(), false, List.of(), List.of(), 0, RetryTiming.UNKNOWN, "");
 
   private final LongSupplier nanoClock;
   private final Runnable completionHandler;
@@ -33,9 +50,9 @@ final class SessionOpener {
   }
 
   /**
-   * Returns the session, or null while one is being opened.
+   * Returns the session, or null while it is being opened or refreshed.
    *
-   * @throws RevmirrorException if the leader has just refused to open one
+   * @throws RevmirrorException if the leader has just refused that
    */
   @Nullable ClientSession getSession(RpcConnection leader) {
     if (session != null
@@ -47,7 +64,11 @@ final class SessionOpener {
       throw Failures.fromRpc(failure);
     }
     if (failure == null && !leader.equals(pendingLeader)) {
-      openSession(leader);
+      if (session != null && session.isUsableWith(leader)) {
+        refreshSession(leader, session);
+      } else {
+        openSession(leader);
+      }
     }
     return null;
   }
@@ -82,20 +103,61 @@ final class SessionOpener {
   }
 
   private void openSession(RpcConnection leader) {
+    awaitReply(
+        leader,
+        LeaderCall.callLeader(leader, new OpenSession(), SessionOpened.class, Long.MAX_VALUE),
+        reply -> {
+          sessionConnection = leader;
+          session = new ClientSession(reply.sessionId(), leader.getWelcome().clusterId());
+        },
+        refusal -> failure = refusal);
+  }
+
+  /** An empty commit restarts the session's lifetime, and takes no revision. */
+  private void refreshSession(RpcConnection leader, ClientSession idleSession) {
+    TransactionId transactionId = idleSession.beginAttempt(() -> {});
+    CommitRequest request =
+        idleSession.createRequest(
+            transactionId,
+            EMPTY_PAYLOAD,
+            /* minRevision= */ 0,
+            Conflict.NO_GRANT,
+            /* allowsDelayedReply= */ false,
+            /* admission= */ null);
+    awaitReply(
+        leader,
+        LeaderCall.callLeader(leader, request, Committed.class, Long.MAX_VALUE)
+            .whenComplete(
+                (_, _) -> idleSession.endAttempt(transactionId, /* isOutcomeKnown= */ true)),
+        _ -> idleSession.onCommitted(request),
+        refusal -> {
+          if (LeaderCall.isLeaderFailure(refusal) || refusal.getCode() == ErrorCode.OVERLOADED) {
+            failure = refusal;
+          } else {
+            idleSession.markExpired();
+          }
+        });
+  }
+
+  /** The handlers run only if no other leader has been asked since. */
+  private <R> void awaitReply(
+      RpcConnection leader,
+      CompletableFuture<R> call,
+      Consumer<R> onReply,
+      Consumer<RpcException> onFailure) {
     pendingLeader = leader;
     long sendNanos = nanoClock.getAsLong();
     Futures.addCallback(
-        LeaderCall.callLeader(leader, new OpenSession(), SessionOpened.class, Long.MAX_VALUE),
+        call,
         (reply, error) -> {
           if (leader.equals(pendingLeader)) {
             pendingLeader = null;
-            sessionConnection = leader;
-            lastActivityNanos = sendNanos;
-            failure = error == null ? null : RpcException.from(error);
-            session =
-                reply == null
-                    ? null
-                    : new ClientSession(reply.sessionId(), leader.getWelcome().clusterId());
+            if (error == null) {
+              lastActivityNanos = sendNanos;
+              onReply.accept(requireNonNull(reply));
+            } else {
+              onFailure.accept(RpcException.from(error));
+            }
             completionHandler.run();
           }
         });

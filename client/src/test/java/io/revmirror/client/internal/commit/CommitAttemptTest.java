@@ -1,6 +1,7 @@
 package io.revmirror.client.internal.commit;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -318,6 +319,54 @@ class CommitAttemptTest {
     cluster.runTwoTicks();
 
     assertThat(laterAdmission).isNotDone();
+  }
+
+  @Test
+  void idleSessionIsRefreshedBeforeAnIdIsAnnounced() {
+    CompletableFuture<TransactionId> announcedId = submitAttemptInIdleSession();
+    sendReply(1, CommitRequest.class, new Failure(ErrorCode.OUTCOME_UNKNOWN, ""));
+    cluster.announceLeader(2, 2);
+    assertThat(announcedId).isNotDone();
+
+    sendReply(2, CommitRequest.class, new Committed(5));
+    CommitRequest request = cluster.getMessages(CommitRequest.class).getLast();
+    assertThat(announcedId).isCompletedWithValue(request.transactionId());
+    assertThat(request.writes()).hasSize(1);
+    assertThat(cluster.getMessages(OpenSession.class)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SESSION_EXPIRED", "PERMISSION_DENIED"})
+  void refusedRefreshOpensANewSession(ErrorCode code) {
+    CompletableFuture<TransactionId> announcedId = submitAttemptInIdleSession();
+    cluster.getNode(1).setFixedReply(OpenSession.class, new SessionOpened(8));
+    sendReply(1, CommitRequest.class, new Failure(code, ""));
+    assertThat(announcedId).isCompletedWithValue(new TransactionId(8, 1));
+  }
+
+  @Test
+  void overloadedRefreshFailsTheAttemptAndKeepsTheSession() {
+    var _ = submitAttemptInIdleSession();
+    sendReply(1, CommitRequest.class, new Failure(ErrorCode.OVERLOADED, ""));
+    assertThat(attempt.exceptionNow()).hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+
+    CommitRequest refresh = sendNextTransaction();
+    assertThat(refresh.writes()).isEmpty();
+    assertThat(refresh.acknowledgedSequence()).isEqualTo(2);
+    assertThat(cluster.getMessages(OpenSession.class)).hasSize(1);
+  }
+
+  /** Returns the id that the attempt will announce. */
+  private CompletableFuture<TransactionId> submitAttemptInIdleSession() {
+    submitAttempt(null);
+    sendReply(1, CommitRequest.class, new Committed(5));
+    callResult.complete("saved");
+    cluster.scheduler.runFor(MINUTES.toNanos(46));
+    callResult = new TransactionFuture<>();
+    CompletableFuture<TransactionId> announcedId = new CompletableFuture<>();
+    submitAttempt(id -> CompletableFuture.completedFuture(announcedId.complete(id)));
+    assertThat(cluster.getMessages(CommitRequest.class).getLast().writes()).isEmpty();
+    return announcedId;
   }
 
   private CommitRequest sendNextTransaction() {
