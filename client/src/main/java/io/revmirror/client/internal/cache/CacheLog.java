@@ -66,11 +66,9 @@ final class CacheLog implements Closeable {
 
   /** Locks the directory until {@link #close}, and starts a segment after {@code revision}. */
   void startSegment(long revision) throws IOException {
-    closeSegment();
-    if (lock == null) {
-      disk.createDirectories(directory);
-      lock = disk.acquireLock(directory.resolve("mirror.lock"));
-    }
+    close(); // The directory or the locked file may have been deleted.
+    disk.createDirectories(directory);
+    lock = disk.acquireLock(directory.resolve("mirror.lock"));
     segmentName = "mirror-%016x.log".formatted(revision);
     disk.delete(directory.resolve(segmentName));
     segment = disk.openForWriting(directory.resolve(segmentName));
@@ -87,6 +85,11 @@ final class CacheLog implements Closeable {
     segment.write(position + Integer.BYTES, body.getBuffer(), 0, body.getSize());
   }
 
+  /** Returns whether the open segment is still in the directory. Appends succeed regardless. */
+  boolean hasSegmentFile() throws IOException {
+    return disk.exists(directory.resolve(segmentName));
+  }
+
   /** Keeps only the open segment. Call it once the snapshot before that one is durable. */
   void deleteOtherSegments() throws IOException {
     for (String name : listSegmentNames()) {
@@ -98,13 +101,9 @@ final class CacheLog implements Closeable {
 
   @Override
   public void close() throws IOException {
-    try (Closeable _ = lock) {
-      closeSegment();
-    }
-  }
-
-  private void closeSegment() throws IOException {
-    try (DiskFile _ = segment) {
+    try (Closeable _ = lock;
+        DiskFile _ = segment) {
+      lock = null;
       segment = null;
     }
   }

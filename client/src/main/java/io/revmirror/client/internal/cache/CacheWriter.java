@@ -65,6 +65,7 @@ public final class CacheWriter {
   private boolean isLogging;
 
   private @Nullable SnapshotWrite snapshotWrite;
+  private CompletableFuture<?> fileCheck = CompletableFuture.allOf();
 
   public CacheWriter(ClientContext context, Path directory, SnapshotCache cache) {
     this.context = context;
@@ -107,6 +108,7 @@ public final class CacheWriter {
   public void updateCache(Engine engine, UUID clusterId) {
     if (context.hasPassed(nextFlushNanos)) {
       flushBatches();
+      checkFiles();
     }
     long logLimitBytes =
         Math.max(MIN_LOG_LIMIT_BYTES, engine.getWriterView().getDataBytes() / DATA_TO_LOG_RATIO);
@@ -206,6 +208,19 @@ public final class CacheWriter {
       var _ =
           submitLogTask(() -> log.appendBlock(batches))
               .whenCompleteAsync((_, _) -> queuedBytes -= byteCount, context.getLoop());
+    }
+  }
+
+  /** Treats a deleted file as a failed write, so that a later snapshot replaces it. */
+  private void checkFiles() {
+    if (isLogging && fileCheck.isDone() && findRunningWrite() == null) {
+      fileCheck =
+          submitLogTask(
+              () -> {
+                if (!cache.hasSnapshotFile() || !log.hasSegmentFile()) {
+                  throw new IOException("its snapshot or log has been deleted");
+                }
+              });
     }
   }
 

@@ -54,7 +54,7 @@ public final class SnapshotCache {
 
   /** Loads the cached copy of {@code clusterId}, if there is a usable one. Never fails. */
   public CompletableFuture<Optional<CachedCopy>> readCopy(UUID clusterId) {
-    return DiskTasks.submitTask(workers, () -> disk.exists(path))
+    return DiskTasks.submitTask(workers, this::hasSnapshotFile)
         .thenCompose(
             exists ->
                 exists
@@ -67,6 +67,11 @@ public final class SnapshotCache {
               LOGGER.warn("Ignoring the cached snapshot {}: {}", path, failure.getMessage());
               return Optional.empty();
             });
+  }
+
+  /** Blocks. */
+  boolean hasSnapshotFile() throws IOException {
+    return disk.exists(path);
   }
 
   Executor getWorkers() {
