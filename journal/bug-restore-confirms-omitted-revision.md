@@ -1,9 +1,16 @@
-# Open: after a restore, a barrier or minimum revision confirms a commit that the backup lacks.
+# After a restore, a barrier or minimum revision confirmed a commit that the backup lacked.
 
 A model checking restores found it, also in 0.4.0. After a backup, a revocation and a restore, `wait-propagation` succeeded for the revocation's revision, and `get --at-least` returned the grant.
 
-**Cause.** The restored cluster's revision exceeds all old ones, and nothing records that those after the backup are missing. A process that a vouch had refused follows the restore too.
+**Cause.** The restored cluster's revision exceeds all old ones, and nothing recorded that those after the backup were missing.
 
-**Not tried.** The restore could add a skipped range from the backup's revision to its first one, as a vouch does.
+**Fix.** A restore records the range from the backup's revision to its first one, and later backups carry it. The ranges that precede a cluster refuse only a revision that a caller names.
+They cannot refuse a process's floor, as those of a vouch do: running clients must follow a restore, and their blind writes carry the old floor as the read revision.
 
-**Test.** `RestoreAfterVouchTest.barrierRefusesARevisionThatTheRestoreOmitted`, an expected failure.
+**Limit.** A cluster that 0.4.0 restored has no range, because it did not record the backup's revision.
+
+**No bug.** A process that a vouch had refused also follows a later restore. The refusal keeps it from taking other data for the history that it saw. A restore is an announced change of history:
+the revision exceeds all that the process saw, listeners get `onReload`, and calls that name the lost revision still fail. A process that saw a commit after the backup is in the same position.
+
+**Tests.** `RestoreAfterVouchTest`, `DisasterRecoveryTest.blindWriteFollowsARestoreThatOmittedTheRevisionFloor`, `ClusterConnectionsTest`.
+`stateBeforeTheTailHasNoAmbiguousRevision` had asserted the wrong answer, a successful read at an omitted revision, and now expects the refusal.

@@ -58,6 +58,11 @@ public final class ClusterFloor {
     return SkippedRange.isLost(revision, skippedRanges);
   }
 
+  /** Returns whether a restore is known to have omitted {@code revision}. */
+  public boolean isOmitted(long revision) {
+    return SkippedRange.isOmitted(revision, skippedRanges);
+  }
+
   /** Returns whether a vouch is known to have made {@code revision} ambiguous. */
   public boolean isAmbiguous(long revision) {
     return SkippedRange.isAmbiguous(revision, skippedRanges);
@@ -107,6 +112,6 @@ public final class ClusterFloor {
                 known ->
                     known.beforeRevision() <= range.afterRevision()
                         || known.afterRevision() >= range.beforeRevision());
-    skippedRanges = Stream.concat(disjointRanges, Stream.of(range)).toList();
+    skippedRanges = Stream.concat(disjointRanges, Stream.of(range)).distinct().toList();
   }
 }

@@ -4,33 +4,31 @@ import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.protocol.snapshot.BackupAttachment;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** The skipped ranges that a restored cluster inherits, because its rows keep their revisions. */
+/**
+ * The skipped ranges of a restored cluster: the revisions between the backup and its first one, and
+ * the ranges of the backup, because rows keep their revisions.
+ */
 final class RestoredRanges {
   private RestoredRanges() {}
 
   /** Omits the ranges of a continuous backup whose tails start after the restored revision. */
   static List<SkippedRange> listRanges(SnapshotManifest backup, long firstRevision) {
-    return BackupAttachment.decode(backup).skippedRanges().stream()
-        .filter(range -> range.tail().committedRevision() < backup.revision())
-        .map(range -> convertRange(range, backup.revision(), firstRevision))
+    Stream<SkippedRange> inheritedRanges =
+        BackupAttachment.decode(backup).skippedRanges().stream()
+            .filter(range -> range.tail().committedRevision() < backup.revision())
+            .map(range -> convertRange(range, backup.revision()));
+    return Stream.concat(
+            inheritedRanges, Stream.of(new SkippedRange(backup.revision(), firstRevision)))
+        .map(SkippedRange::toRestoredRange)
         .toList();
   }
 
-  /**
-   * Excludes the restored commits from the skipped ones, and ends the range at {@code
-   * firstRevision} at the latest. Clears the terms, which the new cluster uses again.
-   */
-  private static SkippedRange convertRange(
-      SkippedRange range, long backupRevision, long firstRevision) {
-    long afterRevision =
-        backupRevision < range.beforeRevision()
-            ? Math.clamp(range.afterRevision(), backupRevision, firstRevision - 1)
-            : range.afterRevision();
-    SkippedRange.Tail tail = range.tail();
-    return new SkippedRange(
-        afterRevision,
-        Math.min(range.beforeRevision(), firstRevision),
-        new SkippedRange.Tail(tail.committedRevision(), 0, 0, tail.hasIntactMajority()));
+  /** Of a range that ends after {@code backupRevision}, keeps only the tail up to that revision. */
+  private static SkippedRange convertRange(SkippedRange range, long backupRevision) {
+    return backupRevision < range.beforeRevision()
+        ? new SkippedRange(backupRevision, backupRevision, range.tail())
+        : range;
   }
 }

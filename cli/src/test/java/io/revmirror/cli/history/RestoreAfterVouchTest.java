@@ -3,15 +3,19 @@ package io.revmirror.cli.history;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.revmirror.client.Client;
+import io.revmirror.client.Mirror;
+import io.revmirror.client.RevisionFloor;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.TransactionOptions;
+import io.revmirror.client.View;
 import io.revmirror.client.history.model.BackupSchedule;
-import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,22 +69,63 @@ class RestoreAfterVouchTest extends BackupFixture {
   void stateBeforeTheTailHasNoAmbiguousRevision() throws IOException {
     restoreCluster(backupDirectory, " --revision=1");
 
-    assertThat(client.readAtLeast(TAIL_REVISION, view -> view.find(ROWS.selectAll())).value())
-        .isEmpty();
+    assertThat(client.readAtLeast(1, view -> view.find(ROWS.selectAll())).value()).isEmpty();
+    assertRevisionIsOmitted(TAIL_REVISION);
   }
 
   @Test
   void barrierRefusesARevisionThatTheRestoreOmitted() throws IOException {
-    Path backupFile = directory.resolve("file");
+    assertRevisionIsOmitted(omitCommitByRestore("file"));
+  }
+
+  @Test
+  void backupOfARestoredClusterKeepsTheOmittedRevisions() throws IOException {
+    long firstOmittedRevision = omitCommitByRestore("first");
+    long firstRevision = client.readFresh(View::getRevision).value();
+    long keptRevision = commitWrites("", "b=kept");
+    long secondOmittedRevision = omitCommitByRestore("second");
+    runCommand("compact").waitForJson(0);
+    cluster.stopNode(1);
+    cluster.startNode(1);
+    reconnectClient();
+
+    assertRevisionIsOmitted(firstOmittedRevision);
+    assertRevisionIsOmitted(secondOmittedRevision);
+    for (long revision : List.of(firstOmittedRevision - 1, firstRevision, keptRevision)) {
+      client.waitForPropagation(revision);
+      assertThat(client.readAtLeast(revision, View::getRevision).value())
+          .isGreaterThan(secondOmittedRevision);
+    }
+  }
+
+  /** Returns the revision of a commit between a backup and its restore. */
+  private long omitCommitByRestore(String fileName) throws IOException {
+    Path backupFile = directory.resolve(fileName);
     runCommand("backup", backupFile).waitForJson(0);
     long revision = commitWrites("", "a=revoked");
     restoreCluster(backupFile, "");
+    return revision;
+  }
 
-    ExpectedFailure.assertFails(
-        "to raise a throwable",
-        () ->
-            assertThatThrownBy(() -> client.waitForPropagation(revision))
-                .hasMessageContaining("revision " + revision));
+  private void assertRevisionIsOmitted(long revision) {
+    String message = "restored from a backup that lacks revision " + revision;
+    TransactionOptions options = TransactionOptions.DEFAULT.withMinRevision(revision);
+    try (Mirror mirror =
+        Mirror.builder()
+            .endpoints(cluster.getEndpoints())
+            .revisionFloor(new RevisionFloor())
+            .connect()) {
+      for (Client caller : List.of(client, mirror)) {
+        assertThatThrownBy(() -> caller.waitForPropagation(revision)).hasMessageContaining(message);
+        assertThatThrownBy(() -> caller.readAtLeast(revision, View::getRevision))
+            .hasMessageContaining(message);
+        assertThatThrownBy(
+                () -> caller.write(options, transaction -> transaction.put(ROWS, "a", "edited")))
+            .hasMessageContaining(message);
+      }
+    }
+    assertThatThrownBy(() -> putWithGuard(revision))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.GUARD_FAILED);
   }
 
   private void restoreCluster(Path source, String options) throws IOException {

@@ -43,7 +43,8 @@ final class AmbiguousRowCollector {
   boolean mayReferToLostCommit(Compare compare) {
     long revision = getSeenRevision(compare);
     return SkippedRange.isAmbiguous(revision, skippedRanges)
-        || SkippedRange.isLost(revision, skippedRanges);
+        || SkippedRange.isLost(revision, skippedRanges)
+        || SkippedRange.isOmitted(revision, skippedRanges);
   }
 
   /** Returns whether {@code row} is ambiguous for {@code compare}. Throws at the byte limit. */

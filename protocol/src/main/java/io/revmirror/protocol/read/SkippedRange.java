@@ -10,12 +10,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The revisions that a vouch skipped, both bounds excluded. The store has no commit with such a
- * revision, so any commit that had one is lost.
+ * The revisions that a vouch or a restore skipped, both bounds excluded. The store has no commit
+ * with such a revision, so any commit that had one is lost.
  */
 public record SkippedRange(long afterRevision, long beforeRevision, Tail tail) {
   /** In a skipping batch: the clock, the mark, the compact revision and an empty list. */
   private static final int PRECEDING_METADATA_VARINT_COUNT = 4;
+
+  /** The {@code vouchTerm} of a range that precedes the cluster. No vouch has so low a term. */
+  private static final long RESTORE_TERM = 1;
 
   /**
    * The commits before a range that the vouch committed without knowing whether they had been. A
@@ -32,6 +35,14 @@ public record SkippedRange(long afterRevision, long beforeRevision, Tail tail) {
   /** Creates a range with an empty tail. */
   public SkippedRange(long afterRevision, long beforeRevision) {
     this(afterRevision, beforeRevision, new Tail(afterRevision, 0, 0, true));
+  }
+
+  /** Returns this range as a restored cluster holds it, whose terms start again. */
+  public SkippedRange toRestoredRange() {
+    return new SkippedRange(
+        afterRevision,
+        beforeRevision,
+        new Tail(tail.committedRevision, 0, RESTORE_TERM, tail.hasIntactMajority));
   }
 
   public static SkippedRange readFrom(ByteReader reader) {
@@ -54,10 +65,26 @@ public record SkippedRange(long afterRevision, long beforeRevision, Tail tail) {
     return readFrom(reader);
   }
 
+  /** Returns whether a vouch in the current cluster has skipped {@code revision}. */
   public static boolean isLost(long revision, List<SkippedRange> ranges) {
+    return containsRevision(revision, ranges, /* isRestored= */ false);
+  }
+
+  /**
+   * Returns whether {@code revision} precedes a restore whose backup lacks it. A request that names
+   * it is refused, but a process that has only seen it follows the restore.
+   */
+  public static boolean isOmitted(long revision, List<SkippedRange> ranges) {
+    return containsRevision(revision, ranges, /* isRestored= */ true);
+  }
+
+  private static boolean containsRevision(
+      long revision, List<SkippedRange> ranges, boolean isRestored) {
     for (int index = 0; index < ranges.size(); index++) {
       SkippedRange range = ranges.get(index);
-      if (revision > range.afterRevision && revision < range.beforeRevision) {
+      if (revision > range.afterRevision
+          && revision < range.beforeRevision
+          && isRestored == (range.tail.vouchTerm == RESTORE_TERM)) {
         return true;
       }
     }
@@ -86,6 +113,15 @@ public record SkippedRange(long afterRevision, long beforeRevision, Tail tail) {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns why an operation on the {@linkplain #isOmitted omitted} {@code revision} is refused.
+   */
+  public static String describeOmission(long revision) {
+    return "the cluster was restored from a backup that lacks revision "
+        + revision
+        + "; repeat the write or read, and use its new revision";
   }
 
   /** Returns why an operation on the ambiguous {@code revision} is refused. */

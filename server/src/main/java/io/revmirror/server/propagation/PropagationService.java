@@ -55,6 +55,9 @@ public final class PropagationService {
       // With any other code, a client before 0.5.0 repeats the request until its timeout.
       return new Failure(ErrorCode.FUTURE_REVISION, SkippedRange.createRefusal(revision).message());
     }
+    if (SkippedRange.isOmitted(revision, raft.getSkippedRanges())) {
+      return new Failure(ErrorCode.FUTURE_REVISION, SkippedRange.describeOmission(revision));
+    }
     if (SkippedRange.isAmbiguous(revision, raft.getSkippedRanges())) {
       return new Failure(ErrorCode.FUTURE_REVISION, SkippedRange.describeAmbiguity(revision));
     }

@@ -129,12 +129,10 @@ public final class ReplicatedState {
             capturedRevision, copy, capturedRanges, capturedDeletions, isClusterUpgraded);
   }
 
-  /** Returns the attachment of a restored cluster that inherits {@code skippedRanges}. */
+  /** Returns the attachment of a restored cluster with {@code skippedRanges}. */
   public static byte[] createRestoredAttachment(List<SkippedRange> skippedRanges) {
-    return skippedRanges.isEmpty()
-        ? new byte[0]
-        : encodeAttachment(
-            0, new SessionTable(), skippedRanges, List.of(), /* isClusterUpgraded= */ true);
+    return encodeAttachment(
+        0, new SessionTable(), skippedRanges, List.of(), /* isClusterUpgraded= */ true);
   }
 
   private static byte[] encodeAttachment(
@@ -145,7 +143,7 @@ public final class ReplicatedState {
       boolean isClusterUpgraded) {
     ByteWriter writer = new ByteWriter().writeVarLong(compactRevision);
     sessions.writeTo(writer, isClusterUpgraded);
-    // Only an upgraded cluster or its backup fills these lists, which earlier versions refuse.
+    // Only an upgraded or restored cluster fills these lists, which earlier versions refuse.
     if (!skippedRanges.isEmpty() || !deletions.isEmpty()) {
       writer.writeList(skippedRanges, SkippedRange::writeTo);
       writer.writeList(deletions, EtcdDeletion::writeTo);
@@ -158,7 +156,7 @@ public final class ReplicatedState {
     return compactRevision;
   }
 
-  /** Returns the revisions that vouches have skipped. Thread-safe. */
+  /** Returns the revisions that vouches and restores have skipped. Thread-safe. */
   public List<SkippedRange> getSkippedRanges() {
     return skippedRanges;
   }

@@ -87,11 +87,7 @@ class DisasterRecoveryTest {
             admin.backup(backupFile, TIMEOUT).join(), System.currentTimeMillis(), new Random(1));
     long lostRevision = mirror.put(ROWS, "key", "after the backup").revision();
 
-    destroyDisks(1, 2, 3);
-    for (NodeConfig config : configsById.values()) {
-      StoreNode.restore(config, new LocalDisk(), clusterId, backupFile);
-      cluster.startNode(config.nodeId());
-    }
+    restoreNodes(clusterId, backupFile);
 
     waitForSavedValue();
     assertThat(mirror.put(ROWS, "key", "new").revision()).isGreaterThan(lostRevision);
@@ -99,6 +95,28 @@ class DisasterRecoveryTest {
         .isInstanceOfSatisfying(
             RevmirrorException.class,
             e -> assertThat(e.getCode()).isEqualTo(ErrorCode.OUTCOME_EXPIRED));
+  }
+
+  @Test
+  void blindWriteFollowsARestoreThatOmittedTheRevisionFloor() throws IOException {
+    Path backupFile = directory.resolve("backup");
+    UUID clusterId =
+        RestoredClusterId.generateId(
+            admin.backup(backupFile, TIMEOUT).join(), System.currentTimeMillis(), new Random(2));
+    long omittedRevision = mirror.put(ROWS, "key", "after the backup").revision();
+
+    restoreNodes(clusterId, backupFile);
+    await().atMost(TIMEOUT).until(() -> mirror.getStatistics().revision() > omittedRevision);
+
+    assertThat(mirror.put(ROWS, "key", "new").revision()).isGreaterThan(omittedRevision);
+  }
+
+  private void restoreNodes(UUID clusterId, Path backupFile) throws IOException {
+    destroyDisks(1, 2, 3);
+    for (NodeConfig config : configsById.values()) {
+      StoreNode.restore(config, new LocalDisk(), clusterId, backupFile);
+      cluster.startNode(config.nodeId());
+    }
   }
 
   @Test

@@ -180,6 +180,9 @@ public final class ClusterConnections {
   /** Like {@link #requireNotLost}, for a caller's revision, whose term is unknown. Thread-safe. */
   public void requireUnambiguous(long revision) {
     requireKept(revision);
+    if (revisionFloor.isOmitted(revision)) {
+      throw Failures.fromCode(ErrorCode.HISTORY_MISMATCH, SkippedRange.describeOmission(revision));
+    }
     if (revisionFloor.isAmbiguous(revision)) {
       throw Failures.fromCode(ErrorCode.HISTORY_MISMATCH, SkippedRange.describeAmbiguity(revision));
     }
@@ -198,7 +201,8 @@ public final class ClusterConnections {
             .anyMatch(
                 link ->
                     link.getEndpoint().equals(connection.getEndpoint())
-                        && fence.isAdmitted(link.getTopology()));
+                        && fence.isAdmitted(
+                            link.getTopology(), connection.getWelcome().clusterId()));
   }
 
   /** Records the revision of a probe's answer, which every later leader must have. */
@@ -504,7 +508,7 @@ public final class ClusterConnections {
   private boolean isIgnored(NodeLink link) {
     UUID reportedId = link.getClusterId();
     return reportedId != null
-        && !(reportedId.equals(clusterId) && fence.isAdmitted(link.getTopology()));
+        && !(reportedId.equals(clusterId) && fence.isAdmitted(link.getTopology(), reportedId));
   }
 
   private Stream<NodeLink> streamConnectedLinks() {

@@ -10,6 +10,7 @@ import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.protocol.rpc.RpcConnection;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +39,10 @@ final class TermFence {
   }
 
   /** Returns whether a node that reports {@code topology} may answer the client. */
-  boolean isAdmitted(Topology topology) {
+  boolean isAdmitted(Topology topology, UUID clusterId) {
+    if (acceptedTerm == 0 && topology.mayHaveSkippedRanges(clusterId)) {
+      return false; // A reply could precede the check that reports the ranges.
+    }
     return topology.leaderId() == 0
         ? topology.term() >= acceptedTerm && !followsVouch(topology)
         : topology.term() == acceptedTerm && topology.leaderId() == acceptedLeaderId;

@@ -16,16 +16,20 @@ import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.cluster.Welcome;
 import io.revmirror.protocol.commit.CommitWindow;
+import io.revmirror.protocol.read.DelayProbe;
 import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ClusterConnectionsTest {
+  private static final UUID RESTORED_CLUSTER_ID = new UUID(Topology.RESTORED_ID_VERSION << 12, 3);
+
   @AutoClose private final ScriptedCluster cluster = new ScriptedCluster(3);
   private final ClusterConnections connections = cluster.connections;
 
@@ -205,6 +209,36 @@ class ClusterConnectionsTest {
 
     connections.requireNotLost(connections.getRevisionFloor());
     assertThatThrownBy(() -> connections.requireUnambiguous(7)).hasMessageContaining("revision 7");
+  }
+
+  @Test
+  void usesARestoredClusterOnlyOnceALeaderHasReportedItsRanges() {
+    cluster.announceLeader(1, 0);
+    cluster.nodes.forEach(node -> node.restartInCluster(RESTORED_CLUSTER_ID));
+    cluster.scheduler.runForMillis(3000);
+    assertThat(connections.getClusterId()).isEqualTo(RESTORED_CLUSTER_ID);
+    assertThat(connections.rankNodes(0)).isEmpty();
+
+    cluster.announceLeader(2, 2);
+    assertThat(connections.rankNodes(0)).hasSize(3);
+  }
+
+  @Test
+  void lateReplyOfTheFormerClusterDoesNotPreventFollowingARestore() {
+    DelayProbe reply = new DelayProbe(100, List.of(new SkippedRange(5, 100).toRestoredRange()));
+    for (ScriptedNode node : cluster.nodes) {
+      node.setFixedReply(DelayProbe.class, reply);
+      node.restartInCluster(RESTORED_CLUSTER_ID);
+    }
+    cluster.scheduler.runForMillis(3000);
+
+    connections.raiseRevisionFloor(7);
+    cluster.announceLeader(2, 2);
+
+    assertThat(getLeaderId()).isEqualTo(2);
+    connections.requireNotLost(connections.getRevisionFloor());
+    assertThatThrownBy(() -> connections.requireUnambiguous(7))
+        .hasMessageContaining("lacks revision 7");
   }
 
   @Test
