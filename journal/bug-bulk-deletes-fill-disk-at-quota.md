@@ -7,8 +7,8 @@ A delete logs each removed index entry uncompressed, and only a checkpoint frees
 rate, while the checkpoint waited for its slot and was paced.
 
 A node's checkpoint is now overdue while its headroom is used up and the checkpoint would free over an eighth of the quota. The node stops
-pacing it, and reports that in `QuotaDetails`. Meanwhile the leader answers `OVERLOADED`, except to commits of up to 64 KiB and 1 MiB in
-total. With four and eight indexes, the job then peaked at 121 to 127 MiB.
+pacing it, and reports that in `QuotaDetails`. Meanwhile the leader answers `OVERLOADED`, except to commits of up to 64 KiB and 1 MiB for
+one key prefix. With four and eight indexes, the job then peaked at 121 to 127 MiB.
 
 The cost is a slower job, whose smaller commits can also use up that 1 MiB. With a quota lowered to 16 MiB under 38 MiB of data, on busy CPUs,
 `deletePrefix` took 117 s for 86,626 rows, and 38 of 100 concurrent single deletes got `OVERLOADED`.

@@ -38,6 +38,7 @@ final class QuotaRules {
     for (long quotaBytes : memoryQuotas.values()) {
       headroomBytes = Math.min(headroomBytes, addHeadroom(quotaBytes) - memoryUsedBytes);
     }
+    boolean hasMemoryHeadroom = headroomBytes > 0;
     List<Integer> lowSpaceIds = new ArrayList<>();
     for (Map.Entry<Integer, QuotaStatus> report : reports.entrySet()) {
       if (report.getValue().diskSpaceLow()) {
@@ -71,7 +72,12 @@ final class QuotaRules {
     if (diskCause != null) {
       // Every commit grows the log, so only those that shrink the next checkpoint are allowed.
       return new WriteRestriction(
-          diskCause, -1, QuotaStatus.ANY_ROW_BYTES, headroomBytes, isCheckpointOverdue);
+          diskCause,
+          -1,
+          QuotaStatus.ANY_ROW_BYTES,
+          headroomBytes,
+          isCheckpointOverdue,
+          hasMemoryHeadroom);
     }
     String cause = "";
     int maxRowBytes = QuotaStatus.ANY_ROW_BYTES;

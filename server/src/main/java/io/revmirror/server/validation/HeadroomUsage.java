@@ -1,44 +1,42 @@
 package io.revmirror.server.validation;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import java.util.HashMap;
-import java.util.Map;
-
 /**
- * The headroom that new rows have taken under this leader, by key prefix up to the first slash.
+ * What commits have added above a quota under this leader.
  *
- * <p>An application's inserts can have the shape of a revocation. A prefix may take only as much as
- * still remains, which is half at first, so that its inserts leave headroom for other prefixes.
+ * <p>An application's commits can have the shape of a revocation. A key prefix may take only as
+ * much of a limit as still remains, which is half at first, so that it leaves room for others.
  */
 final class HeadroomUsage {
-  /** Further prefixes are not limited, which bounds the map. */
-  private static final int MAX_PREFIX_COUNT = 1024;
-
   /** They free nothing, and each adds at most 8 KiB to a log that may have no room to shrink. */
   private static final int MAX_ABSENT_DELETE_COUNT = 1024;
 
   /** What all commits together may add to the log while one checkpoint is overdue. */
-  private static final int MAX_OVERDUE_LOG_BYTES = 1 << 20;
+  private static final int MAX_OVERDUE_LOG_BYTES = 2 << 20;
 
-  /** The limit for one of them, so that the commits of a bulk job leave room for revocations. */
-  private static final int MAX_OVERDUE_COMMIT_BYTES = 64 << 10;
+  /** What revocations may add to the log beyond that, and beyond the headroom. */
+  private static final int RESERVE_BYTES = 2 << 20;
 
-  private final Map<String, Long> bytesByPrefix = new HashMap<>();
+  /** The most that one commit may take of either, which excludes those of a bulk job. */
+  private static final int MAX_COMMIT_BYTES = 64 << 10;
+
+  private final PrefixUsage newRowUsage = new PrefixUsage();
+  private final PrefixUsage overdueLogUsage = new PrefixUsage();
+  private final PrefixUsage reserveUsage = new PrefixUsage();
   private int absentDeleteCount;
-  private long overdueLogBytes;
 
   /** Counts a commit while a checkpoint is overdue, and returns true unless it exceeds a limit. */
-  boolean tryAddLogBytes(long logBytes) {
-    if (logBytes > Math.min(MAX_OVERDUE_COMMIT_BYTES, MAX_OVERDUE_LOG_BYTES - overdueLogBytes)) {
-      return false;
-    }
-    overdueLogBytes += logBytes;
-    return true;
+  boolean tryAddLogBytes(byte[] key, long logBytes) {
+    return logBytes <= MAX_COMMIT_BYTES
+        && overdueLogUsage.tryAddBytes(key, logBytes, MAX_OVERDUE_LOG_BYTES);
   }
 
   void clearLogBytes() {
-    overdueLogBytes = 0;
+    overdueLogUsage.clear();
+  }
+
+  /** Counts a commit against the reserve, and returns true unless it exceeds a limit. */
+  boolean tryUseReserve(byte[] key, long logBytes) {
+    return logBytes <= MAX_COMMIT_BYTES && reserveUsage.tryAddBytes(key, logBytes, RESERVE_BYTES);
   }
 
   /** Counts deletes that find no row and no headroom, and returns true unless they are too many. */
@@ -50,22 +48,23 @@ final class HeadroomUsage {
     return true;
   }
 
+  /** Renews the limits that apply without headroom. */
+  void clearReserve() {
+    reserveUsage.clear();
+    absentDeleteCount = 0;
+  }
+
   /** Counts a new row and returns true, unless the prefix of {@code key} has taken its share. */
   boolean tryAddRow(byte[] key, long growthBytes, long headroomBytes) {
-    String text = new String(key, ISO_8859_1);
-    String prefix = text.substring(0, text.indexOf('/') + 1);
-    long usedBytes = bytesByPrefix.getOrDefault(prefix, 0L);
-    if (usedBytes >= headroomBytes) {
+    if (newRowUsage.getBytes(key) >= headroomBytes) {
       return false;
     }
-    if (usedBytes > 0 || bytesByPrefix.size() < MAX_PREFIX_COUNT) {
-      bytesByPrefix.put(prefix, usedBytes + growthBytes);
-    }
+    newRowUsage.addBytes(key, growthBytes);
     return true;
   }
 
   void clear() {
-    bytesByPrefix.clear();
-    absentDeleteCount = 0;
+    newRowUsage.clear();
+    clearReserve();
   }
 }

@@ -136,6 +136,9 @@ public final class PendingState {
   }
 
   public void setWriteRestriction(WriteRestriction restriction) {
+    if (restriction.hasHeadroom() && !writeRestriction.hasHeadroom()) {
+      headroomUsage.clearReserve();
+    }
     writeRestriction = restriction;
     if (restriction.allowsGrowth()) {
       headroomUsage.clear();

@@ -2,6 +2,7 @@ package io.revmirror.server.validation;
 
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.server.index.MemberChange;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which commits the quotas refuse at present.
@@ -13,13 +14,16 @@ import io.revmirror.server.index.MemberChange;
  *     {@code maxGrowthBytes}, so that a permission can still be revoked.
  * @param isCheckpointOverdue whether a checkpoint must free a voter's log first. Deletes grow the
  *     log too, so only a bounded amount of small commits is accepted meanwhile.
+ * @param hasReserve whether only the disk is limiting. The log of a bulk job can then take all
+ *     headroom, so small updates that also delete a key have a bounded reserve of their own.
  */
 public record WriteRestriction(
     String cause,
     long maxGrowthBytes,
     int maxRowBytes,
     long headroomBytes,
-    boolean isCheckpointOverdue) {
+    boolean isCheckpointOverdue,
+    boolean hasReserve) {
   public static final WriteRestriction NONE =
       new WriteRestriction("", Long.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE);
 
@@ -34,9 +38,23 @@ public record WriteRestriction(
    */
   private static final int MAX_SMALL_UPDATE_BYTES = 256;
 
-  /** Creates a restriction under which no checkpoint is overdue. */
+  /**
+   * What one commit adds to the rows and index entries.
+   *
+   * @param putKey the key of its last put, or null if it only deletes
+   * @param createdKey the key of the last row that it creates, or null
+   */
+  private record Growth(
+      long byteCount,
+      int maxGrownRowBytes,
+      byte @Nullable [] putKey,
+      byte @Nullable [] createdKey,
+      boolean hasDelete,
+      boolean isSmallUpdate) {}
+
+  /** Creates a restriction without a reserve, under which no checkpoint is overdue. */
   public WriteRestriction(String cause, long maxGrowthBytes, int maxRowBytes, long headroomBytes) {
-    this(cause, maxGrowthBytes, maxRowBytes, headroomBytes, false);
+    this(cause, maxGrowthBytes, maxRowBytes, headroomBytes, false, false);
   }
 
   public boolean allowsGrowth() {
@@ -49,14 +67,49 @@ public record WriteRestriction(
 
   /** Throws a {@link CommitException} if {@code commit} is refused. */
   void checkCommit(ChangeSet commit, HeadroomUsage usage) {
-    if (!cause.isEmpty() && !isAllowed(commit, usage)) {
-      throw new CommitException(ErrorCode.QUOTA_EXCEEDED, cause);
+    if (cause.isEmpty()) {
+      return;
     }
-    if (isCheckpointOverdue && !usage.tryAddLogBytes(estimateLogBytes(commit))) {
+    if (commit.rowChanges().isEmpty()) {
+      if (!allowsGrowth() && commit.catalogChange().stored() != null) {
+        throw new CommitException(ErrorCode.QUOTA_EXCEEDED, cause);
+      }
+      return;
+    }
+    Growth growth = measureGrowth(commit);
+    if (!isAllowed(commit, growth, usage)) {
+      if (!tryUseReserve(commit, growth, usage)) {
+        throw new CommitException(ErrorCode.QUOTA_EXCEEDED, cause);
+      }
+    } else if (isCheckpointOverdue
+        && !usage.tryAddLogBytes(commit.rowChanges().getFirst().key(), estimateLogBytes(commit))
+        && !tryUseReserve(commit, growth, usage)) {
       throw new CommitException(
           ErrorCode.OVERLOADED,
           "the log exceeds the disk quota until a checkpoint is written; retry after a delay");
     }
+  }
+
+  private boolean isAllowed(ChangeSet commit, Growth growth, HeadroomUsage usage) {
+    if (growth.maxGrownRowBytes() > maxRowBytes) {
+      return false;
+    }
+    byte[] createdKey = growth.createdKey();
+    return growth.byteCount() <= maxGrowthBytes
+        || (hasHeadroom()
+            && growth.isSmallUpdate()
+            && (createdKey == null
+                || usage.tryAddRow(createdKey, growth.byteCount(), headroomBytes)))
+        || (growth.putKey() == null && usage.tryAddAbsentDeletes(commit.rowChanges().size()));
+  }
+
+  private boolean tryUseReserve(ChangeSet commit, Growth growth, HeadroomUsage usage) {
+    byte[] putKey = growth.putKey();
+    return hasReserve
+        && growth.isSmallUpdate()
+        && growth.hasDelete()
+        && putKey != null
+        && usage.tryUseReserve(putKey, estimateLogBytes(commit));
   }
 
   private static long estimateLogBytes(ChangeSet commit) {
@@ -71,18 +124,20 @@ public record WriteRestriction(
     return logBytes;
   }
 
-  private boolean isAllowed(ChangeSet commit, HeadroomUsage usage) {
-    if (commit.rowChanges().isEmpty()) {
-      return allowsGrowth() || commit.catalogChange().stored() == null;
-    }
+  private static Growth measureGrowth(ChangeSet commit) {
     long growthBytes = 0;
+    int maxGrownRowBytes = 0;
+    byte[] putKey = null;
     byte[] createdKey = null;
     int createdRowCount = 0;
     boolean hasDelete = false;
     for (RowChange change : commit.rowChanges()) {
       int dataBytes = RowChange.getDataBytes(change.row());
-      if (change.growthBytes() > 0 && dataBytes > maxRowBytes) {
-        return false;
+      if (change.growthBytes() > 0) {
+        maxGrownRowBytes = Math.max(maxGrownRowBytes, dataBytes);
+      }
+      if (change.row() != null) {
+        putKey = change.key();
       }
       int addedRowCount =
           Integer.signum(dataBytes) - Integer.signum(dataBytes - change.growthBytes());
@@ -96,12 +151,9 @@ public record WriteRestriction(
     for (MemberChange change : commit.memberChanges()) {
       growthBytes += (long) change.delta() * (change.indexKey().length + MEMBER_OVERHEAD_BYTES);
     }
-    return growthBytes <= maxGrowthBytes
-        || (hasHeadroom()
-            && createdRowCount <= (hasDelete ? 1 : 0)
-            && growthBytes <= (long) MAX_SMALL_UPDATE_BYTES * commit.rowChanges().size()
-            && (createdKey == null || usage.tryAddRow(createdKey, growthBytes, headroomBytes)))
-        || (commit.rowChanges().stream().allMatch(change -> change.row() == null)
-            && usage.tryAddAbsentDeletes(commit.rowChanges().size()));
+    boolean isSmallUpdate =
+        createdRowCount <= (hasDelete ? 1 : 0)
+            && growthBytes <= (long) MAX_SMALL_UPDATE_BYTES * commit.rowChanges().size();
+    return new Growth(growthBytes, maxGrownRowBytes, putKey, createdKey, hasDelete, isSmallUpdate);
   }
 }

@@ -3,7 +3,6 @@ package io.revmirror.server.commit;
 import static io.revmirror.protocol.ErrorCode.QUOTA_EXCEEDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.protocol.ErrorCode;
@@ -13,6 +12,8 @@ import io.revmirror.server.validation.WriteRestriction;
 import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WriteRestrictionTest {
   private static final IndexSpec BY_TAG = IndexSpec.of("by_tag", "d/", IndexField.ofJson("/tags"));
@@ -198,22 +199,55 @@ class WriteRestrictionTest {
     }
   }
 
-  @Test
-  void revocationSucceedsWhileACheckpointIsOverdue() {
-    leader
-        .getPipeline()
-        .setWriteRestriction(new WriteRestriction("full", -1, Integer.MAX_VALUE, 0, true));
-    TestTransaction revocation =
-        session.beginTransaction().putRow("revoked/ann", "{}").deleteRow("grants/ann/");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revocationAndItsRetrySucceedWithoutDiskHeadroom(boolean isOverdue) {
+    setDiskHeadroom(0, isOverdue);
+    beginInsert("revoked/ann").expectCommit();
+    beginInsert("revoked/ann").expectCommit();
 
-    ExpectedFailure.assertFails("QUOTA_EXCEEDED", revocation::expectCommit);
+    beginInsert("revoked/bob").putRow("second", "").expectFailure(QUOTA_EXCEEDED);
+    session.beginTransaction().putRow("revoked/ann", "y".repeat(100)).expectFailure(QUOTA_EXCEEDED);
   }
 
-  private void setCheckpointOverdue(boolean isOverdue) {
+  @Test
+  void smallDeletesOfOnePrefixLeaveRoomForBothStepsOfARevocation() {
+    session.beginTransaction().putRow("grants/ann/0", "").expectCommit();
+    setDiskHeadroom(0, true);
+    String prefix = "job/" + "x".repeat(1995);
+    for (int commitCount = 0; commitCount < 512; commitCount++) {
+      beginDeletion(prefix, 1).expectCommit();
+    }
+    beginDeletion(prefix, 1).expectFailure(ErrorCode.OVERLOADED);
+
+    beginInsert("revoked/ann").expectCommit();
+    beginDeletion("grants/ann/", 1).expectCommit();
+  }
+
+  @Test
+  void reserveIsBoundedByPrefixAndRenewedWhenHeadroomReturns() {
+    String longKey = "x".repeat(3800);
+    int rowCount = 0;
+    for (int cycle = 0; cycle < 2; cycle++) {
+      for (int commitCount = 0; commitCount < 261; commitCount++) {
+        setDiskHeadroom(0, commitCount % 2 == 0);
+        beginInsert("device/" + rowCount++, longKey).expectCommit();
+      }
+      beginInsert("device/last", longKey).expectFailure(QUOTA_EXCEEDED);
+      beginInsert("revoked/" + cycle).expectCommit();
+      setDiskHeadroom(1, false);
+    }
+  }
+
+  private void setDiskHeadroom(long headroomBytes, boolean isOverdue) {
     leader
         .getPipeline()
         .setWriteRestriction(
-            new WriteRestriction("full", -1, Integer.MAX_VALUE, 1 << 20, isOverdue));
+            new WriteRestriction("full", -1, Integer.MAX_VALUE, headroomBytes, isOverdue, true));
+  }
+
+  private void setCheckpointOverdue(boolean isOverdue) {
+    setDiskHeadroom(1 << 20, isOverdue);
   }
 
   private TestTransaction beginDeletion(String prefix, int rowCount) {
@@ -231,6 +265,10 @@ class WriteRestrictionTest {
   }
 
   private TestTransaction beginInsert(String key) {
-    return session.beginTransaction().putRow(key, "x".repeat(100)).deleteRow("absent");
+    return beginInsert(key, "absent");
+  }
+
+  private TestTransaction beginInsert(String key, String deletedKey) {
+    return session.beginTransaction().putRow(key, "x".repeat(100)).deleteRow(deletedKey);
   }
 }

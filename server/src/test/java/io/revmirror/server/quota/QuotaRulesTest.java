@@ -56,6 +56,14 @@ class QuotaRulesTest {
   }
 
   @Test
+  void diskQuotaHasAReserveUnlessTheMemoryHeadroomIsUsedUp() {
+    assertThat(selectRestriction(0, new QuotaStatus(0, 40, ANY_ROW, 200, 100, false)).hasReserve())
+        .isTrue();
+    assertThat(selectRestriction(0, new QuotaStatus(0, 30, ANY_ROW, 200, 100, false)).hasReserve())
+        .isFalse();
+  }
+
+  @Test
   void oneFullFileSystemIsToleratedWhileAMajorityHasRoom() {
     assertThat(selectRestriction(0, HEALTHY, HEALTHY, LOW_SPACE)).isEqualTo(WriteRestriction.NONE);
     assertThat(selectRestriction(2, HEALTHY, HEALTHY, LOW_SPACE).cause()).contains("[3]");
