@@ -1,10 +1,14 @@
-# Open: at the disk quota, a follower that downloads a snapshot while it writes a checkpoint fills its file system.
+# At the disk quota, a follower that downloaded a snapshot while it wrote a checkpoint filled its file system
 
 A model checking bulk deletes paused a follower repeatedly while the checkpoint alone took the default quota. In five of six runs the follower logged `No space left on device`, retried and caught up.
-A log write at that moment would end the node. Version 0.4.0 fills the disk even without the pauses.
+A log write at that moment would have ended the node. Version 0.4.0 fills the disk even without the pauses.
 
-**Cause, from the logs and the code.** The stored checkpoint, the new one and the download each take 40% of the file system.
+**Cause.** The stored checkpoint, the new one and the download each took 40% of the file system. A new file also began while a superseded one was still being deleted in steps.
 
-**Not tried.** The download outdates the node's own new checkpoint, so it could cancel that write.
+**Fix.** A download waits for the running write, which is no longer paced, and later writes wait for the download. Both wait for pending deletions.
 
-**Test.** `CheckpointPacingTest.downloadAndOwnCheckpointDoNotTakeSpaceAtOnce`, an expected failure.
+**Cost.** The download starts up to one unpaced checkpoint later.
+
+**Rejected by reasoning.** Cancelling the running write would keep the follower's log above the quota, and growing writes refused, for the whole download.
+
+**Tests.** `CheckpointPacingTest.downloadAndOwnCheckpointDoNotTakeSpaceAtOnce`, `checkpointsAroundADownloadNeedSpaceForOnlyTwoFiles` and `checkpointWaitsForTheDeletionOfASupersededOne`.

@@ -43,6 +43,7 @@ public final class CheckpointStore implements Closeable {
 
   private final List<Checkpoint> damagedCheckpoints = new ArrayList<>();
   private long lastFileNumber;
+  private CompletableFuture<Void> pendingDeletions = CompletableFuture.allOf();
 
   public CheckpointStore(DataDirectory directory) {
     this.directory = directory;
@@ -111,8 +112,16 @@ public final class CheckpointStore implements Closeable {
         .filter(damaged -> damaged.logIndex() <= getNewestLogIndex())
         .forEach(obsolete::add);
     damagedCheckpoints.removeAll(obsolete);
-    obsolete.forEach(checkpoint -> deleteCheckpoint(checkpoint, background));
+    for (Checkpoint checkpoint : obsolete) {
+      pendingDeletions =
+          CompletableFuture.allOf(pendingDeletions, deleteCheckpoint(checkpoint, background));
+    }
     return heldBytes;
+  }
+
+  /** Completes once the checkpoints that are being deleted have freed their space, or failed to. */
+  public synchronized CompletableFuture<Void> waitForDeletions() {
+    return pendingDeletions;
   }
 
   @Override
@@ -233,17 +242,20 @@ public final class CheckpointStore implements Closeable {
     directory.quarantineFile(path);
   }
 
-  private static void deleteCheckpoint(Checkpoint checkpoint, BackgroundIo background) {
+  private static CompletableFuture<Void> deleteCheckpoint(
+      Checkpoint checkpoint, BackgroundIo background) {
     CompletableFuture<Path> closedPath =
         background.submitTask(
             () -> {
               checkpoint.file().close();
               return checkpoint.path();
             });
-    DiskTasks.handleResult(
-        closedPath.thenCompose(background::deleteFile),
-        Runnable::run,
-        _ -> {},
-        error -> LOGGER.warn("Could not delete {}", checkpoint.path(), error));
+    return closedPath
+        .thenCompose(background::deleteFile)
+        .exceptionallyCompose(
+            error -> {
+              LOGGER.warn("Could not delete {}", checkpoint.path(), error);
+              return CompletableFuture.allOf();
+            });
   }
 }

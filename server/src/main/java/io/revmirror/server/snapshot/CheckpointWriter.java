@@ -68,6 +68,7 @@ public final class CheckpointWriter {
   private volatile @Nullable Request waitingRequest;
   private volatile int failureCount;
   private volatile boolean isUrgent;
+  private volatile boolean isFlushing;
 
   /**
    * Creates a writer that runs {@code onRetry} some time after a failure, to get a new request.
@@ -131,6 +132,15 @@ public final class CheckpointWriter {
     this.isUrgent = isUrgent;
   }
 
+  /** Ends the pacing of the running write. The future completes once it has succeeded or failed. */
+  public CompletableFuture<Void> flushActiveWrite() {
+    if (activeRequest == null) {
+      return CompletableFuture.allOf();
+    }
+    isFlushing = true;
+    return activeRequest.result().exceptionallyCompose(_ -> CompletableFuture.allOf());
+  }
+
   public boolean isWriting() {
     return activeRequest != null;
   }
@@ -163,6 +173,7 @@ public final class CheckpointWriter {
     DiskTasks.handleResult(
         background
             .waitForSlot(Math.min(durationNanos, MAX_START_WINDOW_NANOS), () -> !isPaced())
+            .thenCompose(_ -> store.waitForDeletions())
             .thenCompose(
                 _ ->
                     background.submitTask(
@@ -205,12 +216,13 @@ public final class CheckpointWriter {
   }
 
   private boolean isPaced() {
-    return waitingRequest == null && failureCount == 0 && !isUrgent;
+    return waitingRequest == null && failureCount == 0 && !isUrgent && !isFlushing;
   }
 
   private void finishRequest(Request request, @Nullable Throwable error) {
     request.view().close();
     activeRequest = null;
+    isFlushing = false;
     int previousFailureCount = failureCount;
     failureCount = error == null ? 0 : previousFailureCount + 1;
     lastCompletionNanos = nanoClock.getAsLong();

@@ -71,6 +71,11 @@ public final class NodeStorage {
   private final SyncProbe syncProbe;
   private final CommitHint commitHint;
   private @Nullable SnapshotDownload<LoadedCheckpoint> download;
+
+  /** Also true while a download waits for its space, which is that of the next checkpoint. */
+  private boolean isDownloading;
+
+  private boolean needsCheckpointAfterDownload;
   private boolean isDamaged;
   private @Nullable Long overdueStartNanos;
   private @Nullable CompletableFuture<Void> closeResult;
@@ -232,8 +237,22 @@ public final class NodeStorage {
             });
   }
 
-  /** Downloads, saves and loads a checkpoint of at least {@code minLogIndex}, one at a time. */
+  /**
+   * Downloads, saves and loads a checkpoint of at least {@code minLogIndex}, one at a time. The
+   * disk has room for one new checkpoint, so a running write finishes first, and later ones wait.
+   */
   public CompletableFuture<LoadedCheckpoint> downloadCheckpoint(
+      List<Endpoint> otherNodes, long minLogIndex) {
+    isDownloading = true;
+    return checkpointWriter
+        .flushActiveWrite()
+        .thenRunAsync(this::deleteObsoleteFiles, this::runOnCoreLoop)
+        .thenCompose(_ -> checkpoints.waitForDeletions())
+        .thenComposeAsync(_ -> startDownload(otherNodes, minLogIndex), this::runOnCoreLoop)
+        .whenCompleteAsync((_, _) -> isDownloading = false, this::runOnCoreLoop);
+  }
+
+  private CompletableFuture<LoadedCheckpoint> startDownload(
       List<Endpoint> otherNodes, long minLogIndex) {
     NodeIdentity identity = directory.getIdentity();
     Hello hello = Hello.forClient(identity.clusterId(), "node-" + identity.nodeId());
@@ -244,7 +263,7 @@ public final class NodeStorage {
             background.guardExecutor(threads.background()),
             new DownloadOptions(otherNodes, hello, 0, minLogIndex, 0),
             manifest -> new InstallSink(checkpoints, manifest));
-    return download.getResult().whenCompleteAsync((_, _) -> {}, this::runOnCoreLoop);
+    return download.getResult();
   }
 
   /** Core loop only. */
@@ -354,6 +373,10 @@ public final class NodeStorage {
 
   /** Frees the space for a checkpoint, or returns false if that must wait for a download. */
   private boolean tryReserveCheckpointSpace() {
+    needsCheckpointAfterDownload = isDownloading;
+    if (isDownloading) {
+      return false;
+    }
     if (checkpoints.hasEarlierRevision()) {
       deleteObsoleteFiles();
     }
@@ -367,7 +390,6 @@ public final class NodeStorage {
   }
 
   private void deleteObsoleteFiles() {
-    boolean isDownloading = download != null && !download.getResult().isDone();
     retention.deleteObsoleteFiles(
         checkpointWriter.isWriting() || isDownloading, listener::onCompactLog);
   }
@@ -379,14 +401,20 @@ public final class NodeStorage {
           if (closeResult == null) {
             scheduleRetention(RETENTION_INTERVAL_NANOS);
             deleteObsoleteFiles();
-            if (retention.isPostponedCheckpointDue()) {
-              listener.onCheckpointNeeded();
-            } else if (checkpointWriter.isIdleFor(MIN_CHECKPOINT_GAP_NANOS)) {
-              retention.requestCheckpointIfDue(listener::onCheckpointNeeded);
+            if (!isDownloading) {
+              requestCheckpointIfDue();
             }
             log.checkMarker(commitHint::saveIfChanged);
           }
         });
+  }
+
+  private void requestCheckpointIfDue() {
+    if (needsCheckpointAfterDownload || retention.isPostponedCheckpointDue()) {
+      listener.onCheckpointNeeded();
+    } else if (checkpointWriter.isIdleFor(MIN_CHECKPOINT_GAP_NANOS)) {
+      retention.requestCheckpointIfDue(listener::onCheckpointNeeded);
+    }
   }
 
   private void runOnCoreLoop(Runnable task) {

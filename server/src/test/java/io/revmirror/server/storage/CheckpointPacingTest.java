@@ -3,7 +3,6 @@ package io.revmirror.server.storage;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.revmirror.engine.ExpectedFailure;
 import java.io.IOException;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -65,8 +64,34 @@ class CheckpointPacingTest extends StorageTestBase {
     scheduler.runUntilDone(download).engine().close();
     scheduler.runForMillis(1000);
 
-    ExpectedFailure.assertFails(
-        "fileCount", () -> assertThat(fileCounts.getMax()).as("fileCount").isLessThan(2));
+    assertThat(fileCounts.getMax()).as("fileCount").isLessThan(2);
+  }
+
+  @Test
+  void checkpointsAroundADownloadNeedSpaceForOnlyTwoFiles() throws IOException {
+    TestNode source = startNode(120);
+    source.writeCheckpoint(false);
+    TestNode node = startNode(109);
+    node.writeCheckpoint(false);
+    node.commitThrough(110);
+    CompletableFuture<Void> earlier = node.startCheckpoint(false);
+    var download = node.storage.downloadCheckpoint(List.of(source.endpoint), 111);
+    CompletableFuture<Void> later = node.startCheckpoint(false);
+
+    int fileCount = measureMaxFileCount(node, CompletableFuture.allOf(earlier, download, later));
+    download.join().engine().close();
+
+    assertThat(fileCount).isEqualTo(2);
+  }
+
+  @Test
+  void checkpointWaitsForTheDeletionOfASupersededOne() throws IOException {
+    TestNode node = startNode(109);
+    node.writeCheckpoint(false);
+    node.commitThrough(110);
+    var _ = node.startCheckpoint(false);
+
+    assertThat(measureMaxFileCount(node, node.startCheckpoint(false))).isEqualTo(2);
   }
 
   @Test
@@ -80,5 +105,17 @@ class CheckpointPacingTest extends StorageTestBase {
 
     assertThat(first).isCompleted();
     scheduler.runUntilDone(second);
+  }
+
+  private int measureMaxFileCount(TestNode node, CompletableFuture<?> operation) {
+    IntSummaryStatistics fileCounts = new IntSummaryStatistics();
+    scheduler.runUntil(
+        () -> {
+          fileCounts.accept(node.listFiles("checkpoint-").size());
+          return operation.isDone();
+        },
+        SECONDS.toNanos(60));
+    assertThat(operation).isCompleted();
+    return fileCounts.getMax();
   }
 }
