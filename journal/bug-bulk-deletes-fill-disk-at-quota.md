@@ -18,10 +18,12 @@ Rejected by reasoning:
 - Waiting until the use is below the headroom. If the checkpoint alone exceeds it, deletes would be refused forever.
 - Pausing the scheduler. That also stops accepted commits and the resolution of unknown outcomes.
 
-Limits: a node stops reporting after 45 s, so that a failing or stalled checkpoint cannot refuse deletes forever. The log is then unbounded
-again. Nodes of 0.4.0 send no such report.
+At first a node stopped reporting after 45 s, so a slower checkpoint left the log unbounded again. The 45 s now run only while the checkpoint
+fails or waits for a download, or the node's log is stalled. A job that has waited for a minute fails with `OVERLOADED`, and can be run again.
+
+Limits: while checkpoints fail, the log is unbounded, because only deletes can make a checkpoint fit again. Nodes of 0.4.0 send no such report.
 
 Tests: `WriteRestrictionTest.overdueCheckpointDelaysLargeDeletesButNotSmallOnes` and `smallDeletesAreBoundedForEachOverdueCheckpoint`,
 `CheckpointPacingTest.overdueCheckpointIsNotPacedAndEndsTheWaitEvenAboveTheQuota`,
 `DiskFailureTest.waitForAnOverdueCheckpointTimesOutIfItKeepsFailing`, `QuotaRulesTest.overdueCheckpointCountsOnlyOnAConnectedNodeWhoseLimitApplies`.
-`DiskFailureTest.deletesKeepWaitingForASlowCheckpoint` is an expected failure.
+`DiskFailureTest.deletesKeepWaitingForASlowCheckpoint` covers a slow checkpoint, and `OverdueCheckpointTest` a follower's report.

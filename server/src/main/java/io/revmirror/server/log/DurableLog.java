@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -133,6 +134,13 @@ public final class DurableLog implements Closeable {
    */
   public List<LogEntry> readStableEntries(long fromIndex) throws IOException {
     return readEntries(new LogRead(Member.NONE, fromIndex, getStableIndex(), Integer.MAX_VALUE));
+  }
+
+  /** Returns the sequence of the oldest write that is not durable yet. */
+  public synchronized OptionalLong findOldestPendingSequence() {
+    return pendingWrites.isEmpty()
+        ? OptionalLong.empty()
+        : OptionalLong.of(pendingWrites.getFirst().sequence());
   }
 
   /** Returns the index at which the log will end once the pending writes are durable. */

@@ -31,6 +31,7 @@ import io.revmirror.server.stream.RetentionHolds;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -48,7 +49,8 @@ public final class NodeStorage {
   private static final long MIN_CHECKPOINT_GAP_NANOS = SECONDS.toNanos(1);
 
   /**
-   * After this, an overdue checkpoint has failed or stalled, and must not delay deletes further.
+   * How long an overdue checkpoint may delay deletes while it fails or cannot start, or while the
+   * log is stalled and so cannot fill the disk.
    */
   private static final long OVERDUE_CHECKPOINT_TIMEOUT_NANOS = SECONDS.toNanos(45);
 
@@ -78,6 +80,7 @@ public final class NodeStorage {
   private boolean needsCheckpointAfterDownload;
   private boolean isDamaged;
   private @Nullable Long overdueStartNanos;
+  private OptionalLong lastPendingSequence = OptionalLong.empty();
   private @Nullable CompletableFuture<Void> closeResult;
 
   private NodeStorage(
@@ -325,7 +328,12 @@ public final class NodeStorage {
       overdueStartNanos = null;
       return false;
     }
-    if (overdueStartNanos == null) {
+    OptionalLong pendingSequence = log.findOldestPendingSequence();
+    boolean isLogStalled =
+        pendingSequence.isPresent() && pendingSequence.equals(lastPendingSequence);
+    lastPendingSequence = pendingSequence;
+    if (overdueStartNanos == null
+        || (isWritingCheckpoint() && getCheckpointFailureCount() == 0 && !isLogStalled)) {
       overdueStartNanos = environment.nanoTime();
     }
     return environment.nanoTime() - overdueStartNanos < OVERDUE_CHECKPOINT_TIMEOUT_NANOS;

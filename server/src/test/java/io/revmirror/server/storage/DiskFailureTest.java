@@ -2,7 +2,6 @@ package io.revmirror.server.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.revmirror.engine.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -86,7 +85,7 @@ class DiskFailureTest extends StorageTestBase {
     scheduler.runForMillis(46_000);
     boolean isWaiting = node.storage.checkOverdueCheckpoint();
     node.environment.setPoolPaused("checkpoint-writer", false);
-    ExpectedFailure.assertFails("isWaiting", () -> assertThat(isWaiting).as("isWaiting").isTrue());
+    assertThat(isWaiting).as("isWaiting").isTrue();
   }
 
   @Test

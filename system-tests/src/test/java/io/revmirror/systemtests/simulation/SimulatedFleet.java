@@ -13,6 +13,7 @@ import io.revmirror.client.internal.api.DefaultClientProvider;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.server.NodeConfig;
 import io.revmirror.server.StoreNode;
+import io.revmirror.server.quota.QuotaSource;
 import io.revmirror.testkit.ApplicationThread;
 import io.revmirror.testkit.Machine;
 import io.revmirror.testkit.Scheduler;
@@ -109,7 +110,12 @@ final class SimulatedFleet implements AutoCloseable {
   }
 
   void startNode(int nodeId) throws IOException {
-    nodes.put(nodeId, StoreNode.start(createConfig(nodeId), getNodeMachine(nodeId).startProcess()));
+    startNode(nodeId, QuotaSource.UNLIMITED);
+  }
+
+  void startNode(int nodeId, QuotaSource quotaSource) throws IOException {
+    NodeConfig config = createConfig(nodeId).withQuotaSource(quotaSource);
+    nodes.put(nodeId, StoreNode.start(config, getNodeMachine(nodeId).startProcess()));
   }
 
   private NodeConfig createConfig(int nodeId) {

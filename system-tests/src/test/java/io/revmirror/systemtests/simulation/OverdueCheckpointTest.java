@@ -1,0 +1,96 @@
+package io.revmirror.systemtests.simulation;
+
+import static io.revmirror.server.quota.Quotas.UNLIMITED_BYTES;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.revmirror.client.Client;
+import io.revmirror.client.StoreClient;
+import io.revmirror.client.UnavailableException;
+import io.revmirror.protocol.ErrorCode;
+import io.revmirror.server.quota.Quotas;
+import io.revmirror.testkit.ApplicationThread;
+import io.revmirror.testkit.Machine;
+import io.revmirror.testkit.SimulatedProcess;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Only one follower has a disk quota, and its checkpoint is overdue. All times are simulated. */
+class OverdueCheckpointTest {
+  private static final List<byte[]> KEYS =
+      IntStream.range(0, 200).mapToObj(index -> ("x".repeat(500) + index).getBytes(UTF_8)).toList();
+
+  @AutoClose private final SimulatedFleet fleet;
+  private final SimulatedProcess clientProcess;
+  private final Client client;
+  private SimulatedProcess followerProcess;
+  private Quotas quotas = Quotas.UNLIMITED;
+
+  OverdueCheckpointTest() throws IOException {
+    fleet = new SimulatedFleet(1, 3, 0, MILLISECONDS.toNanos(2));
+    clientProcess = new Machine("app", fleet.scheduler, fleet.network).startProcess();
+    client = fleet.configureBuilder(StoreClient.builder(), clientProcess).connect();
+  }
+
+  @BeforeEach
+  void exceedQuotaOfFollower() throws IOException {
+    int nodeId = fleet.getFollowerIds().getLast();
+    fleet.getNodeMachine(nodeId).killProcess();
+    fleet.startNode(nodeId, _ -> quotas);
+    followerProcess = fleet.getNodeMachine(nodeId).getProcess();
+    fleet.runInterval(2);
+    followerProcess.setPoolPaused("checkpoint-writer", true);
+    assertThat(runWrites(() -> KEYS.forEach(key -> client.put(key, new byte[10_000])))).isEmpty();
+    quotas = new Quotas(UNLIMITED_BYTES, 1 << 20, UNLIMITED_BYTES);
+    fleet.runInterval(3);
+    assertThat(fleet.getFollowerIds()).contains(nodeId);
+  }
+
+  @Test
+  void leaderDelaysBulkDeletesUntilTheFollowerHasWrittenItsCheckpoint() {
+    assertThat(deleteRows(KEYS)).contains(ErrorCode.OVERLOADED);
+    fleet.runInterval(50);
+    assertThat(deleteRows(KEYS)).contains(ErrorCode.OVERLOADED);
+
+    followerProcess.setPoolPaused("checkpoint-writer", false);
+    fleet.runInterval(2);
+    assertThat(deleteRows(KEYS)).isEmpty();
+  }
+
+  @Test
+  void followerWithAStalledLogDelaysBulkDeletesOnlyUntilTheTimeout() {
+    followerProcess.setPoolPaused("log-writer", true);
+    assertThat(deleteRows(KEYS.subList(0, 1))).isEmpty();
+    assertThat(deleteRows(KEYS)).contains(ErrorCode.OVERLOADED);
+
+    fleet.runInterval(46);
+    assertThat(deleteRows(KEYS)).isEmpty();
+  }
+
+  private Optional<ErrorCode> deleteRows(List<byte[]> keys) {
+    return runWrites(() -> client.write(transaction -> keys.forEach(transaction::delete)));
+  }
+
+  /** Returns the code of a retryable refusal, or empty if {@code writes} succeeds. */
+  private Optional<ErrorCode> runWrites(Runnable writes) {
+    CompletableFuture<Optional<ErrorCode>> result = new CompletableFuture<>();
+    ApplicationThread.start(
+        clientProcess,
+        () -> {
+          try {
+            writes.run();
+            result.complete(Optional.empty());
+          } catch (UnavailableException e) {
+            result.complete(Optional.of(e.getCode()));
+          }
+        });
+    return fleet.scheduler.runUntilDone(result);
+  }
+}
