@@ -6,18 +6,17 @@ The next run deleted all earlier snapshots and segments as unlisted.
 **Cause.** The writer used paths, and checked only that a file named `lock` exists.
 
 **Fix.** Before it writes, renames or deletes a listed file, it checks the directory's device and inode. It exits if they have changed and the catalog is not its own,
-or if the catalog shares no snapshot with its own.
+or if the catalog shares no snapshot with its own, or lists a segment that is neither expired nor a part of one of its own.
 
 **Failed attempts.** c2dbeb40 accepted any catalog that shared a snapshot with its own, and did not check the deletions at its start. A model that checked it lost the later one of two copies,
 and all files of a volume that appeared during the start. 21fcd267 checked only the inode, and another model lost a backup whose files were moved into the directory.
 After e6aa5eef exited in that case, a third found that the next run deleted the running backup's files, so those now move to a subdirectory.
+That model also lost a later copy of the same backup, which shares a snapshot too.
 
 | Rejected option, by reasoning | Why |
 |---|---|
 | Require the catalog that it wrote last | Putting back a copy of all files would stop the backup, and the next run would delete the later files. |
+| Compare the last revisions | After a gap, the running backup is ahead of a copy that holds the missing revisions. |
 | Keep a token in the lock file | Closing any handle of that file releases the POSIX lock. |
 
-**Tests.** `ArchiveFilesTest.backupThatReplacesTheDirectoryIsNotChanged`, `catalogOfAnotherBackupInTheSameDirectoryIsNotReplaced`, and the control `earlierCatalogOfTheSameBackupIsReplaced`.
-
-**Open.** A later copy of the same backup that is moved into the directory shares a snapshot too, so its catalog is overwritten. Comparing the catalogs' revisions was not tried.
-`laterCatalogOfTheSameBackupIsNotReplaced` is an expected failure.
+**Tests.** `ArchiveFilesTest.backupThatReplacesTheDirectoryIsNotChanged`, `catalogOfAnotherBackupInTheSameDirectoryIsNotReplaced`, `laterCatalogOfTheSameBackupIsNotReplaced`, and the control `earlierCatalogOfTheSameBackupIsReplaced`.

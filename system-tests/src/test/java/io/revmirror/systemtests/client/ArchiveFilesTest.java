@@ -480,8 +480,9 @@ class ArchiveFilesTest {
     }
   }
 
-  @Test
-  void laterCatalogOfTheSameBackupIsNotReplaced() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterCatalogOfTheSameBackupIsNotReplaced(boolean hasGap) throws IOException {
     SimulatedDisk later = createBackup();
     try (ArchiveWriter writer = openWriter(later)) {
       writer.appendBatch(createBatch(13, writer.getHistoryHash()));
@@ -489,15 +490,17 @@ class ArchiveFilesTest {
     }
     SimulatedDisk disk = createBackup();
     try (ArchiveWriter writer = openWriter(disk)) {
-      ExpectedFailure.assertFails(
-          "to raise a throwable",
-          () ->
-              assertThatThrownBy(
-                      () ->
-                          restoreFile(
-                              disk, writer, DIRECTORY.resolve("catalog"), later.copyImage()))
-                  .hasMessageContaining("another backup"));
+      if (hasGap) {
+        try (Engine engine = OffHeapEngine.createEmpty(100, 0)) {
+          addSnapshot(disk, writer, engine);
+          writer.saveCatalog();
+        }
+      }
+      assertThatThrownBy(
+              () -> restoreFile(disk, writer, DIRECTORY.resolve("catalog"), later.copyImage()))
+          .hasMessageContaining("another backup");
     }
+    assertThat(ArchiveReader.open(disk, DIRECTORY).catalog().getLastRevision()).isEqualTo(15);
   }
 
   @Test

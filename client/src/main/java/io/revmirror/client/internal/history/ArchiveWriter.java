@@ -409,9 +409,22 @@ public final class ArchiveWriter implements Closeable {
       return stored.snapshots().equals(savedCatalog.snapshots())
           && stored.segments().equals(savedCatalog.segments());
     }
-    return stored.snapshots().isEmpty()
-        || !Collections.disjoint(stored.snapshots(), savedCatalog.snapshots())
-        || !Collections.disjoint(stored.snapshots(), snapshots);
+    boolean hasSameOrigin =
+        stored.snapshots().isEmpty()
+            || !Collections.disjoint(stored.snapshots(), savedCatalog.snapshots())
+            || !Collections.disjoint(stored.snapshots(), snapshots);
+    return hasSameOrigin && stored.segments().stream().allMatch(this::isExpiredOrContained);
+  }
+
+  /** A segment that is neither belongs to a copy of this backup that another run has continued. */
+  private boolean isExpiredOrContained(Segment stored) {
+    return segments.stream().allMatch(own -> own.baseRevision() > stored.baseRevision())
+        || segments.stream()
+            .anyMatch(
+                own ->
+                    own.baseRevision() == stored.baseRevision()
+                        && own.lastRevision() >= stored.lastRevision()
+                        && own.fileBytes() >= stored.fileBytes());
   }
 
   private synchronized Catalog createCatalog() {
