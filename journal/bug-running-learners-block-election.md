@@ -1,18 +1,18 @@
-# Open: Two running learners with longer logs keep a bare majority of the voters from electing a leader.
+# Two running learners with longer logs kept a bare majority of the voters from electing a leader.
 
 A model testing the operator's tools killed two of three voters under writes, then the leader, and restarted the two. Two learners ran throughout. Writes failed with `NO_QUORUM`
-until `vouch --absent`, and `status` did not name the learners as the cause. Five voters and 0.4.0 do the same; one learner does not.
+until `vouch --absent`. Five voters and 0.4.0 do the same; one learner does not.
 
-**Cause.** The last entry reached only the learners. `VoteRequestHandler` makes them refuse each voter's pre-vote, and they cannot win themselves.
+**Cause.** The last entry reached only the learners. `VoteRequestHandler` made them refuse each voter's pre-vote, and they cannot win themselves.
 `PossibleVoterRule` counts each refusing learner after the first as a refusing voter.
 
-**A safe fix probably exists, but none has been tried or proved.** Disregarding refusals is unsafe for the same reason as with [stopped learners](bug-stopped-learners-block-election.md):
-learners that were promoted after a move also have longer logs, and their refusal keeps former hosts from electing a leader. A running learner can tell the two cases apart, however.
-It could grant a pre-vote if its log contains the candidate's last entry and no later membership entry. It then knows of no move or promotion that the candidate lacks,
-and would grant today if it had not received the further entries. Its vote counts toward no majority, and its cold start vote would still compare the logs.
+**Fix.** A learner grants a pre-vote if its log contains the candidate's last entry and no later membership entry. It then knows of no move or promotion that the candidate lacks,
+and would have granted had it not received the further entries. `raft/model/membership.pml` has the rule.
 
-That changes an election rule, so it first needs the models in `raft/model` and the simulation of former hosts. It does not cover a membership entry that reached only the learners.
+A unanimous pre-vote also starts a cold start, which that learner must refuse, and which would keep it from winning its own. It therefore grants only while its own last pre-vote
+missed a member, and until it is asked for a cold start vote.
 
-**Workaround.** Start another voter, or run `vouch --absent` with the stopped ones. Keep at most one learner.
+**Open.** A membership entry that reached only the learners still blocks the election. Disregarding that refusal is unsafe for the same reason as with
+[stopped learners](bug-stopped-learners-block-election.md): such an entry may record a move, and the refusal keeps former hosts from electing a leader. `vouch --absent` ends the wait.
 
-**Test.** `ElectionLimitsTest.twoOfThreeVotersElectALeaderWhileTwoRunningLearnersHaveLongerLogs` is an expected failure.
+**Tests.** `PossibleVoterTest.learnersWithLongerLogsDoNotPreventAnElection` and the one after it. `ElectionLimitsTest.twoOfThreeVotersElectALeaderWhileTwoLearnersHaveALaterMembership` is an expected failure.

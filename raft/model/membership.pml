@@ -131,8 +131,12 @@ inline elect_leader(n, is_cold) {
   (~(OWN(n).voters | OWN(n).learners | OWN(n).leaving_nodes | OWN(n).removed_nodes))
 /* A pre-vote changes no state, so every node that would grant it does. */
 #define REFUSING(nodes, n) SIZE((nodes) & ~SELECT(WOULD_GRANT, n))
+/* A learner also grants if its later entries record no change or move. */
+#define HAS_SAME_MEMBERSHIP(n, peer) (HAS(OWN(peer).ancestors, last[n]) && \
+  OWN(peer).voters == OWN(n).voters && OWN(peer).learners == OWN(n).learners && \
+  (OWN(peer).ancestors & ~OWN(n).ancestors & superseding_entries) == 0)
 #define POSSIBLE_VOTER_COUNT(n) (COUNT_UNKNOWN_NODES * REFUSING(UNKNOWN_NODES(n), n) + \
-  (COUNT_LEARNERS && REFUSING(OWN(n).learners, n) == 2 -> 1 : 0))
+  (COUNT_LEARNERS && REFUSING(OWN(n).learners & ~SELECT(HAS_SAME_MEMBERSHIP, n), n) == 2 -> 1 : 0))
 #define COLD_START_NODES(n) \
   (COLD_START_NEEDS_NON_VOTERS -> ALL_NODES & ~OWN(n).removed_nodes : OWN(n).voters)
 

@@ -120,8 +120,17 @@ final class ColdStartRule {
     return unreachableIds;
   }
 
-  void reset() {
+  /** Returns whether this node's last pre-vote missed a node that a cold start needs. */
+  boolean isBlockedByUnreachableNode() {
+    return !absentIds.containsAll(unreachableIds);
+  }
+
+  void clearUnreachableIds() {
     unreachableIds = List.of();
+  }
+
+  void reset() {
+    clearUnreachableIds();
     withdrawVouch();
   }
 

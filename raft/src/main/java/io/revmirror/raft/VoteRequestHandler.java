@@ -3,6 +3,7 @@ package io.revmirror.raft;
 import io.revmirror.raft.message.VoteKind;
 import io.revmirror.raft.message.VoteRequest;
 import io.revmirror.raft.message.VoteResponse;
+import io.revmirror.raft.model.Member;
 
 /** Decides on vote requests, in every role. */
 final class VoteRequestHandler {
@@ -22,9 +23,12 @@ final class VoteRequestHandler {
         && role instanceof Follower follower) {
       follower.onOutdatedCandidate(candidateId);
     }
+    if (isTermCurrent && !isLogCurrent && request.kind() == VoteKind.COLD_START) {
+      context.coldStart().clearUnreachableIds(); // They have answered the candidate.
+    }
     boolean granted =
         isTermCurrent
-            && isLogCurrent
+            && (isLogCurrent || mayDisregardLaterEntries(context, request))
             && switch (request.kind()) {
               case PRE_VOTE -> !role.hasActiveLeader();
               case MAJORITY -> state.isVerified() && state.tryVote(candidateId);
@@ -39,6 +43,20 @@ final class VoteRequestHandler {
     } else {
       context.outbox().send(candidateId, response);
     }
+  }
+
+  /**
+   * A learner's pre-vote tells the {@link PossibleVoterRule} that the candidate has missed no move
+   * or promotion, so other entries do not matter. They do for a cold start, which this node could
+   * win if it reached every member.
+   */
+  private static boolean mayDisregardLaterEntries(RaftContext context, VoteRequest request) {
+    Member member = context.getMembership().findMember(context.getNodeId());
+    return request.kind() == VoteKind.PRE_VOTE
+        && member != null
+        && !member.voter()
+        && context.coldStart().isBlockedByUnreachableNode()
+        && context.log().hasSameMembershipSince(request.lastPosition());
   }
 
   static VoteResponse createResponse(RaftContext context, long nonce, boolean granted) {

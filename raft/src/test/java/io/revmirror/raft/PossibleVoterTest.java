@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.revmirror.raft.message.TimeoutNow;
 import io.revmirror.raft.model.VouchedLog;
 import io.revmirror.raft.simulation.Cluster;
+import io.revmirror.raft.simulation.DiskImage;
 import io.revmirror.raft.simulation.SimulatedNode;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -82,6 +83,47 @@ class PossibleVoterTest {
     cluster.runFor(1000);
 
     assertThat(founder.getRaft().isLeader()).isFalse();
+  }
+
+  @Test
+  void learnersWithLongerLogsDoNotPreventAnElection() {
+    Cluster cluster = crashLeaderAfterOnlyLearnersGotAnEntry(1);
+
+    assertThat(cluster.waitForLeader().getId()).isIn(2, 3);
+    cluster.commitCommand();
+  }
+
+  @Test
+  void learnersWithLongerLogsDoNotDelayAColdStart() {
+    for (int seed = 0; seed < 50; seed++) {
+      Cluster cluster = crashLeaderAfterOnlyLearnersGotAnEntry(seed);
+      List<SimulatedNode> voters = cluster.getNodes().subList(0, 3);
+      voters.forEach(SimulatedNode::powerOff);
+      voters.getFirst().replaceDisk(new DiskImage());
+      voters.subList(1, 3).forEach(SimulatedNode::start);
+      cluster.runFor(5000);
+      assertThat(cluster.findLeader()).isEmpty();
+
+      voters.getFirst().start();
+      cluster.runFor(5000);
+
+      assertThat(cluster.findLeader()).as("leader with seed %d", seed).isPresent();
+    }
+  }
+
+  private static Cluster crashLeaderAfterOnlyLearnersGotAnEntry(long seed) {
+    Cluster cluster = Cluster.createSettled(3, seed);
+    cluster.addLearner();
+    cluster.addLearner();
+    cluster.waitForConvergence();
+    cluster.getNetwork().dropPackets(packet -> packet.involves(2) || packet.involves(3));
+    long index = cluster.getDriver(1).proposeCommand();
+    cluster.runUntil(
+        () -> IntStream.of(4, 5).allMatch(id -> cluster.getRaft(id).getDurableIndex() == index));
+    cluster.getNode(1).crash();
+    cluster.runFor(100);
+    cluster.getNetwork().clearFilters();
+    return cluster;
   }
 
   private static void restartWithUnknownNodes(

@@ -102,6 +102,11 @@ public final class RaftLog {
     return memberships.getLatest();
   }
 
+  /** Returns whether this log contains {@code position}, and no membership entry after it. */
+  public boolean hasSameMembershipSince(LogPosition position) {
+    return contains(position) && memberships.getLatestIndex() <= position.index();
+  }
+
   public boolean isMembershipCommitted() {
     return memberships.getLatestIndex() <= commitIndex;
   }

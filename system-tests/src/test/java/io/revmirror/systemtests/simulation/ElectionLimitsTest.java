@@ -20,7 +20,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -107,7 +106,7 @@ class ElectionLimitsTest {
   }
 
   @Test
-  void twoOfThreeVotersElectALeaderWhileTwoRunningLearnersHaveLongerLogs() throws IOException {
+  void twoOfThreeVotersElectALeaderWhileTwoLearnersHaveALaterMembership() throws IOException {
     AdminClient admin = startFleet(3);
     addLearners(admin, List.of(4, 5));
     fleet.scheduler.runUntilDone(admin.transferLeadership(3, TIMEOUT));
@@ -116,9 +115,9 @@ class ElectionLimitsTest {
         List.of(fleet.getNodeMachine(3)),
         List.of(fleet.getNodeMachine(1), fleet.getNodeMachine(2)),
         PARTITION_NANOS);
-    CompletableFuture<?> revocation = admin.revokeIdentity("app", TIMEOUT);
-    fleet.scheduler.runForMillis(50);
-    assertThat(revocation).isNotDone();
+    fleet.getNodeMachine(4).losePower();
+    fleet.startNode(4); // The leader appends its admission.
+    fleet.runInterval(1);
     fleet.getNodeMachine(3).killProcess();
     fleet.runInterval(10);
 
