@@ -9,15 +9,19 @@ import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
 import java.io.IOException;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Adds to an integer member of a JSON value and leaves every other byte unchanged. */
 public final class JsonIncrement {
   /** Replaces the bytes in [start, end) with {@code text}. */
   private record Edit(int start, int end, String text) {}
+
+  private static final Pattern FROM_ARRAY_INDEX = Pattern.compile("/[0-9]+/.*", Pattern.DOTALL);
 
   private JsonIncrement() {}
 
@@ -49,6 +53,24 @@ public final class JsonIncrement {
                   e.getMessage()),
           e);
     }
+  }
+
+  /**
+   * Returns false if an increment at {@code pointer} leaves the entries of every row in {@code
+   * index} unchanged, also those of an absent row.
+   */
+  public static boolean mayChangeEntries(String pointer, IndexSpec index) {
+    String path = truncateAtArrayIndex(pointer);
+    return index.fields().getFirst() instanceof IndexField.KeySegment
+        || index.fields().stream()
+            .filter(IndexField.Json.class::isInstance)
+            .map(field -> truncateAtArrayIndex(((IndexField.Json) field).pointer()))
+            .anyMatch(fieldPath -> fieldPath.startsWith(path) || path.startsWith(fieldPath));
+  }
+
+  /** Returns the segments before the first numeric one, with a slash after each. */
+  private static String truncateAtArrayIndex(String pointer) {
+    return FROM_ARRAY_INDEX.matcher(pointer + "/").replaceFirst("/");
   }
 
   private static JsonPointer compilePointer(String pointer) {

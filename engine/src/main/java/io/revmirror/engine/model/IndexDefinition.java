@@ -43,22 +43,24 @@ public record IndexDefinition(
     IndexState state = reader.readEnum(IndexState.values());
     byte[] cursorField = reader.readBytes();
     String failure = reader.readString();
+    if (state == IndexState.FAILED) {
+      return ofFailed(id, readInstantMask(new ByteReader(cursorField), spec), failure);
+    }
     boolean hasUpgrade =
-        switch (state) {
-          case BUILDING -> failure.equals(BUILD_MARKER);
-          case READY -> cursorField.length > 0;
-          case FAILED -> false;
-        };
+        state == IndexState.BUILDING ? failure.equals(BUILD_MARKER) : cursorField.length > 0;
     if (!hasUpgrade) {
       return new IndexDefinition(id, spec, state, cursorField, failure, IndexUpgrade.PENDING);
     }
     ByteReader progress = new ByteReader(cursorField);
     IndexUpgrade upgrade = IndexUpgrade.readFrom(progress, spec);
     byte[] cursor = progress.readBytes();
-    if (progress.hasRemaining()) {
-      spec = spec.withFieldTypes(progress.readVarInt(), FieldType.INSTANT);
-    }
-    return new IndexDefinition(id, spec, state, cursor, "", upgrade);
+    return new IndexDefinition(id, readInstantMask(progress, spec), state, cursor, "", upgrade);
+  }
+
+  private static IndexSpec readInstantMask(ByteReader reader, IndexSpec spec) {
+    return reader.hasRemaining()
+        ? spec.withFieldTypes(reader.readVarInt(), FieldType.INSTANT)
+        : spec;
   }
 
   /**
@@ -69,16 +71,23 @@ public record IndexDefinition(
     int instantMask = spec.computeInstantMask();
     spec.withFieldTypes(instantMask, FieldType.STRING).writeTo(writer.writeVarInt(id));
     writer.writeEnum(state);
+    byte[] maskBytes =
+        instantMask == 0 ? new byte[0] : new ByteWriter().writeVarInt(instantMask).toByteArray();
     if (upgrade.phase() == IndexUpgrade.Phase.PENDING) {
-      writer.writeBytes(backfillCursor).writeString(failure);
+      writer.writeBytes(state == IndexState.FAILED ? maskBytes : backfillCursor);
+      writer.writeString(failure);
     } else {
       ByteWriter progress = upgrade.writeTo(new ByteWriter(), spec).writeBytes(backfillCursor);
-      if (instantMask != 0) {
-        progress.writeVarInt(instantMask);
-      }
-      writer.writeBytes(progress.toByteArray());
+      writer.writeBytes(progress.writeRaw(maskBytes).toByteArray());
       writer.writeString(isReady() ? "" : BUILD_MARKER);
     }
+  }
+
+  /** Returns an equal definition that shares no array with this one. */
+  public IndexDefinition createCopy() {
+    ByteWriter writer = new ByteWriter();
+    writeTo(writer);
+    return readFrom(new ByteReader(writer.toByteArray()));
   }
 
   public IndexDefinition withProgress(byte[] newCursor, IndexUpgrade newUpgrade) {

@@ -4,7 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.revmirror.engine.model.FieldType;
+import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.Keys;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -47,6 +51,31 @@ class JsonIncrementTest {
     assertThatThrownBy(() -> addFive(value, pointer))
         .isInstanceOf(InvalidValueException.class)
         .hasMessageContainingAll("counters/1", expectedCause);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/n, /n, true",
+    "/a/n, /a, true",
+    "/a, /a/n, true",
+    "/a/0/n, /a/n, true",
+    "/a/n, /a/0/n, true",
+    "/0/n, /n, true",
+    "'', /n, true",
+    "/n, /name, false",
+    "/a/n, /a/m, false",
+    "/a/0/n, /b/0/n, false"
+  })
+  void changesOnlyFieldsOnItsPath(String pointer, String fieldPointer, boolean expected) {
+    IndexSpec index =
+        IndexSpec.of("index", "", IndexField.ofJson("/owner"), IndexField.ofJson(fieldPointer));
+    assertThat(JsonIncrement.mayChangeEntries(pointer, index)).isEqualTo(expected);
+  }
+
+  @Test
+  void createdRowJoinsAnIndexThatStartsWithAKeySegment() {
+    IndexSpec index = IndexSpec.of("index", "", IndexField.ofKeySegment(0, FieldType.STRING));
+    assertThat(JsonIncrement.mayChangeEntries("/n", index)).isTrue();
   }
 
   private static String addFive(String value, String pointer) {

@@ -1,6 +1,7 @@
 package io.revmirror.server.consensus;
 
 import io.revmirror.engine.Engine;
+import io.revmirror.engine.EngineView;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.disk.DiskTasks;
 import java.util.ArrayDeque;
@@ -135,8 +136,11 @@ final class EngineWriter {
   /** Runs on the worker. */
   private long[] writeGroup(List<Entry> group) {
     long digest = engine.getWriterView().getDigest();
-    long[] batchDigests =
-        engine.applyBatches(group.stream().map(Entry::batch).filter(Objects::nonNull).toList());
+    List<ChangeBatch> batches = group.stream().map(Entry::batch).filter(Objects::nonNull).toList();
+    if (!batches.isEmpty()) {
+      requireSameHistory(batches.getFirst());
+    }
+    long[] batchDigests = engine.applyBatches(batches);
     engine.publish();
     long[] entryDigests = new long[group.size()];
     int batchIndex = 0;
@@ -147,6 +151,16 @@ final class EngineWriter {
       entryDigests[index] = digest;
     }
     return entryDigests;
+  }
+
+  private void requireSameHistory(ChangeBatch batch) {
+    EngineView view = engine.getWriterView();
+    if (batch.getBaseRevision() == view.getRevision()
+        && batch.getBaseHistoryHash() != view.getHistoryHash()) {
+      throw new IllegalStateException(
+          "DIGEST_MISMATCH: the data of this node differs from the leader's at revision %d; if a majority runs without it, restart it with an empty data directory"
+              .formatted(view.getRevision()));
+    }
   }
 
   private void completeGroup(long[] digests) {

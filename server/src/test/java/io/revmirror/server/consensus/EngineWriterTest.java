@@ -87,6 +87,15 @@ class EngineWriterTest {
   }
 
   @Test
+  void reportsABatchOfAnotherHistoryAsADigestMismatch() {
+    writer.addEntry(new ChangeBatchBuilder(1, 42).build());
+    writer.flush();
+    runTasks();
+
+    assertThat(failures).singleElement().asString().contains("DIGEST_MISMATCH");
+  }
+
+  @Test
   void closeDiscardsTheGroupInProgress() {
     writer.addEntry(createBatch(1));
     writer.flush();

@@ -31,6 +31,7 @@ import io.revmirror.systemtests.client.ClientFixture.Device;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -222,6 +223,36 @@ class TransactionTest {
         .isEqualTo(2);
     assertThat(client.read(view -> view.get(DEVICES, "b")).value())
         .contains(new Device("acme", 2024));
+  }
+
+  @Test
+  void incrementConflictsWithAnIndexQueryOnlyIfItCanChangeTheResult() {
+    Consumer<Transaction> increment = txn -> txn.increment(DEVICES, "b", "/year", 1);
+    Consumer<Transaction> independentQueries =
+        txn -> {
+          assertThat(txn.count(BY_OWNER, "acme")).isEqualTo(2);
+          assertThat(txn.findKeys(BY_OWNER.select("acme"))).containsExactly("b", "d");
+          assertThat(txn.find(BY_OWNER, "globex")).isEmpty();
+        };
+    assertThat(countAttempts(increment.andThen(independentQueries), () -> writer.write(increment)))
+        .isEqualTo(1);
+
+    List<Device> found = new ArrayList<>();
+    Consumer<Transaction> rowQuery =
+        txn -> found.add(txn.find(BY_OWNER, "acme").getFirst().value());
+    countAttempts(increment.andThen(rowQuery), () -> writer.write(increment));
+    assertThat(found).containsExactly(new Device("acme", 2023), new Device("acme", 2024));
+  }
+
+  @Test
+  void listedIndexesAreCopies() {
+    client.read(View::listIndexes).value().forEach(index -> index.spec().keyPrefix()[0]++);
+
+    client.write(
+        txn -> {
+          txn.put(DEVICES, "x", ACME_DEVICE);
+          assertThat(txn.count(BY_OWNER, "acme")).isEqualTo(3);
+        });
   }
 
   @Test

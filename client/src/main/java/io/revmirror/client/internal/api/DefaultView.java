@@ -136,7 +136,9 @@ class DefaultView implements View {
   @Override
   public final List<IndexDefinition> listIndexes() {
     getSource().recordCatalogRead();
-    return getSource().getCatalog().definitions();
+    return getSource().getCatalog().definitions().stream()
+        .map(IndexDefinition::createCopy)
+        .toList();
   }
 
   RowSource getSource() {

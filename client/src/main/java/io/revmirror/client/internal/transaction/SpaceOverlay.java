@@ -6,11 +6,13 @@ import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.read.RowSource;
 import io.revmirror.engine.extract.IndexKeyExtractor;
 import io.revmirror.engine.extract.InvalidValueException;
+import io.revmirror.engine.extract.JsonIncrement;
 import io.revmirror.engine.extract.RowParser;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
+import io.revmirror.protocol.commit.Write;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,7 +24,9 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +48,8 @@ final class SpaceOverlay {
   private final int space;
   private final KeyRange coveredKeys;
   private final Function<StoredRow, List<byte[]>> indexKeyExtractor;
+  private final Predicate<String> mayChangeEntries;
+  private final Consumer<KeyRange> incrementApplier;
   private final RowSource base;
   private final WrittenRows writtenRows;
 
@@ -63,17 +69,25 @@ final class SpaceOverlay {
   private final Queue<byte[]> uncountedKeys = new ArrayDeque<>();
 
   private int addedLogIndex;
+  private int incrementLogIndex;
 
-  SpaceOverlay(int space, RowSource base, WrittenRows writtenRows) {
+  /**
+   * {@code incrementApplier} applies the deferred increments of some keys, which reads their rows.
+   */
+  SpaceOverlay(
+      int space, RowSource base, WrittenRows writtenRows, Consumer<KeyRange> incrementApplier) {
     this.space = space;
     this.base = base;
     this.writtenRows = writtenRows;
+    this.incrementApplier = incrementApplier;
     if (space == Keys.ROW_SPACE) {
       coveredKeys = KeyRange.ALL;
+      mayChangeEntries = _ -> true;
       indexKeyExtractor = _ -> List.of(RowSource.NO_INDEX_KEY);
     } else {
       IndexDefinition index = requireNonNull(base.getCatalog().findById(space));
       coveredKeys = KeyRange.ofPrefix(index.spec().keyPrefix());
+      mayChangeEntries = pointer -> JsonIncrement.mayChangeEntries(pointer, index.spec());
       RowParser parser = new RowParser(List.of(index.spec()));
       IndexKeyExtractor extractor = new IndexKeyExtractor(index);
       indexKeyExtractor =
@@ -97,13 +111,37 @@ final class SpaceOverlay {
     return members;
   }
 
-  /** Returns the keys whose values decide which members {@code range} has. */
-  KeyRange getRelevantKeys(KeyRange range) {
-    return space == Keys.ROW_SPACE ? range : coveredKeys;
+  /** Applies the increments that may decide which members {@code range} has. */
+  void applyRelevantIncrements(KeyRange range) {
+    if (space == Keys.ROW_SPACE) {
+      incrementApplier.accept(range);
+      return;
+    }
+    List<Write.Increment> increments = writtenRows.getIncrementLog();
+    for (; incrementLogIndex < increments.size(); incrementLogIndex++) {
+      Write.Increment increment = increments.get(incrementLogIndex);
+      if (coveredKeys.contains(increment.key()) && mayChangeEntries.test(increment.pointer())) {
+        incrementApplier.accept(KeyRange.ofKey(increment.key()));
+      }
+    }
+  }
+
+  /** Unless {@code keysOnly} is set, the returned rows include their other increments too. */
+  List<Member> findMembers(KeyRange range, boolean reverse, long limit, boolean keysOnly) {
+    List<Member> members = mergeMembers(range, reverse, limit, keysOnly);
+    int logSize = writtenRows.getLogSize();
+    for (Member member : members) {
+      if (!keysOnly && writtenRows.hasDeferredIncrement(member.row().key())) {
+        incrementApplier.accept(KeyRange.ofKey(member.row().key()));
+      }
+    }
+    return writtenRows.getLogSize() == logSize
+        ? members
+        : mergeMembers(range, reverse, limit, keysOnly);
   }
 
   /** Merges the members of unwritten rows in {@code base} with those of written rows. */
-  List<Member> findMembers(KeyRange range, boolean reverse, long limit, boolean keysOnly) {
+  private List<Member> mergeMembers(KeyRange range, boolean reverse, long limit, boolean keysOnly) {
     List<Member> addedCopies = copyAddedMembers(range, reverse, limit);
     List<Member> unwritten = findUnwrittenMembers(range, reverse, limit, keysOnly);
     Comparator<Member> order =

@@ -105,7 +105,7 @@ public final class TransactionBuffer implements SourceView {
     if (writtenRows.isEmpty()) {
       return readBaseRow(key);
     }
-    writtenRows.applyIncrements(KeyRange.ofKey(key), this::readBaseRow);
+    applyIncrements(KeyRange.ofKey(key));
     if (!writtenRows.containsKey(key)) {
       return readBaseRow(key);
     }
@@ -333,9 +333,14 @@ public final class TransactionBuffer implements SourceView {
   private SpaceOverlay getOverlay(int space, KeyRange range) {
     SourceView baseView = getBase();
     SpaceOverlay overlay =
-        overlays.computeIfAbsent(space, _ -> new SpaceOverlay(space, baseView, writtenRows));
-    writtenRows.applyIncrements(overlay.getRelevantKeys(range), this::readBaseRow);
+        overlays.computeIfAbsent(
+            space, _ -> new SpaceOverlay(space, baseView, writtenRows, this::applyIncrements));
+    overlay.applyRelevantIncrements(range);
     return overlay;
+  }
+
+  private void applyIncrements(KeyRange keys) {
+    writtenRows.applyIncrements(keys, this::readBaseRow);
   }
 
   private SourceView getBase() {

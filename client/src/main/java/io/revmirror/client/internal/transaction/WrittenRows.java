@@ -33,6 +33,9 @@ final class WrittenRows {
   /** The key of each change to {@code rows}, from which overlays catch up. */
   private final List<byte[]> log = new ArrayList<>();
 
+  /** Every increment, deferred or not, from which overlays catch up. */
+  private final List<Write.Increment> incrementLog = new ArrayList<>();
+
   /** Records a put or, if {@code value} is null, a delete. */
   void setValue(byte[] key, byte @Nullable [] value) {
     deferredIncrements.remove(key);
@@ -43,6 +46,15 @@ final class WrittenRows {
 
   void deferIncrement(Write.Increment increment) {
     deferredIncrements.computeIfAbsent(increment.key(), _ -> new ArrayList<>()).add(increment);
+    incrementLog.add(increment);
+  }
+
+  List<Write.Increment> getIncrementLog() {
+    return incrementLog;
+  }
+
+  boolean hasDeferredIncrement(byte[] key) {
+    return deferredIncrements.containsKey(key);
   }
 
   /** Applies the deferred increments in {@code keys}; {@code baseReader} gives unwritten rows. */
