@@ -5,7 +5,8 @@ A model testing the client found it.
 **Cause.** `IndexWaiter` checked its deadline only between blocking reads.
 
 **Fix.** Each read runs on its own thread, and the caller stops waiting at the deadline. `readFreshAsync` would need a free thread of the application's executor.
-A read may take until 500 ms after the call, so that a timeout below one round trip still finds a ready index. An unanswered call with a shorter timeout therefore takes 500 ms.
+A read may take until 50 ms after the call. That is the tick at which the client checks its other deadlines, and lets a minimal timeout find a ready index.
+A first version allowed 500 ms, which overran shorter timeouts.
 
 **Test.** `IndexWaitTest`.
 

@@ -185,8 +185,7 @@ public interface Client extends AutoCloseable {
   }
 
   /**
-   * Waits until an index answers queries, and returns a revision at which it does. A query may take
-   * until 500 ms after the call, so that a shorter {@code timeout} still finds a ready index.
+   * Waits until an index answers queries, and returns a revision at which it does.
    *
    * @throws RejectedException if the index does not exist or its build failed
    * @throws UnavailableException after {@code timeout} or an interrupt, with {@code

@@ -17,8 +17,8 @@ import java.util.concurrent.locks.LockSupport;
 final class IndexWaiter {
   private static final long MAX_POLL_INTERVAL_MILLIS = 200;
 
-  /** Lets a healthy cluster answer a call whose timeout is shorter than a round trip. */
-  private static final long MIN_QUERY_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+  /** One tick of the client, which is the resolution of its other timeouts too. */
+  private static final long MIN_QUERY_TIMEOUT_NANOS = MILLISECONDS.toNanos(50);
 
   private IndexWaiter() {}
 

@@ -44,12 +44,7 @@ class IndexWaitTest {
   @EnumSource
   @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void unansweredWaitEndsBeforeTheReadTimeout(ClientKind kind) {
-    Client client = fixture.connectInterceptedClient(kind);
-    fixture.interceptedEnvironment.setInterceptor(
-        message -> {
-          testEnd.join();
-          return message;
-        });
+    Client client = connectUnansweredClient(kind);
 
     assertFailsWith(
         ErrorCode.INDEX_NOT_READY, () -> client.waitForIndex(INDEX_NAME, Duration.ofMillis(100)));
@@ -57,10 +52,29 @@ class IndexWaitTest {
 
   @ParameterizedTest
   @EnumSource
+  void unansweredWaitEndsAtAShortTimeout(ClientKind kind) {
+    Client client = connectUnansweredClient(kind);
+    Duration timeout = Duration.ofMillis(100);
+
+    // An overloaded machine may delay any single call.
+    await()
+        .atMost(TIMEOUT.dividedBy(2))
+        .untilAsserted(
+            () -> {
+              long startNanos = System.nanoTime();
+              assertFailsWith(
+                  ErrorCode.INDEX_NOT_READY, () -> client.waitForIndex(INDEX_NAME, timeout));
+              assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                  .isBetween(timeout, timeout.plusMillis(50));
+            });
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void minimalTimeoutFindsAReadyIndex(ClientKind kind) {
     Client client = fixture.connectClient(kind);
 
-    // An overloaded machine may exceed the 500 ms of a query.
+    // An overloaded machine may exceed the 50 ms of a query.
     await()
         .atMost(TIMEOUT)
         .ignoreException(UnavailableException.class)
@@ -93,5 +107,15 @@ class IndexWaitTest {
 
     assertThatThrownBy(() -> client.transact(_ -> client.waitForIndex(INDEX_NAME, TIMEOUT)))
         .hasMessageContaining("inside a transaction body");
+  }
+
+  private Client connectUnansweredClient(ClientKind kind) {
+    Client client = fixture.connectInterceptedClient(kind);
+    fixture.interceptedEnvironment.setInterceptor(
+        message -> {
+          testEnd.join();
+          return message;
+        });
+    return client;
   }
 }
