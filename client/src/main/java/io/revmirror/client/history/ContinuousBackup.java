@@ -2,7 +2,6 @@ package io.revmirror.client.history;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.UnavailableException;
@@ -374,7 +373,7 @@ public final class ContinuousBackup implements AutoCloseable {
   }
 
   private void waitUnlessClosed(long delayMillis) {
-    closeRequest.copy().completeOnTimeout(null, delayMillis, MILLISECONDS).join();
+    Futures.waitForSuccess(closeRequest, delayMillis);
   }
 
   private void releaseResources() throws IOException {

@@ -1,12 +1,17 @@
 package io.revmirror.client.internal;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.runtime.RuntimeThreadGroup;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +76,31 @@ public final class Futures {
       return future.join();
     } catch (CompletionException e) {
       throw rethrowFailure(unwrapFailure(e));
+    }
+  }
+
+  /**
+   * Waits up to {@code timeoutMillis} for {@code future}, despite interrupts, and returns whether
+   * it has succeeded. The JDK's thread for {@code orTimeout} would retain the context class loader.
+   */
+  public static boolean waitForSuccess(CompletableFuture<?> future, long timeoutMillis) {
+    long deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(timeoutMillis);
+    boolean isInterrupted = false;
+    try {
+      while (true) {
+        try {
+          future.get(deadlineNanos - System.nanoTime(), NANOSECONDS);
+          return true;
+        } catch (InterruptedException _) {
+          isInterrupted = true;
+        } catch (ExecutionException | CancellationException | TimeoutException _) {
+          return false;
+        }
+      }
+    } finally {
+      if (isInterrupted) {
+        Thread.currentThread().interrupt();
+      }
     }
   }
 

@@ -15,10 +15,13 @@ import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
 import io.revmirror.client.UnavailableException;
 import io.revmirror.client.View;
+import io.revmirror.client.history.ContinuousBackup;
+import io.revmirror.client.history.model.BackupSchedule;
 import io.revmirror.client.internal.UnboundedExecutor;
 import io.revmirror.client.internal.api.DefaultClientProvider;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.SystemEnvironment;
 import io.revmirror.server.embedded.EmbeddedCluster;
@@ -300,6 +303,11 @@ class ApplicationHostTest {
     assertThat(runInContainer("createAndAwaitIndex")).contains("unloaded");
   }
 
+  @Test
+  void continuousBackupLeavesTheContextClassLoaderCollectable() throws Exception {
+    assertThat(runInContainer("runContinuousBackup")).contains("unloaded");
+  }
+
   /** Returns the output of a JVM that calls {@code methodName} of {@link Application}. */
   private static String runInContainer(String methodName) throws IOException, InterruptedException {
     Path hostsFile =
@@ -313,6 +321,7 @@ class ApplicationHostTest {
                 "-XX:+UseSerialGC",
                 "-XX:SoftRefLRUPolicyMSPerMB=0",
                 "-Djdk.net.hosts.file=" + hostsFile,
+                "-Dbackup.directory=" + directory.resolve("backup"),
                 "-cp",
                 System.getProperty("java.class.path"),
                 Container.class.getName(),
@@ -370,6 +379,26 @@ class ApplicationHostTest {
       try (StoreClient store = StoreClient.builder().endpoints(endpoints).connect()) {
         store.createIndex(IndexSpec.of("awaited", "awaited/", IndexField.ofJson("/field")));
         store.waitForIndex("awaited", Duration.ofSeconds(30));
+      } finally {
+        Thread.currentThread().setContextClassLoader(null);
+      }
+    }
+
+    public static void runContinuousBackup(String endpoint)
+        throws IOException, InterruptedException {
+      Thread.currentThread().setContextClassLoader(Application.class.getClassLoader());
+      try (StoreClient store = StoreClient.builder().endpoints(endpoint).connect();
+          ContinuousBackup backup =
+              ContinuousBackup.start(
+                  List.of(Endpoint.parse(endpoint)),
+                  null,
+                  null,
+                  Path.of(System.getProperty("backup.directory")),
+                  BackupSchedule.DEFAULT)) {
+        long revision = store.put(TABLE, "backup", "value").revision();
+        while (backup.getSavedRevision() < revision) {
+          Thread.sleep(100);
+        }
       } finally {
         Thread.currentThread().setContextClassLoader(null);
       }

@@ -1,16 +1,16 @@
 package io.revmirror.client.internal.history;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.admin.ClusterStatus;
+import io.revmirror.client.internal.Futures;
 import io.revmirror.client.internal.admin.DefaultNodeReport;
 import io.revmirror.protocol.admin.NodeRole;
 import io.revmirror.protocol.admin.NodeStatus;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Compares the wall clock of every member with the local one. Methods block, and are for one thread
@@ -70,14 +70,12 @@ public final class ClockSurvey {
   /** Returns each member's status if its clock agrees, or an empty list if the query fails. */
   private List<Optional<NodeStatus>> compareClocks(long timeoutMillis) {
     long minMillis = System.currentTimeMillis() - BackupClock.MAX_SKEW_MILLIS;
-    ClusterStatus cluster;
-    try {
-      cluster = admin.getStatus().copy().orTimeout(timeoutMillis, MILLISECONDS).join();
-    } catch (CompletionException _) {
+    CompletableFuture<ClusterStatus> cluster = admin.getStatus();
+    if (!Futures.waitForSuccess(cluster, timeoutMillis)) {
       return List.of();
     }
     long maxMillis = System.currentTimeMillis() + BackupClock.MAX_SKEW_MILLIS;
-    return cluster.nodes().stream()
+    return cluster.resultNow().nodes().stream()
         .map(
             node ->
                 Optional.ofNullable(DefaultNodeReport.getStatus(node))
