@@ -11,4 +11,8 @@ when every completion thread is busy. An abort is repeated until its future is d
 **Cost.** With an executor of the application, each task takes one more thread hand-off, and tasks queue in the client while `execute` blocks.
 The default executor is still called directly. The simulator provides every thread, so it runs neither class.
 
+**Follow-up.** A model reading the fix suspected two faults, which tests confirmed. While `execute` blocked, the queue retained every call that had timed out, without limit.
+Each tick now rejects the queued steps of ended calls, and notifications that are a minute old. A bounded queue would refuse bursts that the executor can take.
+An `Error` from `execute`, as when no thread can be created, left the call to its timeout. It now counts as a rejection.
+
 **Tests.** `BlockedExecutorTest`. `ApplicationHostTest` injects an error into an apply through its executor, which is now an `UnboundedExecutor` so that the loop still calls it.

@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ public final class ClientContext {
   public static final long TICK_NANOS = MILLISECONDS.toNanos(50);
 
   private static final long NO_TIMEOUT_NANOS = Long.MAX_VALUE / 2;
+  private static final long NOTIFICATION_TIMEOUT_NANOS = SECONDS.toNanos(60);
   private static final long CLEANUP_TIMEOUT_SECONDS = 1;
 
   /** Dependent stages of the application run on these threads, and may block. */
@@ -156,17 +158,30 @@ public final class ClientContext {
     }
   }
 
-  /** Runs application code on its executor, but never on the loop. */
+  /**
+   * Runs a notification on the application's executor, but never on the loop. It is discarded if
+   * the executor has not accepted it within {@link #NOTIFICATION_TIMEOUT_NANOS}.
+   */
   public void dispatchTask(Runnable task, Consumer<RevmirrorException> onRejected) {
-    dispatchTask(config.executor(), task, onRejected);
+    long deadlineNanos = getNanoTime() + NOTIFICATION_TIMEOUT_NANOS;
+    dispatchTask(config.executor(), task, () -> hasPassed(deadlineNanos), onRejected);
   }
 
-  /** Runs {@code task} on {@code executor}, but never on the loop. Does not block. */
+  /**
+   * Runs {@code task} on {@code executor}, but never on the loop. Does not block. Once {@code
+   * isObsolete}, {@code onRejected} may run instead of {@code task}, or concurrently with it.
+   */
   public void dispatchTask(
-      Executor executor, Runnable task, Consumer<RevmirrorException> onRejected) {
+      Executor executor,
+      Runnable task,
+      BooleanSupplier isObsolete,
+      Consumer<RevmirrorException> onRejected) {
     if (ownsEnvironment
         && !(executor instanceof UnboundedExecutor || executor instanceof WorkerPool)) {
-      submitter.execute(() -> submitTask(executor, task, onRejected));
+      submitter.submitAction(
+          () -> submitTask(executor, task, onRejected),
+          isObsolete,
+          reason -> reportRejection(onRejected, reason));
     } else {
       submitTask(executor, task, onRejected);
     }
@@ -184,11 +199,16 @@ public final class ClientContext {
             }
           });
     } catch (RuntimeException e) {
-      completionExecutor.execute(
-          () ->
-              onRejected.accept(
-                  Failures.fromCode(ErrorCode.UNAVAILABLE, "the executor rejected a task: " + e)));
+      reportRejection(onRejected, e.toString());
     }
+  }
+
+  private void reportRejection(Consumer<RevmirrorException> onRejected, String reason) {
+    completionExecutor.execute(
+        () ->
+            onRejected.accept(
+                Failures.fromCode(
+                    ErrorCode.UNAVAILABLE, "the executor rejected a task: " + reason)));
   }
 
   /**
@@ -264,7 +284,7 @@ public final class ClientContext {
     Runnable step =
         () -> runExclusively(isClaimed, () -> applyContinuation(future, continuation, result));
     enforceDeadline(result, getNanoTime() + timeoutNanos, abort);
-    Futures.addCallback(future, (_, _) -> dispatchTask(executor, step, abort));
+    Futures.addCallback(future, (_, _) -> dispatchTask(executor, step, result::isDone, abort));
     return result;
   }
 
@@ -359,6 +379,7 @@ public final class ClientContext {
       loop.schedule(TICK_NANOS, this::runTick);
       starvation.recordTick(getNanoTime());
       pendingCalls.abortOverdueCalls(getNanoTime(), completionExecutor);
+      submitter.discardObsoleteSubmissions();
       tickHandlers.forEach(Runnable::run);
     }
   }

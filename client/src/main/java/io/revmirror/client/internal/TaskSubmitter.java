@@ -2,17 +2,31 @@ package io.revmirror.client.internal;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The thread that calls {@code execute} on the application's executor, in order. That call may
  * block until a task has ended, and the task may wait for the event loop or for {@link #close}.
  */
-final class TaskSubmitter implements Executor {
+final class TaskSubmitter {
   private static final long CLOSE_TIMEOUT_SECONDS = 1;
+
+  private record Submission(
+      Runnable action, BooleanSupplier isObsolete, Consumer<String> onRejected)
+      implements Runnable {
+    @Override
+    public void run() {
+      try {
+        action.run();
+      } catch (Error e) {
+        onRejected.accept(e.toString());
+      }
+    }
+  }
 
   private final ThreadPoolExecutor pool =
       new ThreadPoolExecutor(
@@ -26,9 +40,23 @@ final class TaskSubmitter implements Executor {
 
   private volatile @Nullable Thread thread;
 
-  @Override
-  public void execute(Runnable submission) {
-    pool.execute(submission);
+  /** {@code onRejected} receives the reason if {@code action} throws an error or is discarded. */
+  void submitAction(Runnable action, BooleanSupplier isObsolete, Consumer<String> onRejected) {
+    pool.execute(new Submission(action, isObsolete, onRejected));
+  }
+
+  /** Keeps the queue from growing while the executor blocks. Called at each tick. */
+  void discardObsoleteSubmissions() {
+    pool.getQueue()
+        .removeIf(
+            queued -> {
+              Submission submission = (Submission) queued;
+              boolean isObsolete = submission.isObsolete().getAsBoolean();
+              if (isObsolete) {
+                submission.onRejected().accept("it did not accept the task in time");
+              }
+              return isObsolete;
+            });
   }
 
   boolean isCurrentThread() {

@@ -1,6 +1,8 @@
 package io.revmirror.systemtests.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.revmirror.client.Client;
 import io.revmirror.client.Mirror;
@@ -9,6 +11,7 @@ import io.revmirror.client.Table;
 import io.revmirror.client.TransactionOptions;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -45,15 +48,7 @@ class BlockedExecutorTest {
   @ValueSource(booleans = {true, false})
   void clientWorksAndClosesWhileExecuteBlocks(boolean isMirror) throws InterruptedException {
     CompletableFuture<Thread> blockedThread = new CompletableFuture<>();
-    Executor executor =
-        _ -> {
-          blockedThread.complete(Thread.currentThread());
-          try {
-            new Semaphore(0).acquire();
-          } catch (InterruptedException e) {
-            throw new RejectedExecutionException(e);
-          }
-        };
+    Executor executor = createBlockingExecutor(blockedThread);
     try (Client client = connectClient(isMirror, executor)) {
       CompletableFuture<?> commit = startPut(client, "async");
       blockedThread.join();
@@ -101,6 +96,40 @@ class BlockedExecutorTest {
   }
 
   @Test
+  void endedCallsAreCollectedWhileExecuteBlocks() {
+    CompletableFuture<Thread> blockedThread = new CompletableFuture<>();
+    try (Client client =
+        connectClient(/* isMirror= */ false, createBlockingExecutor(blockedThread))) {
+      var _ = startPut(client, "blocked");
+      blockedThread.join();
+
+      WeakReference<?> commit = new WeakReference<>(startPut(client, "queued"));
+      WeakReference<?> read = new WeakReference<>(client.readFreshAsync(_ -> true));
+
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .pollInterval(Duration.ofSeconds(1))
+          .until(
+              () -> {
+                System.gc();
+                return commit.refersTo(null) && read.refersTo(null);
+              });
+    }
+  }
+
+  @Test
+  void errorFromExecuteFailsTheCallAsARejection() {
+    Executor executor =
+        _ -> {
+          throw new OutOfMemoryError("unable to create native thread");
+        };
+    try (Client client = connectClient(/* isMirror= */ false, executor)) {
+      assertThatThrownBy(startPut(client, "error")::join)
+          .hasMessageContainingAll("UNAVAILABLE", "unable to create native thread");
+    }
+  }
+
+  @Test
   void readEndsIfItsFailureCannotBeWrapped() {
     try (StoreClient client =
         StoreClient.builder()
@@ -126,6 +155,17 @@ class BlockedExecutorTest {
     public String getMessage() {
       throw new InternalError("injected");
     }
+  }
+
+  private static Executor createBlockingExecutor(CompletableFuture<Thread> blockedThread) {
+    return _ -> {
+      blockedThread.complete(Thread.currentThread());
+      try {
+        new Semaphore(0).acquire();
+      } catch (InterruptedException e) {
+        throw new RejectedExecutionException(e);
+      }
+    };
   }
 
   private static Client connectClient(boolean isMirror, Executor executor) {

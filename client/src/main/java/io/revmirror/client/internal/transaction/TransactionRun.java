@@ -93,7 +93,8 @@ final class TransactionRun<T extends @Nullable Object> {
     executor =
         isBlocking
             ? stepExecutor
-            : step -> runner.context.dispatchTask(stepExecutor, step, this::abortRun);
+            : step ->
+                runner.context.dispatchTask(stepExecutor, step, result::isDone, this::abortRun);
     startNanos = runner.context.getNanoTime();
     trace = runner.backend.beginTrace(startNanos);
     deadlineNanos =
