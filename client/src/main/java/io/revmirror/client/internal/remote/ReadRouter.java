@@ -15,9 +15,10 @@ import io.revmirror.protocol.Message;
 import io.revmirror.protocol.read.CloseView;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -36,6 +37,8 @@ final class ReadRouter {
    * The first reply on a view, when its request was sent, and the connection that holds the view.
    */
   record OpenedView<R>(RpcConnection connection, R reply, long sentNanos) {}
+
+  private record SentRequest(RpcConnection connection, long requestId) {}
 
   private final ClientContext context;
   private final ClusterConnections cluster;
@@ -132,7 +135,7 @@ final class ReadRouter {
     private final CompletableFuture<OpenedView<R>> future;
     private final long startNanos = context.getNanoTime();
     private final long deadlineNanos = startNanos + context.getConfig().readTimeoutNanos();
-    private final List<NodeLink> pendingLinks = new ArrayList<>();
+    private final Map<NodeLink, SentRequest> pendingLinks = new LinkedHashMap<>();
     private long hedgeNanos;
     private @Nullable RpcException lastFailure;
 
@@ -149,9 +152,9 @@ final class ReadRouter {
       if (context.hasPassed(deadlineNanos)) {
         future.completeExceptionally(createTimeoutFailure());
       } else if (pendingLinks.isEmpty() || (context.hasPassed(hedgeNanos) && !detectSlowLink())) {
-        pendingLinks.forEach(NodeLink::markSuspected);
+        pendingLinks.keySet().forEach(NodeLink::markSuspected);
         cluster.rankNodes(seed).stream()
-            .filter(link -> !pendingLinks.contains(link))
+            .filter(link -> !pendingLinks.containsKey(link))
             .findFirst()
             .ifPresent(this::sendRequest);
       }
@@ -159,16 +162,27 @@ final class ReadRouter {
 
     /**
      * Returns whether a reply is arriving over a slow link of this client, which a further copy
-     * would have to share. One slow transfer may be the node's fault, so it takes two at first.
+     * would have to share. One slow transfer may be the node's fault, so it takes two at first, and
+     * before a likely timeout.
      */
     private boolean detectSlowLink() {
       long transferCount =
-          pendingLinks.stream().filter(link -> link.isReceivingMessage(HEDGE_DELAY_NANOS)).count();
-      if (transferCount < (context.hasPassed(slowLinkEndNanos) ? 2 : 1)) {
+          pendingLinks.keySet().stream()
+              .filter(link -> link.isReceivingMessage(HEDGE_DELAY_NANOS))
+              .count();
+      if (transferCount < (context.hasPassed(slowLinkEndNanos) || isTimeoutLikely() ? 2 : 1)) {
         return false;
       }
       slowLinkEndNanos = context.getNanoTime() + SLOW_LINK_NANOS;
       return true;
+    }
+
+    /** Returns whether the last third of the timeout has begun, and every reply is delayed. */
+    private boolean isTimeoutLikely() {
+      long remainingNanos = deadlineNanos - context.getNanoTime();
+      return remainingNanos <= context.getConfig().readTimeoutNanos() / 3
+          && pendingLinks.values().stream()
+              .allMatch(sent -> sent.connection().isReplyDelayed(sent.requestId(), remainingNanos));
     }
 
     private RevmirrorException createTimeoutFailure() {
@@ -182,7 +196,7 @@ final class ReadRouter {
 
     private void sendRequest(NodeLink link) {
       RpcConnection connection = link.getConnection();
-      pendingLinks.add(link);
+      pendingLinks.put(link, new SentRequest(connection, connection.getNextRequestId()));
       long sentNanos = context.getNanoTime();
       hedgeNanos = sentNanos + HEDGE_DELAY_NANOS;
       Futures.handleReply(
