@@ -127,7 +127,10 @@ public final class StoreNode implements AutoCloseable {
         createFoundingMembership(config).withRevokedNames(revocations.names()),
         backupFile,
         firstRevision,
-        ReplicatedState.createRestoredAttachment(skippedRanges));
+        ReplicatedState.createRestoredAttachment(skippedRanges),
+        owner ->
+            owner.nodeId() == config.nodeId()
+                && RestoredClusterId.hasSameBackup(owner.clusterId(), clusterId));
     return firstRevision;
   }
 

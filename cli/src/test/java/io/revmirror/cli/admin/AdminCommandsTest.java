@@ -177,6 +177,25 @@ class AdminCommandsTest {
     assertThat(result.get("revision").asLong()).isGreaterThan(usedRevision);
   }
 
+  @Test
+  void repeatsACompleteRestoreOnlyWithTheSameBackup() throws IOException {
+    Path backupFile = directory.resolve("backup");
+    runForJson("backup", backupFile.toString());
+    runForJson("restore", getRestoreArguments(1));
+    String clusterId = runForJson("restore", getRestoreArguments(1)).get("cluster_id").asText();
+    runForJson("restore --cluster-id " + clusterId, getRestoreArguments(2));
+    runForJson("restore --cluster-id " + clusterId, getRestoreArguments(2));
+
+    Files.delete(backupFile);
+    runForJson("put key later");
+    runForJson("backup", backupFile.toString());
+    runForError("restore", getRestoreArguments(1));
+
+    cluster.close();
+    cluster = EmbeddedCluster.start(directory.resolve("restored"), 2);
+    assertThat(runForJson("status").get("cluster_id").asText()).isEqualTo(clusterId);
+  }
+
   private Object[] getRestoreArguments(int nodeId) {
     return new Object[] {
       directory.resolve("backup").toString(),

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,6 +25,10 @@ public final class DataDirectory implements Closeable {
   private static final String IDENTITY_FILE = "identity";
   private static final String LOCK_FILE = "lock";
   private static final String RESTORE_FILE = "restoring";
+
+  /** Exists from the end of a restore until a node first opens the directory. */
+  private static final String UNOPENED_RESTORE_FILE = "restored";
+
   private static final String PROBE_FILE = "sync-probe";
   private static final String QUARANTINE_SUFFIX = ".damaged";
   private static final String NUMBER_PATTERN = "\\d{12}";
@@ -61,6 +66,7 @@ public final class DataDirectory implements Closeable {
       for (String name : directory.listDataFiles(SnapshotFileWriter.TEMPORARY_SUFFIX)) {
         disk.delete(path.resolve(name));
       }
+      directory.deleteUnopenedRestoreFile();
       // A rename by a process that crashed may be visible without being durable.
       directory.sync();
       return directory;
@@ -73,13 +79,17 @@ public final class DataDirectory implements Closeable {
   /**
    * Locks a directory that is unused or holds an interrupted restore, and clears it. Until {@link
    * #completeRestore}, {@link #open} refuses it.
+   *
+   * @param isReplaceable accepts the owners whose complete restore may be cleared too, unless a
+   *     node has opened it. A restore can be killed before it reports its cluster id.
    */
-  public static DataDirectory openForRestore(Disk disk, Path path, NodeIdentity identity)
+  public static DataDirectory openForRestore(
+      Disk disk, Path path, NodeIdentity identity, Predicate<NodeIdentity> isReplaceable)
       throws IOException {
     Path restoreFile = path.resolve(RESTORE_FILE);
     DataDirectory directory = new DataDirectory(disk, path, identity);
     try {
-      if (!disk.exists(restoreFile)) {
+      if (!disk.exists(restoreFile) && !directory.holdsUnopenedRestore(isReplaceable)) {
         requireUnused(disk, path);
       }
       disk.openForWriting(restoreFile).close();
@@ -126,7 +136,7 @@ public final class DataDirectory implements Closeable {
   }
 
   public void completeRestore() throws IOException {
-    disk.delete(path.resolve(RESTORE_FILE));
+    disk.rename(path.resolve(RESTORE_FILE), path.resolve(UNOPENED_RESTORE_FILE));
     sync();
   }
 
@@ -227,6 +237,19 @@ public final class DataDirectory implements Closeable {
     disk.rename(file, target);
     sync();
     return target;
+  }
+
+  private boolean holdsUnopenedRestore(Predicate<NodeIdentity> ownerFilter) throws IOException {
+    NodeIdentity owner =
+        disk.exists(path.resolve(UNOPENED_RESTORE_FILE)) ? readIdentity(disk, path) : null;
+    return owner != null && ownerFilter.test(owner);
+  }
+
+  private void deleteUnopenedRestoreFile() throws IOException {
+    Path file = path.resolve(UNOPENED_RESTORE_FILE);
+    if (disk.exists(file)) {
+      disk.delete(file);
+    }
   }
 
   private List<String> listDataFiles(String suffix) throws IOException {

@@ -14,6 +14,7 @@ import io.revmirror.server.snapshot.BackupImport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Prepares empty data directories as the founding members of a cluster. Methods block. */
 public final class StorageFormat {
@@ -31,6 +32,8 @@ public final class StorageFormat {
   /**
    * Like {@link #formatDirectory}, with the content of a backup as the state at {@code
    * newRevision}.
+   *
+   * @param isReplaceable see {@link DataDirectory#openForRestore}
    */
   public static void restoreDirectory(
       StorageConfig config,
@@ -39,7 +42,8 @@ public final class StorageFormat {
       Membership membership,
       Path backupFile,
       long newRevision,
-      byte[] stateAttachment)
+      byte[] stateAttachment,
+      Predicate<NodeIdentity> isReplaceable)
       throws IOException {
     LogWrite initialWrite = LogWrite.createInitial(membership);
     LogPosition position = initialWrite.entries().getLast().getPosition();
@@ -53,7 +57,7 @@ public final class StorageFormat {
         backup.readChunk(index);
       }
       try (DataDirectory directory =
-          DataDirectory.openForRestore(disk, config.dataDirectory(), identity)) {
+          DataDirectory.openForRestore(disk, config.dataDirectory(), identity, isReplaceable)) {
         BackupImport.importBackup(
             directory,
             backup,

@@ -64,7 +64,8 @@ class StorageFormatTest extends StorageTestBase {
         TestNode.MEMBERSHIP,
         BACKUP_FILE,
         1000,
-        new byte[0]);
+        new byte[0],
+        _ -> false);
     node.start();
 
     assertThat(node.getRevision()).isEqualTo(1000);
@@ -106,6 +107,30 @@ class StorageFormatTest extends StorageTestBase {
   }
 
   @Test
+  void completeRestoreCanBeRepeatedUntilANodeOpensIt() throws IOException {
+    TestNode node = createNodeWithOnlyABackup();
+    NodeIdentity firstIdentity = new NodeIdentity(new UUID(7, 7), node.identity.nodeId());
+    restoreBackup(node, firstIdentity);
+    SimulatedDisk.Image image = node.disk.copyImage();
+    boolean isKilled = true;
+    for (int operationCount = 0; isKilled; operationCount++) {
+      node.disk.restoreImage(image);
+      node.disk.failAfterOperations(operationCount);
+      isKilled =
+          catchThrowable(() -> restoreBackup(node, firstIdentity, /* isReplaceable= */ true))
+              != null;
+      node.disk.crashProcess();
+
+      restoreBackup(node, node.identity, /* isReplaceable= */ true);
+      node.start();
+      assertThat(node.computeDigest()).isEqualTo(history.computeDigest(20));
+      node.close();
+      assertThatThrownBy(() -> restoreBackup(node, node.identity, /* isReplaceable= */ true))
+          .hasMessageContaining("already holds");
+    }
+  }
+
+  @Test
   void damagedBackupLeavesTheDirectoryUnused() throws IOException {
     TestNode node = createNodeWithOnlyABackup();
     node.disk.corruptByte(BACKUP_FILE, 100);
@@ -119,12 +144,18 @@ class StorageFormatTest extends StorageTestBase {
                     TestNode.MEMBERSHIP,
                     BACKUP_FILE,
                     1000,
-                    new byte[0]))
+                    new byte[0],
+                    _ -> false))
         .isInstanceOf(MalformedDataException.class);
     assertThat(DataDirectory.isUsed(node.disk, TestNode.SMALL_CONFIG.dataDirectory())).isFalse();
   }
 
   private static void restoreBackup(TestNode node, NodeIdentity identity) throws IOException {
+    restoreBackup(node, identity, /* isReplaceable= */ false);
+  }
+
+  private static void restoreBackup(TestNode node, NodeIdentity identity, boolean isReplaceable)
+      throws IOException {
     StorageFormat.restoreDirectory(
         TestNode.SMALL_CONFIG,
         node.disk,
@@ -132,7 +163,8 @@ class StorageFormatTest extends StorageTestBase {
         TestNode.MEMBERSHIP,
         BACKUP_FILE,
         1000,
-        new byte[0]);
+        new byte[0],
+        _ -> isReplaceable);
   }
 
   private TestNode createNodeWithOnlyABackup() throws IOException {
