@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 public final class ScriptedCluster implements AutoCloseable {
   public static final UUID CLUSTER_ID = new UUID(0, 1);
   public static final UUID OTHER_CLUSTER_ID = new UUID(0, 2);
+  public static final UUID RESTORED_CLUSTER_ID = new UUID(Topology.RESTORED_ID_VERSION << 12, 3);
 
   public final Scheduler scheduler = new Scheduler(1, Scheduler.TaskDelays.NEGLIGIBLE);
   public final List<ScriptedNode> nodes = new ArrayList<>();

@@ -42,8 +42,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>{@link ClusterSelector} fixes the cluster id. Nodes of other clusters are ignored, and so are
  * those that the {@link TermFence} excludes. The client follows a restored cluster, which has a new
- * id, only if no node of the old one answers and a majority of the configured endpoints report the
- * new id.
+ * id, only if a majority of the configured endpoints report that id, and either no node of the old
+ * one answers or the {@link RestoreDetector} confirms the replacement.
  */
 public final class ClusterConnections {
   /** How long an operation waits for a leader: longer than a failover, yet a prompt refusal. */
@@ -74,6 +74,7 @@ public final class ClusterConnections {
   private long selectionTicks;
   private volatile TermFence fence = new TermFence(this::onLinkChanged);
   private @Nullable RpcConnection leader;
+  private RestoreDetector restoreDetector = new RestoreDetector();
 
   /** Counted in ticks, so that a pause of this process is not taken for a loss of quorum. */
   private long leaderlessTicks;
@@ -98,6 +99,7 @@ public final class ClusterConnections {
     revisionFloor = previous.revisionFloor;
     inheritedFloor = previous.inheritedFloor;
     revokedNames = previous.revokedNames;
+    restoreDetector = previous.restoreDetector;
     fence.inheritState(previous.fence);
     discoveryDeadlineNanos = context.getNanoTime() + DISCOVERY_TIMEOUT_NANOS;
     previous
@@ -324,7 +326,11 @@ public final class ClusterConnections {
   }
 
   private void onTick() {
+    boolean wasQuorumLost = isQuorumLost();
     leaderlessTicks = leader == null ? leaderlessTicks + 1 : 0;
+    if (isQuorumLost() && !wasQuorumLost && findOtherMajority().isPresent()) {
+      onLinkChanged();
+    }
     publishProblem();
     streamLinks().forEach(NodeLink::dialIfDue);
     if (++tickCount % KEEPALIVE_INTERVAL_TICKS == 0) {
@@ -364,8 +370,15 @@ public final class ClusterConnections {
     }
     connectedLinks = streamConnectedLinks().toList();
     leader = topology == null ? null : findLeader(topology);
-    if (leader != null) {
+    if (topology != null && leader != null) {
       leaderlessTicks = 0;
+      restoreDetector.recordLeader(
+          leader.getWelcome().clusterId(), topology, getAnswers().values());
+    } else if (topology == null && findOtherMajority().isPresent()) {
+      // The configured endpoints may be aliases of the advertised ones.
+      restoreDetector.getVoterEndpoints().stream()
+          .filter(endpoint -> !selector.endpoints().contains(endpoint))
+          .forEach(this::dialMember);
     }
     publishProblem();
     updateRevokedNames();
@@ -388,7 +401,11 @@ public final class ClusterConnections {
   }
 
   private void selectCluster() {
-    if (streamClusterLinks().findAny().isPresent()) {
+    UUID currentId = clusterId;
+    if (currentId != null && streamClusterLinks().findAny().isPresent()) {
+      findOtherMajority()
+          .filter(id -> isQuorumLost() && restoreDetector.isReplacedBy(currentId, id, getAnswers()))
+          .ifPresent(this::switchCluster);
       return;
     }
     Map<Endpoint, Welcome> answers = getAnswers();
@@ -403,6 +420,11 @@ public final class ClusterConnections {
     selectedId.filter(selector.listClusterIds(answers)::contains).ifPresent(this::switchCluster);
   }
 
+  /** Returns the cluster of most configured endpoints, unless it is the client's. */
+  private Optional<UUID> findOtherMajority() {
+    return selector.selectByMajority(getAnswers()).filter(id -> !id.equals(clusterId));
+  }
+
   private void switchCluster(UUID selectedId) {
     if (clusterId != null) {
       LOGGER.warn("Cluster {} has been replaced by cluster {}", clusterId, selectedId);
@@ -411,6 +433,7 @@ public final class ClusterConnections {
     inheritedFloor = Math.max(getRevisionFloor(), fence.getProbedRevision());
     revisionFloor = context.getConfig().revisionFloors().apply(selectedId);
     fence = new TermFence(this::onLinkChanged);
+    restoreDetector = new RestoreDetector();
     discoveryDeadlineNanos = context.getNanoTime() + DISCOVERY_TIMEOUT_NANOS;
   }
 

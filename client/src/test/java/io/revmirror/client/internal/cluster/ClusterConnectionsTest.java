@@ -2,6 +2,7 @@ package io.revmirror.client.internal.cluster;
 
 import static io.revmirror.client.internal.ScriptedCluster.CLUSTER_ID;
 import static io.revmirror.client.internal.ScriptedCluster.OTHER_CLUSTER_ID;
+import static io.revmirror.client.internal.ScriptedCluster.RESTORED_CLUSTER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,14 +23,11 @@ import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;
 import java.util.List;
-import java.util.UUID;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ClusterConnectionsTest {
-  private static final UUID RESTORED_CLUSTER_ID = new UUID(Topology.RESTORED_ID_VERSION << 12, 3);
-
   @AutoClose private final ScriptedCluster cluster = new ScriptedCluster(3);
   private final ClusterConnections connections = cluster.connections;
 
@@ -117,17 +115,39 @@ class ClusterConnectionsTest {
   void followsAnotherClusterWhileAMinorityOfTheFirstAnswersWithoutALeader() {
     connections.raiseRevisionFloor(7);
     cluster.getNode(1).announceLeader(1, 0);
-    cluster.nodes.subList(1, 3).forEach(node -> node.restartInCluster(OTHER_CLUSTER_ID));
+    cluster.nodes.subList(1, 3).forEach(node -> node.restartInCluster(RESTORED_CLUSTER_ID));
     cluster.getNode(2).announceLeader(1, 2);
     cluster.getNode(3).announceLeader(1, 2);
     cluster.scheduler.runForMillis(1800);
     assertThat(connections.getClusterId()).isEqualTo(CLUSTER_ID);
 
     cluster.scheduler.runForMillis(10_000);
+    assertThat(connections.getClusterId()).isEqualTo(RESTORED_CLUSTER_ID);
+    assertThat(getLeaderId()).isEqualTo(2);
+  }
+
+  @Test
+  void followsARestoreThatStartedBesideTheOldLeader() {
+    cluster.getNode(3).restartInCluster(RESTORED_CLUSTER_ID);
+    cluster.scheduler.runForMillis(3000);
+    cluster.getNode(1).announceLeader(1, 0);
+    cluster.getNode(2).restartInCluster(RESTORED_CLUSTER_ID);
+    cluster.nodes.subList(1, 3).forEach(node -> node.announceLeader(1, 2));
+    cluster.scheduler.runForMillis(10_000);
+
     // A known issue: journal/bug-old-node-blocks-following-a-restore.md.
     ExpectedFailure.assertFails(
-        OTHER_CLUSTER_ID.toString(),
-        () -> assertThat(connections.getClusterId()).isEqualTo(OTHER_CLUSTER_ID));
+        RESTORED_CLUSTER_ID.toString(),
+        () -> assertThat(connections.getClusterId()).isEqualTo(RESTORED_CLUSTER_ID));
+  }
+
+  @Test
+  void staysWithAMinorityIfTheOtherClusterIsNotRestored() {
+    cluster.announceLeader(1, 0);
+    cluster.nodes.subList(1, 3).forEach(node -> node.restartInCluster(OTHER_CLUSTER_ID));
+    cluster.scheduler.runForMillis(10_000);
+
+    assertThat(connections.getClusterId()).isEqualTo(CLUSTER_ID);
   }
 
   @Test
