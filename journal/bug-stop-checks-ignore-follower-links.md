@@ -9,6 +9,6 @@ A leader that remains has the longest log, so its links decide. Otherwise a vote
 The request lists the nodes that the client found lagging, so that one majority must be both connected and caught up. The removal of a healthy voter now also counts possible voters.
 
 **Cost.** Both requests gain a field on 0.5.0 connections. A new link is reported after 0.7 s, so the leader delays a refusal of `safe-to-stop` for a missing link by 1.5 s, and approves if the link appears.
-A cut is reported within a second. A link is unknown, and [counts as working](bug-stop-checks-refuse-moved-leader.md), if neither end can dial the leader.
+A cut is reported within a second.
 
 **Tests.** `AdminOperationsTest`: `checksRefuseALeaderWhoseFollowersArePartitioned` and the five tests after it. `DelayMatrixTest.linkNeedsARecentReportFromEitherNode`.

@@ -3,11 +3,10 @@
 A model testing the operator's tools moved three nodes as the docs describe. With the last one as the leader, both commands failed with "node 2 reports no working link to nodes [3]".
 It was a regression of the [check of the followers' links](bug-stop-checks-ignore-follower-links.md), and is in no release.
 
-**Cause.** A node reports its links only on connections that it dialed. The followers dial the leader's former endpoint until they restart, and a link without a report counted as missing.
+**Cause.** A node reports its links only on connections that it dialed. The followers dialed the leader's former endpoint until they restarted, and a link without a report counted as missing.
 
-**Fix.** A link counts as working if the leader is connected to both ends, and neither has dialed it. A peer that has dialed it but whose report is late still proves no link.
+**Fix.** Running nodes [follow a moved peer](bug-moved-node-stays-unreachable.md).
 
-**Cost.** As in 0.4.0, the checks miss a partition between two such followers. Detecting it needs reports on accepted connections, which would change the traffic from which leader placement measures loss.
+**Failed attempt.** Counting a link as working if neither end had dialed the leader made the checks miss a partition between such followers.
 
-**Test.** `AdminOperationsTest.checksApproveAMovedLeaderThatNoFollowerCanDial`.
-The cost is an expected failure, `safeToStopRefusesAMovedLeaderWhoseFollowersArePartitioned`.
+**Tests.** `AdminOperationsTest.checksApproveAMovedLeaderThatNoFollowerCanDial` and `safeToStopRefusesAMovedLeaderWhoseFollowersArePartitioned`.

@@ -3,10 +3,12 @@ package io.revmirror.cli.certs;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
@@ -26,6 +28,8 @@ import io.revmirror.protocol.security.CertificateIdentity;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.protocol.security.Role;
 import io.revmirror.protocol.security.TlsConfig;
+import io.revmirror.server.NodeConfig;
+import io.revmirror.server.StoreNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -40,6 +44,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -93,6 +98,28 @@ class MutualTlsTest {
     Endpoint server = startServer(authority.issueCertificate(mirror, LOOPBACK, VALIDITY));
     assertThat(getConnectError(server, issueWriter(authority)))
         .hasMessageContaining("expected NODE");
+  }
+
+  @Test
+  void nodeRefusesAPeerThatIsNotANode() throws Exception {
+    Identity reader = new Identity("reader", Role.READER, List.of());
+    Endpoint peer = startServer(authority.issueCertificate(reader, LOOPBACK, VALIDITY));
+    Environment environment =
+        createEnvironment(authority.issueCertificate(NODE, LOOPBACK, VALIDITY));
+    NodeConfig config =
+        NodeConfig.createDefault(
+            2, Map.of(1, peer, 2, new Endpoint("127.0.0.1", 0)), directory.resolve("data"));
+    config = config.withStorage(config.storage().withMarkerDirectory(directory.resolve("markers")));
+    StoreNode.format(config, new LocalDisk(), new UUID(1, 2));
+
+    try (StoreNode node = StoreNode.start(config, environment)) {
+      await()
+          .atMost(Duration.ofNanos(TIMEOUT_NANOS))
+          .untilAsserted(
+              () ->
+                  assertThat(node.getStatus().join().detail())
+                      .contains("has role READER, expected NODE"));
+    }
   }
 
   @Test

@@ -19,6 +19,7 @@ import io.revmirror.protocol.delay.PingTimer;
 import io.revmirror.protocol.runtime.Connection;
 import io.revmirror.protocol.runtime.ConnectionHandler;
 import io.revmirror.protocol.security.Identity;
+import io.revmirror.protocol.security.Role;
 import java.net.ConnectException;
 import org.jspecify.annotations.Nullable;
 
@@ -225,6 +226,9 @@ final class PeerConnection implements ConnectionHandler {
       isEstablished = true;
       processId = state.processId();
       listener.onMessage(peerId, state);
+    } else if (!getIdentity().hasRole(Role.NODE)) {
+      closeCause = "its certificate has role " + getIdentity().role() + ", expected NODE";
+      source.close();
     } else if (message instanceof Welcome welcome && welcome.nodeId() == peerId) {
       isWelcomed = true;
       listener.sendHeartbeat(this);

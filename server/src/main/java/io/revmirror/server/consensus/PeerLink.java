@@ -3,6 +3,7 @@ package io.revmirror.server.consensus;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.cluster.PeerPing;
+import io.revmirror.protocol.cluster.PeerState;
 import io.revmirror.protocol.delay.PingTimer;
 import io.revmirror.server.placement.DelayWindow;
 import java.util.ArrayList;
@@ -35,7 +36,7 @@ final class PeerLink {
   /** Accepted connections whose first {@code PeerState} has not arrived. */
   private final List<PeerConnection> pendingConnections = new ArrayList<>();
 
-  private @Nullable Endpoint endpoint;
+  private final PeerEndpoint endpoint = new PeerEndpoint();
   private @Nullable PeerConnection dialed;
   private @Nullable PeerConnection accepted;
   private WireVersion dialVersion = WireVersion.CURRENT;
@@ -53,12 +54,16 @@ final class PeerLink {
   }
 
   @Nullable Endpoint getEndpoint() {
-    return endpoint;
+    return endpoint.getCurrent();
+  }
+
+  @Nullable Endpoint getAnnouncedEndpoint() {
+    return endpoint.getAnnounced();
   }
 
   /** Sets the endpoint to dial, or null to stop dialing. */
   void setEndpoint(@Nullable Endpoint endpoint) {
-    this.endpoint = endpoint;
+    this.endpoint.setConfigured(endpoint);
   }
 
   void addPendingConnection(PeerConnection connection) {
@@ -66,10 +71,11 @@ final class PeerLink {
   }
 
   /**
-   * Lets the process {@code processId} use {@code connection}, unless another process is active on
-   * this link. One that {@code hasLoggedIncarnation} replaces even an active one.
+   * Lets the process that sent {@code state} use {@code connection}, unless another process is
+   * active on this link. One that {@code hasLoggedIncarnation} replaces even an active one.
    */
-  boolean tryEstablish(PeerConnection connection, long processId, boolean hasLoggedIncarnation) {
+  boolean tryEstablish(PeerConnection connection, PeerState state, boolean hasLoggedIncarnation) {
+    long processId = state.processId();
     List<PeerConnection> conflicts =
         getConnections().filter(other -> other.hasOtherProcess(processId)).toList();
     if (!hasLoggedIncarnation && conflicts.stream().anyMatch(PeerConnection::isActive)) {
@@ -89,6 +95,7 @@ final class PeerLink {
       }
       accepted = connection;
     }
+    endpoint.recordConnection(state.endpoint(), connection.equals(dialed));
     isConnectionRefused = false;
     return true;
   }
@@ -98,16 +105,11 @@ final class PeerLink {
     return isConnectionRefused && accepted == null;
   }
 
-  /** Returns whether the only established connection is the one that this node dialed. */
-  boolean hasOnlyDialedConnection() {
-    return accepted == null && selectConnection() != null;
-  }
-
   Optional<String> describeDialFailure() {
     return selectConnection() != null || loggedDialFailure.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            "cannot connect to node " + peerId + " at " + endpoint + ": " + loggedDialFailure);
+            "cannot connect to node " + peerId + " at " + getEndpoint() + ": " + loggedDialFailure);
   }
 
   Stream<PeerConnection> getConnections() {
@@ -144,7 +146,7 @@ final class PeerLink {
   }
 
   boolean isUnused() {
-    return endpoint == null && getConnections().findAny().isEmpty();
+    return getEndpoint() == null && getConnections().findAny().isEmpty();
   }
 
   /** Returns whether the peer is connected, and runs the current protocol version. */
@@ -187,12 +189,12 @@ final class PeerLink {
       dialed.close();
     } else if (dialed != null) {
       dialed.tick();
-    } else if (endpoint != null && --ticksUntilDial <= 0) {
+    } else if (getEndpoint() != null && --ticksUntilDial <= 0) {
       dialed =
           PeerConnection.dial(
               context,
               peerId,
-              endpoint,
+              endpoint.selectForDial(accepted != null),
               dialVersion.isAtLeast(minVersion) ? dialVersion : minVersion,
               listener);
     }
@@ -208,7 +210,7 @@ final class PeerLink {
           "Node {} cannot connect to node {} at {}: {}",
           context.getNodeId(),
           peerId,
-          endpoint,
+          getEndpoint(),
           failure);
     }
     loggedDialFailure = failure;

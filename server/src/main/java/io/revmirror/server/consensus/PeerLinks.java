@@ -44,8 +44,8 @@ final class PeerLinks implements PeerConnection.Listener {
   private final long processId;
   private final Endpoint ownEndpoint;
   private final SortedMap<Integer, List<Integer>> configuredIdsByNode = new TreeMap<>();
-  private final Map<Integer, Endpoint> announcedEndpoints = new HashMap<>();
   private final SortedMap<Integer, PeerLink> links = new TreeMap<>();
+  private boolean hasEndpointChanged;
 
   PeerLinks(
       NodeContext context,
@@ -77,16 +77,29 @@ final class PeerLinks implements PeerConnection.Listener {
     SortedMap<Integer, Endpoint> endpoints = new TreeMap<>(context.config().members());
     members.forEach(member -> endpoints.put(member.id(), member.endpoint()));
     endpoints.remove(context.getNodeId());
+    hasEndpointChanged = false;
     endpoints.forEach((peerId, endpoint) -> getOrCreateLink(peerId).setEndpoint(endpoint));
     removedIds.forEach(peerId -> getOrCreateLink(peerId).setEndpoint(null));
   }
 
+  /** Returns whether a peer has moved since {@link #updateMembers}. */
+  boolean hasEndpointChanged() {
+    return hasEndpointChanged;
+  }
+
+  /** Returns {@code member} with the endpoint at which this node reaches it. */
+  Member resolveEndpoint(Member member) {
+    PeerLink link = links.get(member.id());
+    Endpoint endpoint = link == null ? null : link.getEndpoint();
+    return endpoint == null ? member : new Member(member.id(), endpoint, member.voter());
+  }
+
   /** Includes connected peers that neither the log nor the configuration of this node lists yet. */
   List<Endpoint> getEndpoints() {
-    return links.entrySet().stream()
+    return links.values().stream()
         .flatMap(
             link ->
-                Stream.of(link.getValue().getEndpoint(), announcedEndpoints.get(link.getKey()))
+                Stream.of(link.getEndpoint(), link.getAnnouncedEndpoint())
                     .filter(Objects::nonNull)
                     .limit(1))
         .toList();
@@ -102,14 +115,7 @@ final class PeerLinks implements PeerConnection.Listener {
   }
 
   boolean hasLink(int id, int peerId) {
-    return placement.hasLink(id, peerId, context.config().raft().electionTimeoutNanos())
-        || (isConnectedWithoutReports(id) && isConnectedWithoutReports(peerId));
-  }
-
-  /** A peer reports only on a connection that it dialed, so not to a node that has moved. */
-  private boolean isConnectedWithoutReports(int peerId) {
-    PeerLink link = links.get(peerId);
-    return link != null && link.hasOnlyDialedConnection();
+    return placement.hasLink(id, peerId, context.config().raft().electionTimeoutNanos());
   }
 
   boolean isConnected(int peerId) {
@@ -178,12 +184,14 @@ final class PeerLinks implements PeerConnection.Listener {
       return false;
     }
     raft.setConnectionRefused(peerId, false);
+    PeerLink link = getOrCreateLink(peerId);
+    Endpoint previousEndpoint = link.getEndpoint();
     boolean isEstablished =
-        getOrCreateLink(peerId)
-            .tryEstablish(
-                connection,
-                firstState.processId(),
-                raft.getMembership().hasIncarnation(peerId, firstState.incarnation()));
+        link.tryEstablish(
+            connection,
+            firstState,
+            raft.getMembership().hasIncarnation(peerId, firstState.incarnation()));
+    hasEndpointChanged |= !Objects.equals(previousEndpoint, link.getEndpoint());
     if (isEstablished) {
       context
           .environment()
@@ -209,7 +217,6 @@ final class PeerLinks implements PeerConnection.Listener {
       }
       case PeerState state -> {
         configuredIdsByNode.put(peerId, state.configuredIds());
-        announcedEndpoints.put(peerId, state.endpoint());
         LogPosition lastPosition = new LogPosition(state.lastIndex(), state.lastTerm());
         context
             .coreLoop()

@@ -289,7 +289,8 @@ public final class RaftDriver {
     Topology topology = handle.getTopology();
     if (topology.term() == raft.getTerm()
         && topology.leaderId() == leaderId
-        && publishedMembership.equals(raft.getMembership())) {
+        && publishedMembership.equals(raft.getMembership())
+        && !peers.hasEndpointChanged()) {
       return;
     }
     publishedMembership = raft.getMembership();
@@ -305,7 +306,11 @@ public final class RaftDriver {
                             .getOrDefault(member.id(), Endpoint.parse(member.address())),
                         member.voter()))
             .toList();
-    handle.setTopology(new Topology(raft.getTerm(), leaderId, members), publishedMembership);
+    peers.updateMembers(members, publishedMembership.removedIds());
+    handle.setTopology(
+        new Topology(
+            raft.getTerm(), leaderId, members.stream().map(peers::resolveEndpoint).toList()),
+        publishedMembership);
     LOGGER.info(
         "Node {}: term {}, leader {}, members {}",
         context.getNodeId(),
@@ -314,7 +319,6 @@ public final class RaftDriver {
         members.stream()
             .map(member -> member.id() + (member.voter() ? "" : " (learner)"))
             .toList());
-    peers.updateMembers(members, publishedMembership.removedIds());
     storage.getSnapshotService().setLeader(raft.isLeader());
     topologyListener.run();
   }

@@ -5,13 +5,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.client.RevmirrorException;
+import io.revmirror.client.StoreClient;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.admin.NodeReport;
 import io.revmirror.client.internal.admin.DefaultAdminClient;
-import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.cluster.Member;
+import io.revmirror.testkit.ApplicationThread;
 import io.revmirror.testkit.Machine;
 import io.revmirror.testkit.SimulatedProcess;
 import java.io.IOException;
@@ -233,9 +234,33 @@ class AdminOperationsTest {
     waitForResult(movedAdmin.transferLeadership(5, TIMEOUT));
     blockLinks(fleet.getFollowerIds(), fleet.getFollowerIds());
 
-    CompletableFuture<?> check = movedAdmin.waitUntilSafeToStop(5, Duration.ZERO);
-    ExpectedFailure.assertFails(
-        "completed exceptionally", () -> assertFails(check, ErrorCode.NOT_READY));
+    assertFails(movedAdmin.waitUntilSafeToStop(5, Duration.ZERO), ErrorCode.NOT_READY);
+    assertFails(movedAdmin.waitUntilSafeToStop(5, TIMEOUT), ErrorCode.NOT_READY);
+  }
+
+  @Test
+  void nodeThatHasNotRestartedDownloadsASnapshotFromMovedNodes() throws IOException {
+    AdminClient movedAdmin = moveAllNodes();
+    waitForResult(movedAdmin.transferLeadership(5, TIMEOUT));
+    fleet.network.blockLinks(
+        fleet.network.getMachines(), List.of(fleet.getNodeMachine(1)), SECONDS.toNanos(120));
+    CompletableFuture<Void> writes =
+        CompletableFuture.runAsync(
+            () -> {
+              try (StoreClient client =
+                  fleet.configureBuilder(StoreClient.builder(), adminProcess).connect()) {
+                for (int index = 0; index < 10; index++) {
+                  client.put(new byte[1], new byte[100_000]);
+                }
+              }
+            },
+            task -> ApplicationThread.start(adminProcess, task));
+    waitForResult(writes);
+    fleet.runInterval(60);
+    var _ = movedAdmin.compact(TIMEOUT);
+    fleet.runInterval(60);
+
+    waitForResult(movedAdmin.waitUntilReady(TIMEOUT));
   }
 
   @Test

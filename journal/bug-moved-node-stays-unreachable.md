@@ -1,0 +1,11 @@
+# After a node had moved to a new endpoint, the running nodes still dialed its former one.
+
+A model testing the nodes moved one as the docs describe, paused a follower past a compaction and killed the third node. The two connected voters committed nothing until the follower restarted.
+etcd writes through other nodes failed while a moved node led.
+
+**Cause.** The moved node's own connections carried Raft. Snapshot downloads, forwarded writes and the topology used the endpoint from the configuration that each node had started with.
+
+**Fix.** While a peer is connected but its endpoint does not answer, `PeerEndpoint` also dials the one that it announces, and adopts it if that works. An endpoint that the peer
+announced when it answered at the configured one is never dialed, so a failed proxy is not bypassed.
+
+**Test.** `AdminOperationsTest.nodeThatHasNotRestartedDownloadsASnapshotFromMovedNodes`. Its first draft wrote no rows, needed no snapshot, and passed without the fix.

@@ -1,0 +1,9 @@
+# A node sent its log to a listener whose certificate had the role `reader`.
+
+A model testing the nodes found it, also in 0.4.0. The certificate came from the cluster's authority and named a member's host.
+
+**Cause.** Clients check the role in `RpcConnection`, and nodes when they accept a connection. A dialed `PeerConnection` uses neither. No other code dials.
+
+**Fix.** It closes at the first message unless the certificate has the role `node`.
+
+**Test.** `MutualTlsTest.nodeRefusesAPeerThatIsNotANode`.

@@ -1,0 +1,60 @@
+package io.revmirror.server.consensus;
+
+import io.revmirror.protocol.Endpoint;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the endpoint at which this node reaches one peer. It follows a peer that has moved since
+ * this node read its configuration, once a dial has reached that peer at its announced endpoint.
+ */
+final class PeerEndpoint {
+  private @Nullable Endpoint configured;
+
+  /** What the peer announced when it answered at {@code configured}, which may be a proxy. */
+  private @Nullable Endpoint announcedAtConfigured;
+
+  private @Nullable Endpoint announced;
+  private @Nullable Endpoint current;
+  private @Nullable Endpoint lastDialed;
+  private boolean isAlternativeDue;
+
+  /** Sets the endpoint from the configuration or the log, or null to stop dialing. */
+  void setConfigured(@Nullable Endpoint endpoint) {
+    if (!Objects.equals(configured, endpoint)) {
+      configured = endpoint;
+      current = endpoint;
+      announcedAtConfigured = null;
+      lastDialed = null;
+    }
+  }
+
+  @Nullable Endpoint getCurrent() {
+    return current;
+  }
+
+  @Nullable Endpoint getAnnounced() {
+    return announced;
+  }
+
+  /** Alternates with the announced endpoint while dials fail although the peer is connected. */
+  Endpoint selectForDial(boolean isPeerConnected) {
+    Endpoint alternative =
+        Objects.equals(announced, announcedAtConfigured) ? configured : announced;
+    lastDialed =
+        Objects.requireNonNull(isPeerConnected && isAlternativeDue ? alternative : current);
+    isAlternativeDue = isPeerConnected && !isAlternativeDue;
+    return lastDialed;
+  }
+
+  void recordConnection(Endpoint announcedEndpoint, boolean isDialed) {
+    announced = announcedEndpoint;
+    if (isDialed && lastDialed != null) {
+      current = lastDialed;
+      isAlternativeDue = false;
+      if (lastDialed.equals(configured)) {
+        announcedAtConfigured = announcedEndpoint;
+      }
+    }
+  }
+}
