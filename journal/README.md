@@ -143,6 +143,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-backup-exit-code](bug-backup-exit-code.md): `backup --continuous` exited with 143 after SIGTERM, whether or not its last revision could be restored.
 - [bug-backup-file-with-outdated-revocations](bug-backup-file-with-outdated-revocations.md): `backup FILE` could pair a snapshot with an older list of revoked identities.
 - [bug-backup-of-lost-history](bug-backup-of-lost-history.md): After a `vouch` that lost commits, `revert` undid a revocation and a continuous backup continued the lost history.
+- [bug-backup-retains-class-loader](bug-backup-retains-class-loader.md): A closed `ContinuousBackup` kept the application's class loader from being collected.
 - [bug-backup-start-during-outage](bug-backup-start-during-outage.md): A continuous backup that started during an outage exited after 10 s.
 - [bug-batch-without-commits-stops-leader](bug-batch-without-commits-stops-leader.md): Bursts of rejected commits on an otherwise idle cluster stopped one leader after another.
 - [bug-before-commit-holds-window](bug-before-commit-holds-window.md): `beforeCommit` actions that wrote through the same client stalled it.
@@ -150,7 +151,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-budget-cancels-healthy-calls](bug-budget-cancels-healthy-calls.md): A client that needed memory canceled other clients' responses that were still being read, and evicted healthy watches.
 - [bug-build-at-quota-blocks-repair](bug-build-at-quota-blocks-repair.md): At a quota, a waiting index build kept another index from being repaired.
 - [bug-bulk-close-hangs-after-error](bug-bulk-close-hangs-after-error.md): After an `OutOfMemoryError`, `BulkWriter.close()` could wait forever.
-- [bug-bulk-delete-blocks-revocation](bug-bulk-delete-blocks-revocation.md): Open: a bulk delete at the disk quota makes the first step of a revocation fail.
+- [bug-bulk-delete-blocks-revocation](bug-bulk-delete-blocks-revocation.md): A bulk delete at the disk quota made the first step of a revocation fail
 - [bug-bulk-deletes-fill-disk-at-quota](bug-bulk-deletes-fill-disk-at-quota.md): Bulk deletes at the disk quota filled the file system, and a majority exited
 - [bug-bulk-job-on-own-executor](bug-bulk-job-on-own-executor.md): `deletePrefix` and `BulkWriter` timed out when they were called on the last free thread of the client's executor.
 - [bug-bulk-saved-count-after-error](bug-bulk-saved-count-after-error.md): After an `OutOfMemoryError`, `BulkWriter.getSavedCount()` counted past an unsaved write, so a resumed job lost rows.
@@ -172,11 +173,13 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-count-guard-on-recreated-index](bug-count-guard-on-recreated-index.md): A count guard from a lagging mirror failed with `INDEX_NOT_FOUND` for an index that had been dropped and created again.
 - [bug-csv-title-becomes-header](bug-csv-title-becomes-header.md): Open: a CSV title that names the key column can become the header, and wrong rows are saved with exit code 0.
 - [bug-cursor-unused-bits](bug-cursor-unused-bits.md): A cursor with a modified last character was accepted.
+- [bug-deleted-cache-directory](bug-deleted-cache-directory.md): A running mirror never created its deleted cache directory again, so its next start downloaded a snapshot.
 - [bug-demo-signal-during-format](bug-demo-signal-during-format.md): A signal while `demo` formatted its nodes left its temporary directory.
 - [bug-demo-signal](bug-demo-signal.md): Ctrl-C on `demo` without `--json` printed `UNAVAILABLE` instead of `CLOSED`.
 - [bug-distant-etcd-client](bug-distant-etcd-client.md): An etcd client could not write if its round trip exceeded 1 s or half its timeout, and hung if it had no deadline.
 - [bug-distant-mirror-starves](bug-distant-mirror-starves.md): Open: a mirror 100 to 200 ms away fails many of its transactions on hot keys.
-- [bug-download-beside-checkpoint-fills-disk](bug-download-beside-checkpoint-fills-disk.md): Open: at the disk quota, a follower that downloads a snapshot while it writes a checkpoint fills its file system.
+- [bug-divergent-node-exit-code](bug-divergent-node-exit-code.md): A node whose checkpoint belonged to another history exited with `INVALID_REQUEST` instead of `DIGEST_MISMATCH`.
+- [bug-download-beside-checkpoint-fills-disk](bug-download-beside-checkpoint-fills-disk.md): At the disk quota, a follower that downloaded a snapshot while it wrote a checkpoint filled its file system
 - [bug-download-starves-at-disk-quota](bug-download-starves-at-disk-quota.md): At the disk quota, a download that was slower than one checkpoint never finished
 - [bug-earlier-client-reads-after-lost-commit](bug-earlier-client-reads-after-lost-commit.md): Open: a client before 0.5.0 that has seen a commit that a `vouch` loses continues to read the kept history.
 - [bug-earlier-mirror-queries-unrepaired-index](bug-earlier-mirror-queries-unrepaired-index.md): During an upgrade, a mirror of 0.4.0 still answered from an index that omits rows with empty arrays.
@@ -197,6 +200,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-expired-leader-certificate](bug-expired-leader-certificate.md): A leader with an expired certificate stayed leader, so no new client could write although a majority had valid certificates.
 - [bug-expiry-keeps-damaged-snapshot](bug-expiry-keeps-damaged-snapshot.md): A continuous backup expired its last good snapshot, kept a damaged one and reported no loss.
 - [bug-failed-export-ends-within-a-row](bug-failed-export-ends-within-a-row.md): An export to standard output whose node died ended with invalid JSON.
+- [bug-failed-index-loses-instant-type](bug-failed-index-loses-instant-type.md): A failed index was listed with strings instead of its instant fields.
 - [bug-flight-recording-after-signal](bug-flight-recording-after-signal.md): A flight recording of `-XX:StartFlightRecording` was empty after SIGTERM.
 - [bug-floor-after-failed-wait](bug-floor-after-failed-wait.md): Not reproduced: a saved commit might skip the revision floor and keep its window slot if the wait for its mirror failed.
 - [bug-foreign-half-of-endpoints](bug-foreign-half-of-endpoints.md): A client used a foreign cluster if half of its endpoints were foreign and the others were down.
@@ -210,6 +214,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-idle-session-outcome-expires](bug-idle-session-outcome-expires.md): The id of a client that had been idle for about a day resolved as `OUTCOME_EXPIRED` at once.
 - [bug-import-saves-malformed-csv-rows](bug-import-saves-malformed-csv-rows.md): An import saved a ragged first CSV row with shifted cells, and a repeated header with a byte order mark as a row.
 - [bug-import-shifted-cells](bug-import-shifted-cells.md): A CSV import saved shifted cells if every row had an unquoted delimiter, or the header ended with one.
+- [bug-increment-conflicts-through-index-query](bug-increment-conflicts-through-index-query.md): An increment conflicted if its body later queried any index over that row.
 - [bug-index-build-starves](bug-index-build-starves.md): Not reproduced: an index build takes over 90 s on saturated CPUs.
 - [bug-index-wait-exceeds-timeout](bug-index-wait-exceeds-timeout.md): Without a majority, `waitForIndex` with a timeout of 100 ms took the read timeout of 3 s.
 - [bug-inserts-use-quota-headroom](bug-inserts-use-quota-headroom.md): Inserts that also deleted an absent key used up the headroom, and a revocation was then refused
@@ -225,15 +230,17 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-late-write-of-busy-connection](bug-late-write-of-busy-connection.md): An etcd write of a client that keeps writing committed after its timeout and undid a later delete.
 - [bug-learner-reports-ready](bug-learner-reports-ready.md): A learner's `/readyz` was 200, and a removed follower claimed that the cluster had no leader.
 - [bug-list-indexes-not-validated](bug-list-indexes-not-validated.md): A transaction that listed the indexes, or caught a query's failure, committed although the indexes had changed.
+- [bug-listed-indexes-share-arrays](bug-listed-indexes-share-arrays.md): `listIndexes()` on a mirror returned the arrays of the mirror's own catalog.
 - [bug-lost-commit-returned-after-vouch](bug-lost-commit-returned-after-vouch.md): A write whose reply arrived after a `vouch` had lost it returned as saved, and later reads of the process lacked it without an error.
 - [bug-lost-probe-keeps-mirror-stale](bug-lost-probe-keeps-mirror-stale.md): After a vouch, a probe of a lost revision kept a mirror `STALE`, or made it report a digest mismatch and reload.
 - [bug-lost-revision-looked-confirmed](bug-lost-revision-looked-confirmed.md): After a `vouch` skipped the lost revisions, a process that had seen one continued, and a barrier or `readAtLeast` for one succeeded.
 - [bug-many-unknown-outcomes-expire](bug-many-unknown-outcomes-expire.md): A client's oldest unknown outcomes expired early once it had more than 262,144.
 - [bug-merge-alters-ignored-data](bug-merge-alters-ignored-data.md): A merge moved skipped array elements to the end, and gave a replacement object the read-only member of its predecessor.
 - [bug-missing-checkpoint-cause](bug-missing-checkpoint-cause.md): `backup` and `compact` did not name a node's full disk as the cause of their failure.
+- [bug-moved-node-stays-unreachable](bug-moved-node-stays-unreachable.md): After a node had moved to a new endpoint, the running nodes still dialed its former one.
 - [bug-moving-ranges-stall-hot-key](bug-moving-ranges-stall-hot-key.md): Slow readers of ranges with moving bounds stalled a hot key for two thirds of the time.
 - [bug-no-headroom-at-default-disk-quota](bug-no-headroom-at-default-disk-quota.md): At the default disk quota there was no headroom, so the documented revocation was refused
-- [bug-old-node-blocks-following-a-restore](bug-old-node-blocks-following-a-restore.md): Open: a running client does not follow a restore while one node of the old cluster answers.
+- [bug-old-node-blocks-following-a-restore](bug-old-node-blocks-following-a-restore.md): Open: while an old node answers, a running client does not follow a restore on other addresses, or one that started beside the old leader.
 - [bug-one-invalid-node-certificate](bug-one-invalid-node-certificate.md): One node with an expired certificate made every administrative command fail, `identity revoke` and `backup` included.
 - [bug-other-rows-split-shared-cooldown](bug-other-rows-split-shared-cooldown.md): Open: frequent writes to other rows let slow range readers exceed their quarter of a hot key.
 - [bug-overlapping-backups](bug-overlapping-backups.md): `backup FILE` reported success for a file that could not be restored, if a second backup to FILE overlapped.
@@ -241,6 +248,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-page-counts-retain-start-keys](bug-page-counts-retain-start-keys.md): Descending etcd ranges with long start keys exhausted a node's heap.
 - [bug-partial-message-as-silence](bug-partial-message-as-silence.md): A partly received message counted as silence, so one large commit kept mirrors on a slow link `STALE` for good.
 - [bug-partial-renewal-not-reported](bug-partial-renewal-not-reported.md): `certs renew A B` did not report that it had renewed A when B failed.
+- [bug-peer-dial-accepts-any-role](bug-peer-dial-accepts-any-role.md): A node sent its log to a listener whose certificate had the role `reader`.
 - [bug-pinned-snapshot-stale](bug-pinned-snapshot-stale.md): A `StoreClient` pinned a snapshot that could be more than 2 s stale if the node's reply was delayed.
 - [bug-plan-file-not-durable](bug-plan-file-not-durable.md): The file of `revert --save-plan` vanished in a power loss, and a failure left a partial plan.
 - [bug-prefix-deletion-ignores-leases](bug-prefix-deletion-ignores-leases.md): Repeated deletions of an empty prefix kept the readers of an enclosing range from committing.
@@ -255,7 +263,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-renewal-of-copied-certificate](bug-renewal-of-copied-certificate.md): `certs renew` wrote an admin key into the directory of a reader that held a copy of the admin's public certificate.
 - [bug-renumbering-exceeds-commit-limit](bug-renumbering-exceeds-commit-limit.md): With `max-commit-bytes` at 8 MiB, a renumbering could exceed the limit on every retry.
 - [bug-resolve-inside-body](bug-resolve-inside-body.md): `resolveCommit` and `waitForPropagation` worked inside a transaction body.
-- [bug-restore-confirms-omitted-revision](bug-restore-confirms-omitted-revision.md): Open: after a restore, a barrier or minimum revision confirms a commit that the backup lacks.
+- [bug-restore-confirms-omitted-revision](bug-restore-confirms-omitted-revision.md): After a restore, a barrier or minimum revision confirmed a commit that the backup lacked.
 - [bug-restore-forgets-ambiguous-revisions](bug-restore-forgets-ambiguous-revisions.md): After a `vouch` and a `restore`, a guard on a lost commit's revision matched the abandoned write again.
 - [bug-restore-of-revoked-node](bug-restore-of-revoked-node.md): A restored cluster never started if a founding node had a revoked name, and `ready` named a false cause.
 - [bug-resumed-watches-exhaust-heap](bug-resumed-watches-exhaust-heap.md): Watches and subscribers that resumed from the log each held their own copy of it, and exhausted the heap of one node after another.
@@ -273,7 +281,8 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-revoke-member-identity](bug-revoke-member-identity.md): `identity revoke` accepted the identity of a voter that was down, which then could not rejoin.
 - [bug-revoked-identity-still-served](bug-revoked-identity-still-served.md): A revoked identity could still write, read and watch: on calls that it had opened earlier, and through a node that was behind.
 - [bug-revoked-mirror-serves-chunks](bug-revoked-mirror-serves-chunks.md): A revoked mirror kept sending snapshot chunks to revoked identities.
-- [bug-running-learners-block-election](bug-running-learners-block-election.md): Open: Two running learners with longer logs keep a bare majority of the voters from electing a leader.
+- [bug-rolled-back-store-reports-no-quorum](bug-rolled-back-store-reports-no-quorum.md): A rolled-back store in another term is refused with `NO_QUORUM` instead of `FUTURE_REVISION`, which is intended.
+- [bug-running-learners-block-election](bug-running-learners-block-election.md): Two running learners with longer logs kept a bare majority of the voters from electing a leader.
 - [bug-scan-conflicts-with-prefix-deletion](bug-scan-conflicts-with-prefix-deletion.md): A transaction that scanned from the first key conflicted with every prefix deletion.
 - [bug-server-early-signal](bug-server-early-signal.md): `server` exited with 1 and `CLOSED` on a SIGTERM while it parsed its options.
 - [bug-session-outcomes-unbounded](bug-session-outcomes-unbounded.md): The outcomes of closed clients grew until no node could download a checkpoint, and then until every checkpoint failed and filled the disk.
