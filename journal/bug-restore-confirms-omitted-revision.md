@@ -7,7 +7,8 @@ A model checking restores found it, also in 0.4.0. After a backup, a revocation 
 **Fix.** A restore records the range from the backup's revision to its first one, and later backups carry it. The ranges that precede a cluster refuse only a revision that a caller names.
 They cannot refuse a process's floor, as those of a vouch do: running clients must follow a restore, and their blind writes carry the old floor as the read revision.
 
-**Limit.** A cluster that 0.4.0 restored has no range, because it did not record the backup's revision.
+**Open.** A `restore` of 0.4.0 records no range, its `backup` drops the earlier ones, and its client does not check them. The missing bounds cannot be derived later.
+`RestoreAfterVouchTest.backupOfAnEarlierClientKeepsTheOmittedRevisions` is an expected failure.
 
 **No bug.** A process that a vouch had refused also follows a later restore. The refusal keeps it from taking other data for the history that it saw. A restore is an announced change of history:
 the revision exceeds all that the process saw, listeners get `onReload`, and calls that name the lost revision still fail. A process that saw a commit after the backup is in the same position.

@@ -10,7 +10,13 @@ import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.View;
 import io.revmirror.client.history.model.BackupSchedule;
+import io.revmirror.engine.ExpectedFailure;
+import io.revmirror.engine.disk.LocalDisk;
+import io.revmirror.engine.disk.SnapshotFile;
+import io.revmirror.engine.disk.SnapshotFileWriter;
+import io.revmirror.engine.snapshot.SnapshotManifest;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.snapshot.BackupAttachment;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -96,6 +102,33 @@ class RestoreAfterVouchTest extends BackupFixture {
       assertThat(client.readAtLeast(revision, View::getRevision).value())
           .isGreaterThan(secondOmittedRevision);
     }
+  }
+
+  @Test
+  void backupOfAnEarlierClientKeepsTheOmittedRevisions() throws IOException {
+    long revision = omitCommitByRestore("first");
+    Path backupFile = directory.resolve("second");
+    runCommand("backup", backupFile).waitForJson(0);
+    restoreCluster(copyWithoutRanges(backupFile), "");
+
+    // A known issue: journal/bug-restore-confirms-omitted-revision.md.
+    ExpectedFailure.assertFails("to raise a throwable", () -> assertRevisionIsOmitted(revision));
+  }
+
+  /** Returns {@code backupFile} as 0.4.0 writes it. */
+  private Path copyWithoutRanges(Path backupFile) throws IOException {
+    Path copy = directory.resolve("without-ranges");
+    try (SnapshotFile source = SnapshotFile.open(new LocalDisk(), backupFile);
+        SnapshotFileWriter writer = SnapshotFileWriter.createUnlocked(new LocalDisk(), copy)) {
+      SnapshotManifest manifest = source.getManifest();
+      for (int index = 0; index < manifest.getChunkCount(); index++) {
+        writer.appendChunk(index, source.readChunk(index));
+      }
+      BackupAttachment attachment =
+          new BackupAttachment(BackupAttachment.decode(manifest).revocations(), List.of());
+      writer.commit(manifest.withAttachment(attachment.encode()));
+    }
+    return copy;
   }
 
   /** Returns the revision of a commit between a backup and its restore. */
