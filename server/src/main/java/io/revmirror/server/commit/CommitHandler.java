@@ -272,7 +272,9 @@ final class CommitHandler {
         etcdDeletions.validateRevert(request);
         changes = evaluated.get();
         if (isRenumbering) {
-          renumberer.commitAndRequeue(changes, this);
+          if (checkAdmission()) {
+            renumberer.commitAndRequeue(changes, this);
+          }
           return;
         }
         pending.checkQuotas(changes);
@@ -301,18 +303,26 @@ final class CommitHandler {
       pending.requireUnlocked(changes);
       // P9: this is the only step that accepts a commit, however long the request has travelled or
       // waited.
-      Admission admission = request.admission();
-      if (admission != null && admission.isExpired(nanoClock.getAsLong())) {
-        receiver.accept(EXPIRED);
-        return;
-      }
-      if (requester.identity().matchesAnyName(pending::isRevoked)) {
-        receiver.accept(RevokedIdentities.createRefusal(requester.identity()));
+      if (!checkAdmission()) {
         return;
       }
       sessions.commit(
           request.transactionId(), requester.author().withReason(request.reason()), changes);
       replyAfterCommit(new Committed(pending.getRevision(), changes.countDeletedRows()), receiver);
+    }
+
+    /** Refuses the request and returns false if it has expired or its identity is revoked. */
+    private boolean checkAdmission() {
+      Admission admission = request.admission();
+      if (admission != null && admission.isExpired(nanoClock.getAsLong())) {
+        receiver.accept(EXPIRED);
+        return false;
+      }
+      if (requester.identity().matchesAnyName(pending::isRevoked)) {
+        receiver.accept(RevokedIdentities.createRefusal(requester.identity()));
+        return false;
+      }
+      return true;
     }
 
     private ChangeSet evaluateInline() {

@@ -8,14 +8,22 @@ import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
+import io.revmirror.engine.model.StoredRow;
+import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.read.SkippedRange;
+import io.revmirror.protocol.security.Identity;
+import io.revmirror.server.validation.AmbiguousRevisionException;
+import io.revmirror.server.validation.AmbiguousRevisionException.AmbiguousRow;
+import io.revmirror.server.validation.CommitDraft;
 import io.revmirror.server.validation.WriteRestriction;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RowRenumbererTest {
@@ -88,6 +96,52 @@ class RowRenumbererTest {
     assertThat(getModRevision("d/2")).isEqualTo(revision);
     entryReader.expectCommit();
     rowReader.expectConflict();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REQUEST_EXPIRED", "UNAUTHENTICATED"})
+  void commitThatIsNotAdmittedRenumbersNoRow(ErrorCode expectedCode) {
+    long revision = session.beginTransaction().putRow("key", "tail").expectCommit();
+    vouchForWholeLog();
+    leader.getPipeline().setPaused(true);
+    var reply = createGuardedDelete(List.of("key")).expireAfter(Duration.ofMillis(5)).submit();
+
+    if (expectedCode == ErrorCode.REQUEST_EXPIRED) {
+      leader.advanceTime(Duration.ofMillis(10));
+    } else {
+      leader.getPipeline().setRevokedNames(List.of(Identity.LOOPBACK.name()));
+    }
+    leader.getPipeline().setPaused(false);
+    leader.commitAll();
+
+    TestTransaction.assertFailure(reply.resultNow(), expectedCode);
+    assertThat(getModRevision("key")).isEqualTo(revision);
+  }
+
+  @Test
+  void procedureThatIsNotAdmittedRenumbersNoRow() {
+    long revision = session.beginTransaction().putRow("key", "tail").expectCommit();
+    vouchForWholeLog();
+    RuntimeException refusal = new IllegalStateException("the identity is revoked");
+    Procedure<Boolean> comparison =
+        new Procedure<>() {
+          @Override
+          public Boolean execute(CommitDraft draft) {
+            StoredRow row = draft.getRow(Keys.fromString("key"));
+            throw new AmbiguousRevisionException(List.of(new AmbiguousRow(row, false)));
+          }
+
+          @Override
+          public void checkAdmission() {
+            throw refusal;
+          }
+        };
+
+    var result = leader.getPipeline().submitProcedure(0, 0, comparison);
+    leader.commitAll();
+
+    assertThat(result.exceptionNow()).isSameAs(refusal);
+    assertThat(getModRevision("key")).isEqualTo(revision);
   }
 
   private void vouchForWholeLog() {
