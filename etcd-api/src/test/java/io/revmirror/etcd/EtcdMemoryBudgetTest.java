@@ -12,9 +12,13 @@ import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor.MethodType;
 import io.grpc.Status;
+import io.grpc.stub.BlockingClientCall;
+import io.grpc.stub.ClientCalls;
 import io.revmirror.etcd.api.KVGrpc;
 import io.revmirror.etcd.api.PutRequest;
+import io.revmirror.etcd.api.PutResponse;
 import io.revmirror.etcd.api.RangeRequest;
 import io.revmirror.etcd.api.RangeResponse;
 import io.revmirror.etcd.api.TxnRequest;
@@ -144,6 +148,25 @@ class EtcdMemoryBudgetTest {
         .extracting(Status::getCode)
         .isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
     assertThat(etcd.getKv().range(READ).hasHeader()).isTrue();
+    assertThat(etcd.putRow("key", "v")).isPositive();
+  }
+
+  @Test
+  void secondMessageOfAUnaryCallIsChargedAndNeitherIsApplied() throws Exception {
+    budget.addBytes(OTHER_CLIENT_ID, CAPACITY_BYTES - 500_000);
+    BlockingClientCall<PutRequest, PutResponse> call =
+        ClientCalls.blockingBidiStreamingCall(
+            channel,
+            KVGrpc.getPutMethod().toBuilder().setType(MethodType.BIDI_STREAMING).build(),
+            CallOptions.DEFAULT.withDeadlineAfter(TIMEOUT));
+    PutRequest.Builder put = PutRequest.newBuilder().setKey(READ.getKey());
+
+    call.write(put.build());
+    call.write(put.setValue(toBytes(LARGE_VALUE)).build());
+    call.halfClose();
+
+    assertThatThrownBy(call::read).hasMessageContaining("etcdserver: too many requests");
+    assertThat(etcd.getKv().range(READ).getCount()).isZero();
   }
 
   /** A stream with one watcher retains 3.5 KB in a class histogram of a node. */

@@ -2,18 +2,30 @@ package io.revmirror.etcd;
 
 import static io.revmirror.etcd.EtcdConnection.toBytes;
 import static io.revmirror.etcd.PolledWatch.selectPrefix;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
+import io.grpc.CallOptions;
+import io.grpc.MethodDescriptor;
+import io.grpc.stub.ClientCalls;
 import io.revmirror.etcd.api.Compare;
+import io.revmirror.etcd.api.KVGrpc;
+import io.revmirror.etcd.api.PutResponse;
 import io.revmirror.etcd.api.RequestOp;
 import io.revmirror.etcd.api.TxnRequest;
 import io.revmirror.etcd.api.WatchCreateRequest.FilterType;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.logging.Logger;
+import java.util.logging.SimpleFormatter;
+import java.util.logging.StreamHandler;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -88,6 +100,49 @@ class EtcdRequestParsingTest {
         selectPrefix("k").addAllFilters(nCopies(ELEMENT_COUNT, FilterType.NOPUT)));
 
     assertThatThrownBy(watch::readResponse).hasMessageContaining("request is too large");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "identity, 9000000, RESOURCE_EXHAUSTED",
+    "gzip, 9000000, RESOURCE_EXHAUSTED",
+    "identity, 1, INTERNAL"
+  })
+  void unparsableRequestLogsNoStackTrace(String compression, int byteCount, String expectedCode) {
+    // Zero is not a valid tag.
+    ByteString request = ByteString.copyFrom(new byte[byteCount]);
+    MethodDescriptor.Marshaller<ByteString> marshaller =
+        new MethodDescriptor.Marshaller<>() {
+          @Override
+          public InputStream stream(ByteString message) {
+            return message.newInput();
+          }
+
+          @Override
+          public ByteString parse(InputStream stream) {
+            throw new UnsupportedOperationException("a client parses no requests");
+          }
+        };
+    MethodDescriptor<ByteString, PutResponse> method =
+        KVGrpc.getPutMethod().toBuilder(marshaller, KVGrpc.getPutMethod().getResponseMarshaller())
+            .build();
+    CallOptions options = etcd.getKv().getCallOptions().withCompression(compression);
+    ByteArrayOutputStream log = new ByteArrayOutputStream();
+    StreamHandler handler = new StreamHandler(log, new SimpleFormatter());
+    Logger logger = Logger.getLogger("io.grpc");
+    logger.addHandler(handler);
+    try {
+      assertThatThrownBy(
+              () -> ClientCalls.blockingUnaryCall(etcd.getChannel(), method, options, request))
+          .hasMessageStartingWith(expectedCode);
+      // The same transport thread handles this call, after any logging for the previous one.
+      assertThat(etcd.putRow("k", "v")).isPositive();
+    } finally {
+      logger.removeHandler(handler);
+      handler.close();
+    }
+
+    assertThat(log.toString(UTF_8)).doesNotContain("StatusRuntimeException");
   }
 
   private static TxnRequest nestTransaction(TxnRequest innermost, int depth) {

@@ -9,6 +9,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.grpc.netty.NettyServerBuilder;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -41,7 +42,11 @@ public final class Http2Transport implements ServerInterceptor, AutoCloseable {
   /** The reference keeps the logger, and with it the filter, from being collected. */
   private static final Logger GRPC_LOGGER = Logger.getLogger("io.grpc.netty.NettyServerHandler");
 
+  private static final Logger DEFRAMER_LOGGER = Logger.getLogger("io.grpc.netty.NettyServerStream");
+
   static {
+    // The client gets this status, for a message that is too large or has an invalid prefix.
+    DEFRAMER_LOGGER.setFilter(entry -> !(entry.getThrown() instanceof StatusRuntimeException));
     // gRPC would log a stack trace for each unsent frame of a stream that either side cancels.
     GRPC_LOGGER.setFilter(
         entry ->

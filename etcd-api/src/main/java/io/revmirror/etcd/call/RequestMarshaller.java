@@ -10,6 +10,7 @@ import io.grpc.MethodDescriptor.PrototypeMarshaller;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Objects;
@@ -68,10 +69,11 @@ public final class RequestMarshaller<Q> implements MethodDescriptor.Marshaller<Q
       return requestClass.cast(
           RequestMeter.tryChargeElements(elementCount) ? parser.parseFrom(bytes) : prototype);
     } catch (IOException e) {
-      throw Status.INTERNAL
-          .withDescription("Invalid protobuf byte sequence")
-          .withCause(e)
-          .asRuntimeException();
+      RequestMeter.refuseCurrentCall(
+          Status.INTERNAL.withDescription("Invalid protobuf byte sequence"));
+    } catch (StatusRuntimeException e) {
+      RequestMeter.refuseCurrentCall(e.getStatus());
     }
+    return requestClass.cast(prototype);
   }
 }

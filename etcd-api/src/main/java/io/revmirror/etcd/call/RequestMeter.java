@@ -11,6 +11,7 @@ import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import io.revmirror.server.scheduler.MemoryBudget;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RequestMeter extends ServerStreamTracer.Factory implements ServerInterceptor {
   private static final long SMALL_REQUEST_BYTES = 16 << 10;
-  private static final long SMALL_CONNECTION_BYTES = 32 << 10;
+  static final long SMALL_CONNECTION_BYTES = 32 << 10;
+
+  /** Streams may hold this multiple of the free memory, and always a quarter of the capacity. */
+  private static final int MAX_STREAM_TO_FREE_RATIO = 7;
 
   /**
    * The objects of one element of a repeated field, such as an operation of a transaction, on the
@@ -41,6 +45,7 @@ public final class RequestMeter extends ServerStreamTracer.Factory implements Se
   private final MemoryBudget budget;
   private final LongSupplier clientIdSupplier;
   private final long callOverheadBytes;
+  private final AtomicLong streamBytes = new AtomicLong();
 
   /**
    * {@code clientIdSupplier} identifies the connection of the call that is starting. Each open call
@@ -83,6 +88,18 @@ public final class RequestMeter extends ServerStreamTracer.Factory implements Se
     return USAGE_KEY.get().tryAddElements(elementCount);
   }
 
+  /** Ends the current call with {@code status}. Its service does not get the current message. */
+  static void refuseCurrentCall(Status status) {
+    USAGE_KEY.get().refuseCall(status);
+  }
+
+  /** A stream may never end, so streams must leave memory for requests. */
+  private boolean hasRoomForStreams() {
+    return streamBytes.get()
+        <= Math.max(
+            budget.getCapacityBytes() / 4, MAX_STREAM_TO_FREE_RATIO * budget.getFreeBytes());
+  }
+
   private final class StreamUsage extends ServerStreamTracer {
     private @Nullable RefusableCall<?, ?> call;
     private long clientId;
@@ -96,7 +113,11 @@ public final class RequestMeter extends ServerStreamTracer.Factory implements Se
       call = startedCall;
       clientId = clientIdSupplier.getAsLong();
       updateCharge();
-      return hasRoom();
+      return hasRoom() && (startedCall.isUnary() || hasRoomForStreams());
+    }
+
+    synchronized void refuseCall(Status status) {
+      Objects.requireNonNull(call).refuseCall(status);
     }
 
     synchronized boolean tryAddElements(long elementCount) {
@@ -170,6 +191,9 @@ public final class RequestMeter extends ServerStreamTracer.Factory implements Se
         long overheadBytes = call.isUnary() ? callOverheadBytes : 2 * callOverheadBytes;
         long byteCount = isClosed ? 0 : overheadBytes + getRequestBytes();
         budget.addBytes(clientId, byteCount - chargedBytes);
+        if (!call.isUnary()) {
+          streamBytes.addAndGet(byteCount - chargedBytes);
+        }
         chargedBytes = byteCount;
       }
     }

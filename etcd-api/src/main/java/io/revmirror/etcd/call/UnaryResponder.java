@@ -23,10 +23,13 @@ public final class UnaryResponder {
     budget = store.getMemoryBudget();
   }
 
-  /** Throws unless the share of the client has room for {@code responseBytes}. */
+  /** Throws unless {@code responseBytes} fit the share of the client, or its minimum allowance. */
   public void requireCapacity(long clientId, long responseBytes) {
     EtcdErrors.requireCondition(
-        budget.tryMakeRoom(clientId, responseBytes), EtcdErrors.TOO_MANY_REQUESTS);
+        budget.tryMakeRoom(clientId, responseBytes)
+            || budget.getClientBytes(clientId) + responseBytes
+                <= RequestMeter.SMALL_CONNECTION_BYTES,
+        EtcdErrors.TOO_MANY_REQUESTS);
   }
 
   /** Charges {@code responseBytes} while {@code operation} runs, or throws if they do not fit. */

@@ -1,26 +1,34 @@
 package io.revmirror.etcd.call;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import io.grpc.BindableService;
 import io.grpc.ManagedChannel;
 import io.grpc.ManagedChannelBuilder;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.BlockingClientCall;
 import io.grpc.stub.StreamObserver;
 import io.revmirror.etcd.api.KVGrpc;
 import io.revmirror.etcd.api.PutRequest;
 import io.revmirror.etcd.api.PutResponse;
+import io.revmirror.etcd.api.WatchGrpc;
+import io.revmirror.etcd.api.WatchRequest;
+import io.revmirror.etcd.api.WatchResponse;
 import io.revmirror.server.scheduler.MemoryBudget;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class RequestMeterTest {
@@ -39,16 +47,8 @@ class RequestMeterTest {
             receivedSizes.add(request.getValue().size());
           }
         };
-    Server server =
-        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0))
-            .directExecutor()
-            .addStreamTracerFactory(meter)
-            .intercept(meter)
-            .addService(silentService)
-            .build()
-            .start();
-    ManagedChannel channel =
-        ManagedChannelBuilder.forAddress("127.0.0.1", server.getPort()).usePlaintext().build();
+    Server server = startServer(meter, silentService);
+    ManagedChannel channel = openChannel(server);
     try {
       Future<PutResponse> largeCall = sendAcceptedPut(channel, 80_000);
       // The first request exceeds the budget with its last bytes, the second while it is
@@ -70,6 +70,66 @@ class RequestMeterTest {
       channel.shutdownNow();
       server.shutdownNow();
     }
+  }
+
+  /** Each stream has its own client id, so no share of a connection limits it. */
+  @Test
+  void idleStreamsLeaveRoomForRequests() throws Exception {
+    MemoryBudget budget = new MemoryBudget(64_000, () -> 0);
+    RequestMeter meter = new RequestMeter(budget, new AtomicLong()::incrementAndGet, 500);
+    WatchGrpc.WatchImplBase idleService =
+        new WatchGrpc.WatchImplBase() {
+          @Override
+          public StreamObserver<WatchRequest> watch(StreamObserver<WatchResponse> observer) {
+            observer.onNext(WatchResponse.getDefaultInstance());
+            return new StreamObserver<>() {
+              @Override
+              public void onNext(WatchRequest request) {}
+
+              @Override
+              public void onError(Throwable cause) {}
+
+              @Override
+              public void onCompleted() {}
+            };
+          }
+        };
+    Server server = startServer(meter, idleService);
+    ManagedChannel channel = openChannel(server);
+    try {
+      var stub = WatchGrpc.newBlockingV2Stub(channel).withDeadlineAfter(TIMEOUT);
+      List<BlockingClientCall<WatchRequest, WatchResponse>> streams = new ArrayList<>();
+      while (streams.size() < 56) {
+        streams.add(stub.watch());
+        assertThat(streams.getLast().read()).isNotNull();
+      }
+
+      assertThatThrownBy(stub.watch()::read).hasMessageContaining("too many requests");
+      await().atMost(TIMEOUT).until(() -> budget.tryMakeRoom(0, 4000));
+
+      streams.getFirst().cancel("the test releases the stream", null);
+      await().atMost(TIMEOUT).until(() -> budget.getClientBytes(1) == 0);
+      assertThat(stub.watch().read()).isNotNull();
+    } finally {
+      channel.shutdownNow();
+      server.shutdownNow();
+    }
+  }
+
+  private static Server startServer(RequestMeter meter, BindableService service)
+      throws IOException {
+    return NettyServerBuilder.forAddress(
+            new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0))
+        .directExecutor()
+        .addStreamTracerFactory(meter)
+        .intercept(meter)
+        .addService(service)
+        .build()
+        .start();
+  }
+
+  private static ManagedChannel openChannel(Server server) {
+    return ManagedChannelBuilder.forAddress("127.0.0.1", server.getPort()).usePlaintext().build();
   }
 
   private Future<PutResponse> sendAcceptedPut(ManagedChannel channel, int valueBytes) {

@@ -53,7 +53,7 @@ public final class MemoryBudget {
    * free memory, so that large charges leave room for other clients.
    */
   public boolean tryMakeRoom(long clientId, long byteCount) {
-    while (Math.max(getClientBytes(clientId), 2 * byteCount) > capacityBytes - totalBytes.get()) {
+    while (Math.max(getClientBytes(clientId), 2 * byteCount) > getFreeBytes()) {
       if (!cancelStalledResponse()) {
         return false;
       }
@@ -68,6 +68,15 @@ public final class MemoryBudget {
       addBytes(clientId, byteCount);
     }
     return hasRoom;
+  }
+
+  public long getCapacityBytes() {
+    return capacityBytes;
+  }
+
+  /** Returns a negative number if the charges exceed the capacity. */
+  public long getFreeBytes() {
+    return capacityBytes - totalBytes.get();
   }
 
   public boolean isExhausted() {
