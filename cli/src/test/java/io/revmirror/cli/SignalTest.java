@@ -29,6 +29,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sends only SIGTERM, because the processes of a background job ignore SIGINT. */
 class SignalTest {
@@ -99,6 +101,25 @@ class SignalTest {
 
     assertThat(terminateProcess(process)).isOne();
     assertThat(readResult(process).get("message").asText()).contains("--from-line");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"export", "backup"})
+  void commandSucceedsOnceItsFileExists(String command, @TempDir Path directory) throws Exception {
+    // The command lists the directory between the file's creation and its result.
+    for (int index = 0; index < 10_000; index++) {
+      Files.createFile(directory.resolve("other-" + index));
+    }
+    Path file = directory.resolve("output");
+    Process process = startCommand(command + " " + file);
+    await()
+        .atMost(TIMEOUT)
+        .pollInterval(Duration.ofMillis(1))
+        .until(() -> Files.exists(file) || !process.isAlive());
+
+    assertThat(terminateProcess(process)).isZero();
+    assertThat(readResult(process).get("revision").asLong()).isPositive();
+    assertThat(file).isNotEmptyFile();
   }
 
   @Test

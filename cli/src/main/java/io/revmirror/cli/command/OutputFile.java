@@ -47,6 +47,7 @@ public final class OutputFile implements Closeable {
     try (DiskFile file = disk.openForReading(temporaryPath)) {
       file.sync();
     }
+    ShutdownDelay.beginCompletion();
     try {
       Files.createLink(path, temporaryPath);
     } catch (IOException | UnsupportedOperationException _) {

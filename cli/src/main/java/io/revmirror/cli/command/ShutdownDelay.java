@@ -16,12 +16,13 @@ import picocli.CommandLine.ExitCode;
 /**
  * Decides when and with which code the process exits after a signal. A command that has commits in
  * flight is interrupted, and prints their outcomes. Any other fails with {@code CLOSED}: at once,
- * or after a grace period if it has begun to print its result.
+ * or after a grace period if it has begun to print its result or has created its file.
  *
  * <p>The static methods have no effect on a thread without {@link #installHandler}.
  */
 public final class ShutdownDelay {
   private static final int OUTPUT_TIMEOUT_SECONDS = 3;
+  private static final int COMPLETION_TIMEOUT_SECONDS = 20;
   private static final int SHUTDOWN_HOOK_TIMEOUT_SECONDS = 20;
   private static final String MESSAGE =
       "the command was interrupted; a change that it had begun may still take effect";
@@ -35,6 +36,7 @@ public final class ShutdownDelay {
   private final List<Runnable> cleanupActions = new ArrayList<>();
   private boolean isJson;
   private boolean hasOutput;
+  private boolean isCompleting;
   private @Nullable PrintWriter delayNoticeOutput;
   private @Nullable IntSupplier stopAction;
 
@@ -117,6 +119,18 @@ public final class ShutdownDelay {
     }
   }
 
+  /**
+   * Precedes the last, irreversible step of a command. It fails after a signal, and a later signal
+   * gives the command a grace period to print its result.
+   */
+  static void beginCompletion() {
+    ShutdownDelay delay = CURRENT.get();
+    synchronized (delay) {
+      requireNoSignal();
+      delay.isCompleting = true;
+    }
+  }
+
   /** From now on, a signal runs {@code stopAction} and exits with the code that it returns. */
   public static void setStopAction(IntSupplier stopAction) {
     ShutdownDelay delay = CURRENT.get();
@@ -150,6 +164,7 @@ public final class ShutdownDelay {
     synchronized (delay) {
       delay.isJson = false;
       delay.delayNoticeOutput = null;
+      delay.isCompleting = false;
       markOutputComplete();
     }
   }
@@ -186,8 +201,9 @@ public final class ShutdownDelay {
         commandThread.interrupt();
         printWithTimeout(
             () -> noticeOutput.println("stopping once the commits in flight have ended"));
-      } else if (hasOutput) {
-        gracePeriodEnd = gracePeriodEnd.completeOnTimeout(true, OUTPUT_TIMEOUT_SECONDS, SECONDS);
+      } else if (isCompleting || hasOutput) {
+        int timeoutSeconds = isCompleting ? COMPLETION_TIMEOUT_SECONDS : OUTPUT_TIMEOUT_SECONDS;
+        gracePeriodEnd = gracePeriodEnd.completeOnTimeout(true, timeoutSeconds, SECONDS);
       } else {
         exitWithFailure();
       }
