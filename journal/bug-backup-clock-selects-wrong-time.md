@@ -12,4 +12,4 @@ The first version confirmed no time after a forward step, and failed `timeSelect
 
 **Cost.** Nodes before 0.5.0 report no clock. While the leader is that old, `--time` selects only states between saved commits.
 
-**Tests.** `ArchiveFilesTest.fastClockOfAnIdleBackupConfirmsNoLaterTime` and `slowClockGivesNoSnapshotAnEarlierTime`.
+**Tests.** `ArchiveFilesTest.fastClockOfAnIdleBackupConfirmsNoLaterTime` and `slowClockGivesNoSnapshotAnEarlierTime`, and `BackupClockSourceTest`.
