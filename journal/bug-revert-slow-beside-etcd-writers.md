@@ -1,12 +1,16 @@
-# Open: steady etcd inserts slow a revert of deleted rows 25 to 100 times.
+# Open: steady etcd updates of an integer or instant index slow a revert into it.
 
 Found by a model that checked the fix for [revocations during a revert](bug-revocation-during-revert.md), which causes it.
 
 Beside 820 etcd inserts a second, a revert of 20,000 rows under an integer index restored 1,732 in 90 s. 0.4.0 took 10 s for all. No row was wrong.
 
-**Cause.** `RevocationDetector.getWatchedRange` validates the whole index, so inserts conflict too, and etcd writes do not wait for the retry's lease.
-The fix stays, because the old bug restored revoked grants.
-Updates of the indexed field of other rows slow it too. Other updates, and deletes from other entries of a string index, do not.
+**Cause.** Only a removal can revoke a row, but every change of the validated ranges conflicted, and etcd writes do not wait for the retry's lease.
+
+**Fixed part.** The revert sets `validatesOnlyRemovals`, and the leader skips its ranges if `RemovalWindow` proves that they have had none. Otherwise it validates them as before:
+under a leader of 0.4.0, for the first such commit of a term, and beyond 512 KiB of removals or 4,096 ranges.
+With three nodes and 18 etcd writers on three processors, the revert of 20,000 rows takes 22 s, and 7 s without the writers. Before, it ended only once they stopped after 45 s.
+
+**Open part.** An update of the indexed field is a removal too. For an integer or instant index the range is the whole index, so it conflicts although only a delete of its row would mark other entries.
 
 | Remedy in the revert | Verdict, by reasoning |
 |---|---|
@@ -18,4 +22,5 @@ Updates of the indexed field of other rows slow it too. Other updates, and delet
 A model that checked it killed `etcdctl put` during the wait and deleted the key: the put committed after the delete in 10 of 16 tries, without any fault.
 Up to 6% of the puts with a timeout of 300 ms also failed. That is worse than a slow revert. Sending the write again after the lease would let it starve instead.
 
-**Test.** `RetryLeaseTest.escalatedRetryCommitsBesideEtcdInserts`, an expected failure.
+**Tests.** `RemovalValidationTest` and `PossiblyRevokedTest.insertAndUnrelatedDeleteThatThePlanHasNotSeenCauseNoConflict`. Expected failures:
+`PossiblyRevokedTest.updateOfAnotherIntegerEntryThatThePlanHasNotSeenCausesNoConflict`, and `RetryLeaseTest.escalatedRetryCommitsBesideEtcdInserts` for the lease.

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.revmirror.client.TransactionOptions;
 import io.revmirror.client.history.model.BackupSchedule;
 import io.revmirror.client.history.model.ChangeSelection;
+import io.revmirror.client.history.model.RevertResult;
 import io.revmirror.client.history.model.SkippedRow;
 import io.revmirror.client.internal.history.ArchiveReader;
 import io.revmirror.client.internal.revert.RevertPlan;
@@ -172,31 +173,39 @@ class PossiblyRevokedTest extends BackupFixture {
         formatGrant("ann", 5));
     long revision = commitWrites("job", "g/1");
     waitUntilSaved();
-    RevertPlan plan =
-        RevertPlan.readArchive(
-            ArchiveReader.open(new LocalDisk(), backupDirectory),
-            ChangeSelection.ALL.withFirstRevision(revision).withLastRevision(revision),
-            "revert");
+    RevertPlan plan = readPlan(revision);
     if (isIndexCreatedLater) {
       indexCreation.run();
     }
     commitWrites("revocation", revokedKey);
 
-    RevertWriter writer =
-        new RevertWriter(client, TransactionOptions.DEFAULT.withTimeout(TIMEOUT), plan, () -> {});
-    CompletableFuture<Long> run =
-        CompletableFuture.supplyAsync(() -> writer.writeRows(_ -> {}), Thread::startVirtualThread);
-    await()
-        .atMost(TIMEOUT)
-        .until(() -> run.isDone() || client.getCommitStatistics().conflictCount() > 0);
-    long lastRevision = waitUntilSaved();
-    ArchiveReader.open(new LocalDisk(), backupDirectory)
-        .forEachBatch(plan.getRevision(), lastRevision, plan::applyBatch);
-
-    assertThat(plan.createResult(run.join()).skippedRows())
+    assertThat(applyOutdatedPlan(plan).skippedRows())
         .map(SkippedRow::getCause)
         .containsExactly(SkippedRow.Cause.POSSIBLY_REVOKED);
     assertThat(readRows()).doesNotContainKey("g/1");
+  }
+
+  @Test
+  void insertAndUnrelatedDeleteThatThePlanHasNotSeenCauseNoConflict() throws IOException {
+    RevertPlan plan = prepareIndexedRestore();
+    commitWrites("", formatGrant("ann", 2));
+    commitWrites("", "other/1");
+
+    assertThat(applyOutdatedPlan(plan).revertedCount()).isOne();
+    assertThat(client.getCommitStatistics().conflictCount()).isZero();
+  }
+
+  /** A steady stream of such updates through etcd, which waits for no lease, slows the revert. */
+  @Test
+  void updateOfAnotherIntegerEntryThatThePlanHasNotSeenCausesNoConflict() throws IOException {
+    RevertPlan plan = prepareIndexedRestore();
+    commitWrites("", "g/3={\"n\":4}");
+
+    assertThat(applyOutdatedPlan(plan).revertedCount()).isOne();
+    ExpectedFailure.assertFails(
+        "conflictCount",
+        () ->
+            assertThat(client.getCommitStatistics().conflictCount()).as("conflictCount").isZero());
   }
 
   @Test
@@ -261,6 +270,39 @@ class PossiblyRevokedTest extends BackupFixture {
 
   private static String formatRevert(long revision) {
     return "revert --yes --from-revision=%d --to-revision=%<d".formatted(revision);
+  }
+
+  /** Returns the plan that restores {@code g/1}, which a job has deleted from an integer index. */
+  private RevertPlan prepareIndexedRestore() throws IOException {
+    createIndex(IndexSpec.of("by_number", "g/", IndexField.ofJson("/n", FieldType.INTEGER)));
+    commitWrites("", formatGrant("ann", 1), formatGrant("bob", 3), "other/1=x");
+    // A leader records removals only after the first commit of a revert.
+    revertJob(commitWrites("job", "g/1"), "");
+    long revision = commitWrites("job", "g/1");
+    waitUntilSaved();
+    return readPlan(revision);
+  }
+
+  private RevertPlan readPlan(long revision) throws IOException {
+    return RevertPlan.readArchive(
+        ArchiveReader.open(new LocalDisk(), backupDirectory),
+        ChangeSelection.ALL.withFirstRevision(revision).withLastRevision(revision),
+        "revert");
+  }
+
+  /** Passes the later commits to {@code plan} only once its first attempt has ended. */
+  private RevertResult applyOutdatedPlan(RevertPlan plan) throws IOException {
+    RevertWriter writer =
+        new RevertWriter(client, TransactionOptions.DEFAULT.withTimeout(TIMEOUT), plan, () -> {});
+    CompletableFuture<Long> run =
+        CompletableFuture.supplyAsync(() -> writer.writeRows(_ -> {}), Thread::startVirtualThread);
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> run.isDone() || client.getCommitStatistics().conflictCount() > 0);
+    long lastRevision = waitUntilSaved();
+    ArchiveReader.open(new LocalDisk(), backupDirectory)
+        .forEachBatch(plan.getRevision(), lastRevision, plan::applyBatch);
+    return plan.createResult(run.join());
   }
 
   private static String formatGrant(String user, int number) {

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param admission null from a client of the previous version
  * @param readsCatalog whether the creation, drop or change of state of any index after {@code
  *     readRevision} is a conflict
+ * @param validatesOnlyRemovals whether the leader may ignore changes in {@code readRanges} that
+ *     delete no row and remove no index member. It needs {@code readsCatalog}.
  */
 public record CommitRequest(
     TransactionId transactionId,
@@ -40,7 +42,8 @@ public record CommitRequest(
     RetryTiming timing,
     String reason,
     @Nullable Admission admission,
-    boolean readsCatalog)
+    boolean readsCatalog,
+    boolean validatesOnlyRemovals)
     implements Message {
   /** Creates a request that has not read the catalog. */
   public CommitRequest(
@@ -71,7 +74,27 @@ public record CommitRequest(
         timing,
         reason,
         admission,
+        false,
         false);
+  }
+
+  public CommitRequest withoutReadRanges() {
+    return new CommitRequest(
+        transactionId,
+        acknowledgedSequence,
+        unresolvedSequences,
+        readRevision,
+        readKeys,
+        List.of(),
+        guards,
+        writes,
+        grantToken,
+        allowsDelayedReply,
+        timing,
+        reason,
+        admission,
+        readsCatalog,
+        validatesOnlyRemovals);
   }
 
   public static CommitRequest readFrom(ByteReader reader) {
@@ -89,6 +112,7 @@ public record CommitRequest(
         RetryTiming.readFrom(reader),
         readReason(reader),
         reader.hasRemaining() ? Admission.readFrom(reader) : null,
+        reader.hasRemaining() && reader.readBoolean(),
         reader.hasRemaining() && reader.readBoolean());
   }
 
@@ -128,7 +152,7 @@ public record CommitRequest(
   @Override
   public void writeSecondExtensionTo(ByteWriter writer) {
     if (admission != null) {
-      writer.writeBoolean(readsCatalog);
+      writer.writeBoolean(readsCatalog).writeBoolean(validatesOnlyRemovals);
     }
   }
 }

@@ -51,6 +51,7 @@ public final class PendingState {
   private final BackfillQueue backfillQueue;
   private final MemberUpdateWindow updateWindow;
   private final ConflictWindow memberWindow;
+  private final RemovalWindow removalWindow = new RemovalWindow();
   private IndexCatalog catalog;
   private long catalogRevision;
   private IndexDeriver deriver;
@@ -162,6 +163,7 @@ public final class PendingState {
 
     changes.addCommit(commit);
     updateWindow.recordCommit(commit);
+    removalWindow.recordCommit(commit);
     if (commit.layer() == null) {
       for (MemberChange change : commit.memberChanges()) {
         memberWindow.recordPosition(change.index(), change.buildPosition(), commit.revision());
@@ -301,6 +303,10 @@ public final class PendingState {
   /** Returns the member changes of this leader's commits, except for those with a layer. */
   ConflictWindow getMemberWindow() {
     return memberWindow;
+  }
+
+  RemovalWindow getRemovalWindow() {
+    return removalWindow;
   }
 
   PendingChanges getChanges() {

@@ -56,6 +56,10 @@ public final class ReadScan {
     return reads;
   }
 
+  boolean hasRanges() {
+    return !request.readRanges().isEmpty();
+  }
+
   Set<Integer> getSpaces() {
     return reads.rangesBySpace().keySet();
   }

@@ -42,7 +42,8 @@ public final class ReadValidator {
   }
 
   /** Returns the scan for a worker to run, or null if the core loop decides the reads quickly. */
-  public @Nullable ReadScan createScan(CommitRequest request) {
+  public @Nullable ReadScan createScan(CommitRequest fullRequest) {
+    CommitRequest request = omitRangesWithoutRemovals(fullRequest);
     List<ConflictWindow> windows = state.findConflictWindows(request.readRevision());
     boolean needsScan =
         !request.readRanges().isEmpty()
@@ -61,7 +62,8 @@ public final class ReadValidator {
    * @throws CostLimitException if they need such a scan, or exceed {@code searchMeter}
    */
   public @Nullable RecentChange findConflict(
-      CommitRequest request, @Nullable ReadScan scan, CostMeter searchMeter) {
+      CommitRequest fullRequest, @Nullable ReadScan scan, CostMeter searchMeter) {
+    CommitRequest request = omitRangesWithoutRemovals(fullRequest);
     long readRevision = request.readRevision();
     if (readRevision > pending.getRevision()) {
       throw new CommitException(
@@ -87,7 +89,8 @@ public final class ReadValidator {
           "the transaction read " + readCount + " keys and ranges, limit " + MAX_READ_COUNT);
     }
     List<ConflictWindow> windows = requireWindows(readRevision);
-    if (scan != null) {
+    // A removal after the creation of the scan brings back the ranges that it omitted.
+    if (scan != null && (scan.hasRanges() || request.readRanges().isEmpty())) {
       return completeScan(scan);
     }
     RecentChange newest = findKeyChange(request.readKeys(), readRevision, windows);
@@ -124,6 +127,10 @@ public final class ReadValidator {
   public boolean areRowsUnchanged(List<byte[]> keys, long revision) {
     List<ConflictWindow> windows = state.findConflictWindows(revision);
     return !windows.isEmpty() && findKeyChange(keys, revision, windows) == null;
+  }
+
+  private CommitRequest omitRangesWithoutRemovals(CommitRequest request) {
+    return pending.getRemovalWindow().omitRangesWithoutRemovals(request, pending.getRevision());
   }
 
   /**

@@ -38,6 +38,7 @@ final class TestTransaction {
   private RetryTiming timing = RetryTiming.UNKNOWN;
   private Admission admission;
   private boolean readsCatalog;
+  private boolean validatesOnlyRemovals;
   private long grantToken = Conflict.NO_GRANT;
   private List<Long> unresolvedSequences = List.of();
 
@@ -76,6 +77,11 @@ final class TestTransaction {
   TestTransaction readCatalog() {
     readsCatalog = true;
     return this;
+  }
+
+  TestTransaction validateOnlyRemovals() {
+    validatesOnlyRemovals = true;
+    return readCatalog();
   }
 
   TestTransaction readKey(String key) {
@@ -171,6 +177,7 @@ final class TestTransaction {
         timing,
         "",
         admission,
-        readsCatalog);
+        readsCatalog,
+        validatesOnlyRemovals);
   }
 }

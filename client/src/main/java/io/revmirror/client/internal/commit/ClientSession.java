@@ -135,7 +135,8 @@ final class ClientSession {
         payload.timing(),
         payload.reason(),
         admission,
-        payload.readsCatalog());
+        payload.readsCatalog(),
+        payload.validatesOnlyRemovals());
   }
 
   /** Records that the store has replicated the unresolved sequences of {@code request}. */

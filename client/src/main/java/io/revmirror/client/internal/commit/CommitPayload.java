@@ -17,6 +17,7 @@ public record CommitPayload(
     List<byte[]> readKeys,
     List<ReadRange> readRanges,
     boolean readsCatalog,
+    boolean validatesOnlyRemovals,
     List<Guard> guards,
     List<Write> writes,
     int byteCount,

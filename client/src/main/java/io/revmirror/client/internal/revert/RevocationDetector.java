@@ -93,8 +93,9 @@ final class RevocationDetector {
   }
 
   /**
-   * Returns ranges of which a commit must change one to mark the row of {@code restore}, unless it
-   * follows a change of the index catalog. The leader validates only indexes that serve queries.
+   * Returns ranges from one of which a commit must remove a row or an index member to mark the row
+   * of {@code restore}, unless it follows a change of the index catalog. The leader validates only
+   * indexes that serve queries.
    */
   List<ReadRange> listWatchedRanges(RowRestore restore) {
     List<ReadRange> ranges = new ArrayList<>();

@@ -53,6 +53,7 @@ public final class TransactionBuffer implements SourceView {
 
   private long writeValidationRevision;
   private boolean hasReadCatalog;
+  private boolean validatesOnlyRemovals;
   private boolean hasReadRevision;
   private boolean isClosed;
 
@@ -226,10 +227,14 @@ public final class TransactionBuffer implements SourceView {
     writeValidationRevision = committedRevision;
   }
 
-  /** Treats the index catalog and {@code ranges} as read, without opening a view. */
+  /**
+   * Treats the index catalog as read, and makes the commit conflict at least with the removals of
+   * rows and index members in {@code ranges}. It opens no view. The body must read no other range.
+   */
   public void validateCatalogAndRanges(List<ReadRange> ranges) {
     requireOpen();
     hasReadCatalog = true;
+    validatesOnlyRemovals = true;
     ranges.forEach(readRange -> readSet.addRange(readRange.space(), readRange.range()));
   }
 
@@ -269,6 +274,7 @@ public final class TransactionBuffer implements SourceView {
         readKeys,
         readRanges,
         hasReadCatalog,
+        validatesOnlyRemovals,
         guards,
         writes,
         limits.getByteCount(),

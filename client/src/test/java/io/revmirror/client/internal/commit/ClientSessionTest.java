@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class ClientSessionTest {
   private static final CommitPayload PAYLOAD =
       new CommitPayload(
-          0, List.of(), List.of(), false, List.of(), List.of(), 0, RetryTiming.UNKNOWN, "");
+          0, List.of(), List.of(), false, false, List.of(), List.of(), 0, RetryTiming.UNKNOWN, "");
 
   private final ClientSession session = new ClientSession(7, new UUID(0, 1));
   private final TransactionId first = session.beginAttempt(() -> {});

@@ -44,6 +44,7 @@ class CommitAttemptTest {
           List.of(),
           List.of(),
           false,
+          false,
           List.of(),
           List.of(new Write.Delete(Keys.fromString("key"))),
           3,
@@ -249,7 +250,16 @@ class CommitAttemptTest {
     cluster.runTwoTicks();
     CommitPayload large =
         new CommitPayload(
-            0, List.of(), List.of(), false, List.of(), List.of(), 4 << 20, RetryTiming.UNKNOWN, "");
+            0,
+            List.of(),
+            List.of(),
+            false,
+            false,
+            List.of(),
+            List.of(),
+            4 << 20,
+            RetryTiming.UNKNOWN,
+            "");
     TransactionSlots first = sender.requestSlots(SECONDS.toNanos(10));
     assertThat(first.tryMarkSent(large)).isTrue();
     TransactionSlots second = sender.requestSlots(SECONDS.toNanos(10));
