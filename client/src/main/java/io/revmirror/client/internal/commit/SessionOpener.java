@@ -34,7 +34,7 @@ final class SessionOpener {
 
   private static final CommitPayload EMPTY_PAYLOAD =
       new CommitPayload(
-          0, List.of(), List.of(), false, List.of(), List.of(), 0, RetryTiming.UNKNOWN, "");
+          0, List.of(), List.of(), false, false, List.of(), List.of(), 0, RetryTiming.UNKNOWN, "");
 
   private final LongSupplier nanoClock;
   private final Runnable completionHandler;
