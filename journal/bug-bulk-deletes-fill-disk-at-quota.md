@@ -21,7 +21,7 @@ Rejected by reasoning:
 At first a node stopped reporting after 45 s, so a slower checkpoint left the log unbounded again. The 45 s now run only while the checkpoint
 fails or waits for a download, or the node's log is stalled. A job that has waited for a minute fails with `OVERLOADED`, and can be run again.
 
-Limits: while checkpoints fail, the log is unbounded, because only deletes can make a checkpoint fit again. Nodes of 0.4.0 send no such report.
+Limits: while checkpoints fail, the log may grow until the disk is [almost full](bug-full-disk-after-restart.md), because only deletes can make a checkpoint fit again. Nodes of 0.4.0 send no such report.
 
 Tests: `WriteRestrictionTest.overdueCheckpointDelaysLargeDeletesButNotSmallOnes` and `smallDeletesAreBoundedForEachOverdueCheckpoint`,
 `CheckpointPacingTest.overdueCheckpointIsNotPacedAndEndsTheWaitEvenAboveTheQuota`,

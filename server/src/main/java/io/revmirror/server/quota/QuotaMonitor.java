@@ -39,6 +39,12 @@ public final class QuotaMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(QuotaMonitor.class);
   private static final long MEASUREMENT_INTERVAL_NANOS = SECONDS.toNanos(1);
 
+  /**
+   * At this multiple of {@link Quotas#availableDiskBytes}, more log would soon stop the node, so
+   * the wait for an overdue checkpoint has no timeout.
+   */
+  private static final int ALMOST_FULL_QUOTA_RATIO = 2;
+
   private final int nodeId;
   private final QuotaSource source;
   private final NodeStorage storage;
@@ -112,7 +118,11 @@ public final class QuotaMonitor {
     QuotaStatus status = createStatus();
     onReport(nodeId, status);
     availableDiskBytesByNode.put(nodeId, quotas.availableDiskBytes());
-    setCheckpointOverdue(nodeId, storage.checkOverdueCheckpoint());
+    boolean isAlmostFull =
+        status.diskUsedBytes() >= ALMOST_FULL_QUOTA_RATIO * quotas.availableDiskBytes();
+    setCheckpointOverdue(
+        nodeId,
+        storage.checkOverdueCheckpoint() || (isAlmostFull && storage.isCheckpointOverdue()));
     reports.keySet().removeIf(id -> !membership.isVoter(id));
     memoryQuotas.retainVoters(membership);
     restriction =

@@ -119,6 +119,19 @@ public final class CheckpointStore implements Closeable {
     return heldBytes;
   }
 
+  /** Deletes all checkpoints but the newest, which the caller has loaded. Blocks. */
+  public void deleteOlderCheckpoints() throws IOException {
+    List<Checkpoint> older;
+    synchronized (this) {
+      older = checkpoints.reversed().stream().skip(1).toList();
+      checkpoints.removeAll(older);
+    }
+    for (Checkpoint checkpoint : older) {
+      checkpoint.file().close();
+      deleteUnregisteredFile(checkpoint.path());
+    }
+  }
+
   /** Completes once the checkpoints that are being deleted have freed their space, or failed to. */
   public synchronized CompletableFuture<Void> waitForDeletions() {
     return pendingDeletions;

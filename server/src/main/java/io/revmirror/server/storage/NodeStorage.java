@@ -339,6 +339,11 @@ public final class NodeStorage {
     return environment.nanoTime() - overdueStartNanos < OVERDUE_CHECKPOINT_TIMEOUT_NANOS;
   }
 
+  /** Returns whether a checkpoint is overdue, also after commits have stopped waiting for it. */
+  public boolean isCheckpointOverdue() {
+    return retention.isCheckpointOverdue();
+  }
+
   /** Returns how many checkpoints have failed since the last one was written. */
   public int getCheckpointFailureCount() {
     return checkpointWriter.getFailureCount();

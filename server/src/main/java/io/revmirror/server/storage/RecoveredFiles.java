@@ -53,6 +53,8 @@ record RecoveredFiles(
       LoadedCheckpoint checkpoint)
       throws IOException {
     try {
+      // Before the first write, because they may be what fills the disk.
+      checkpoints.deleteOlderCheckpoints();
       LogRecovery log = LogRecovery.recoverLog(directory, checkpoint.metadata().position().index());
       MarkerFile markerFile =
           new MarkerFile(directory.getDisk(), config.markerDirectory(), directory.getIdentity());

@@ -2,6 +2,7 @@ package io.revmirror.server.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.revmirror.protocol.snapshot.HoldRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -100,6 +101,25 @@ class DiskFailureTest extends StorageTestBase {
     scheduler.runForMillis(2000);
     assertThat(node.storage.checkOverdueCheckpoint()).isFalse();
     assertThat(node.storage.getCheckpointFailureCount()).isPositive();
+  }
+
+  @Test
+  void startDeletesASupersededCheckpointThatFillsTheDisk() throws IOException {
+    TestNode node = startNode(100);
+    node.writeCheckpoint(false);
+    node.storage
+        .getSnapshotService()
+        .handleRequest(node.createConnection(), 1, new HoldRequest(100, List.of()));
+    node.commitThrough(101);
+    node.writeCheckpoint(false);
+    assertThat(node.listFiles("checkpoint-")).hasSize(2);
+    node.disk.setCapacityBytes(node.disk.getUsedBytes());
+
+    node.restart();
+    node.commitThrough(120);
+
+    assertThat(node.failure).isNull();
+    assertThat(node.acknowledged.lastPosition().index()).isEqualTo(120);
   }
 
   @Test

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.revmirror.client.Client;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.UnavailableException;
+import io.revmirror.engine.disk.SimulatedDisk;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.server.quota.Quotas;
 import io.revmirror.testkit.ApplicationThread;
@@ -31,6 +32,7 @@ class OverdueCheckpointTest {
   private final SimulatedProcess clientProcess;
   private final Client client;
   private SimulatedProcess followerProcess;
+  private SimulatedDisk followerDisk;
   private Quotas quotas = Quotas.UNLIMITED;
 
   OverdueCheckpointTest() throws IOException {
@@ -44,10 +46,12 @@ class OverdueCheckpointTest {
     int nodeId = fleet.getFollowerIds().getLast();
     fleet.getNodeMachine(nodeId).killProcess();
     fleet.startNode(nodeId, _ -> quotas);
+    followerDisk = fleet.getNodeMachine(nodeId).getDisk();
     followerProcess = fleet.getNodeMachine(nodeId).getProcess();
     fleet.runInterval(2);
     followerProcess.setPoolPaused("checkpoint-writer", true);
-    assertThat(runWrites(() -> KEYS.forEach(key -> client.put(key, new byte[10_000])))).isEmpty();
+    assertThat(runWrites(() -> KEYS.forEach(key -> client.put(key, createRandomValue()))))
+        .isEmpty();
     quotas = new Quotas(UNLIMITED_BYTES, 1 << 20, UNLIMITED_BYTES);
     fleet.runInterval(3);
     assertThat(fleet.getFollowerIds()).contains(nodeId);
@@ -72,6 +76,25 @@ class OverdueCheckpointTest {
 
     fleet.runInterval(46);
     assertThat(deleteRows(KEYS)).isEmpty();
+  }
+
+  @Test
+  void failingCheckpointDelaysBulkDeletesBeyondTheTimeoutOnlyOnAnAlmostFullDisk() {
+    followerDisk.setCapacityBytes(followerDisk.getUsedBytes() + (1 << 20));
+    followerProcess.setPoolPaused("checkpoint-writer", false);
+    quotas = new Quotas(UNLIMITED_BYTES, 1 << 20, 1 << 20);
+    fleet.runInterval(50);
+    assertThat(deleteRows(KEYS)).contains(ErrorCode.OVERLOADED);
+
+    quotas = new Quotas(UNLIMITED_BYTES, 1 << 20, 2 << 20);
+    fleet.runInterval(2);
+    assertThat(deleteRows(KEYS)).isEmpty();
+  }
+
+  private byte[] createRandomValue() {
+    byte[] value = new byte[10_000];
+    fleet.scheduler.getRandom().nextBytes(value);
+    return value;
   }
 
   private Optional<ErrorCode> deleteRows(List<byte[]> keys) {
