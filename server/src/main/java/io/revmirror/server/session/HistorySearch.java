@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Looks for a transaction id, which can no longer commit, in the retained history. Its absence
- * means "not committed" only if every batch that could hold it was read.
+ * means "not committed" only if every batch that could hold it was read. Those batches start at the
+ * session's opening, or at a predecessor: a commit that the id cannot have overtaken.
  */
 final class HistorySearch {
   private enum Scope {
@@ -34,18 +35,24 @@ final class HistorySearch {
   private final Scope scope;
   private final long endRevision;
 
+  /** See {@link Session#getPredecessorBound}. */
+  private final long predecessorBound;
+
   /** Every candidate revision up to this one has been read. */
   private long searchedRevision;
 
   private long foundRevision;
   private boolean hasSeenOpening;
+  private boolean hasSeenPredecessor;
   private boolean hasSeenAcknowledgement;
 
-  private HistorySearch(TransactionId id, Scope scope, long afterRevision, long endRevision) {
+  private HistorySearch(
+      TransactionId id, Scope scope, long afterRevision, long endRevision, long predecessorBound) {
     this.id = id;
     this.scope = scope;
     this.searchedRevision = afterRevision;
     this.endRevision = endRevision;
+    this.predecessorBound = predecessorBound;
   }
 
   static HistorySearch ofAcknowledged(TransactionId id, Session session) {
@@ -55,11 +62,12 @@ final class HistorySearch {
             ? Scope.COMMITS_OF_SESSION
             : Scope.LOG_OF_SESSION,
         session.getOpenRevision(),
-        session.getLastCommitRevision());
+        session.getLastCommitRevision(),
+        session.getPredecessorBound(id.sequence()));
   }
 
   static HistorySearch ofExpiredSession(TransactionId id, long currentRevision) {
-    return new HistorySearch(id, Scope.ALL_COMMITS, 1, currentRevision);
+    return new HistorySearch(id, Scope.ALL_COMMITS, 1, currentRevision, /* predecessorBound= */ 0);
   }
 
   /** Returns the reply, which completes on a worker thread and never exceptionally. */
@@ -95,9 +103,14 @@ final class HistorySearch {
     }
     ChangeCursor cursor = batch.openCursor();
     while (cursor.nextCommit()) {
-      if (cursor.getTransactionId().equals(id)) {
+      TransactionId commitId = cursor.getTransactionId();
+      if (commitId.equals(id)) {
         foundRevision = cursor.getRevision();
         return false;
+      }
+      if (commitId.sessionId() == id.sessionId() && commitId.sequence() < predecessorBound) {
+        hasSeenPredecessor = true;
+        searchedRevision = batch.getRevision();
       }
     }
     return true;
@@ -114,7 +127,7 @@ final class HistorySearch {
     boolean isAbsenceConclusive =
         switch (scope) {
           case COMMITS_OF_SESSION -> searchedRevision >= endRevision;
-          case LOG_OF_SESSION -> hasSeenOpening && hasSeenAcknowledgement;
+          case LOG_OF_SESSION -> (hasSeenOpening || hasSeenPredecessor) && hasSeenAcknowledgement;
           case ALL_COMMITS -> false;
         };
     return isAbsenceConclusive

@@ -50,6 +50,17 @@ public final class Session {
   /** Above the watermark, each sequence up to this one is fenced unless it has an outcome. */
   private long fencedSequence;
 
+  // The next three fields describe the order of commits. Checkpoints do not hold them.
+
+  /** No higher sequence had committed in the checkpoint that this session was read from. */
+  private long checkpointSequence;
+
+  /** The highest sequence that has committed since that checkpoint, also without changes. */
+  private long maxCommittedSequence;
+
+  /** The most by which {@code maxCommittedSequence} has exceeded the sequence of a new commit. */
+  private long maxReorderDistance;
+
   /** The token of the only table that may modify this session. */
   private @Nullable Object owner;
 
@@ -80,6 +91,14 @@ public final class Session {
       readOutcomeList(reader, session.outcomes, null);
       readOutcomeList(reader, session.retainedOutcomes, session.retentionClocks);
     }
+    session.checkpointSequence = session.watermark;
+    session.outcomes.visitEntries(
+        (sequence, revision) -> {
+          if (revision != 0) {
+            session.checkpointSequence = Math.max(session.checkpointSequence, sequence);
+          }
+          return true;
+        });
     return session;
   }
 
@@ -147,6 +166,9 @@ public final class Session {
     copy.watermark = watermark;
     copy.fencedSequence = fencedSequence;
     copy.lastNoOpSequence = lastNoOpSequence;
+    copy.checkpointSequence = checkpointSequence;
+    copy.maxCommittedSequence = maxCommittedSequence;
+    copy.maxReorderDistance = maxReorderDistance;
     copy.lastActiveMillis = lastActiveMillis;
     return copy;
   }
@@ -204,6 +226,15 @@ public final class Session {
     return lastNoOpSequence;
   }
 
+  /**
+   * Returns a bound such that {@code sequence} did not commit before any commit with changes whose
+   * sequence is below it. The leader accepts sequences in any order, so it derives from the order
+   * that this node has applied, and is 0 if that is unknown.
+   */
+  public long getPredecessorBound(long sequence) {
+    return sequence > checkpointSequence ? sequence - maxReorderDistance : 0;
+  }
+
   public long getLastActiveMillis() {
     return lastActiveMillis;
   }
@@ -215,6 +246,7 @@ public final class Session {
   void recordCommit(long sequence, long revision) {
     recordOutcome(sequence, revision);
     lastCommitRevision = revision;
+    maxReorderDistance = Math.max(maxReorderDistance, maxCommittedSequence - sequence);
   }
 
   void recordNoOp(long sequence, long revision) {
@@ -271,5 +303,8 @@ public final class Session {
 
   private void recordOutcome(long sequence, long revision) {
     outcomes.putValue(sequence, revision);
+    if (revision != 0) {
+      maxCommittedSequence = Math.max(maxCommittedSequence, sequence);
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.revmirror.server.commit;
 import static io.revmirror.server.commit.TestTransaction.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
@@ -18,6 +19,9 @@ import io.revmirror.server.validation.CommitException;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CommitOutcomeTest {
   private static final Resolved NOT_COMMITTED = new Resolved(false, 0);
@@ -130,6 +134,64 @@ class CommitOutcomeTest {
     raiseWatermark();
 
     assertFailure(leader.resolveOutcome(unsentId), ErrorCode.OUTCOME_EXPIRED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idAfterARetainedCommitOfItsSessionIsNotCommitted(boolean hasLaterNoOp) {
+    session.beginTransaction().putRow("a", "").expectCommit();
+    leader.compactHistory();
+    leader.restartFromCheckpoint();
+    session.beginTransaction().putRow("b", "").expectCommit();
+    TransactionId unsentId = session.beginTransaction().getId();
+    if (hasLaterNoOp) {
+      session.beginTransaction().expectCommit();
+    }
+    leader.changeLeader(0);
+    raiseWatermark();
+
+    assertThat(leader.resolveOutcome(unsentId)).isEqualTo(NOT_COMMITTED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void compactedCommitThatOvertookRetainedOnesExpires(boolean isNoOp, boolean isRestarted) {
+    session.beginTransaction().putRow("a", "").expectCommit();
+    var first = session.beginTransaction().putRow("b", "");
+    var second = session.beginTransaction().putRow("c", "");
+    var third = isNoOp ? session.beginTransaction() : session.beginTransaction().putRow("d", "");
+    third.expectCommit();
+    leader.compactHistory();
+    if (isRestarted) {
+      leader.restartFromCheckpoint();
+    }
+    first.expectCommit();
+    leader.changeLeader(0);
+    second.expectCommit();
+    raiseWatermark();
+
+    assertFailure(leader.resolveOutcome(third.getId()), ErrorCode.OUTCOME_EXPIRED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void uncommittedIdResolvesWhileItsHistoryIsRetained(boolean isRestarted) {
+    session.beginTransaction().putRow("a", "").expectCommit();
+    leader.compactHistory();
+    if (isRestarted) {
+      session.beginTransaction().putRow("b", "").expectCommit();
+    }
+    TransactionId unsentId = session.beginTransaction().getId();
+    raiseWatermark();
+    if (isRestarted) {
+      leader.restartFromCheckpoint();
+    }
+
+    var outcome = leader.resolveOutcome(unsentId);
+
+    // A known issue: journal/bug-uncommitted-id-expires-early.md.
+    ExpectedFailure.assertFails(
+        "OUTCOME_EXPIRED", () -> assertThat(outcome).isEqualTo(NOT_COMMITTED));
   }
 
   @Test
