@@ -1,8 +1,9 @@
 package io.revmirror.client;
 
 import io.revmirror.protocol.read.SkippedRange;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
@@ -20,8 +21,11 @@ public final class ClusterFloor {
   /** A term in which {@code highestRevision} was already committed. It is written first. */
   private final AtomicLong commitTerm = new AtomicLong();
 
-  /** The floors from before each skip that a stream showed, which has no {@code Tail}. */
-  private final List<Position> positionsBeforeSkips = new ArrayList<>();
+  /**
+   * The floors from before each skip that a stream showed, which has no {@code Tail}, and those
+   * that were found to be lost.
+   */
+  private final Set<Position> positionsBeforeSkips = new LinkedHashSet<>();
 
   private volatile List<SkippedRange> skippedRanges = List.of();
   private volatile long lateLostRevision;
@@ -76,11 +80,15 @@ public final class ClusterFloor {
     }
   }
 
-  /** Returns a revision that the process has seen and {@code isLostInTerm} accepts, or 0. */
+  /**
+   * Returns a revision that the process has seen and {@code isLostInTerm} accepts, or 0. Later
+   * calls test it again, even if the floor has risen.
+   */
   public synchronized long findLostRevision(BiPredicate<Long, Long> isLostInTerm) {
     for (Position seen :
         Stream.concat(positionsBeforeSkips.stream(), Stream.of(getPosition())).toList()) {
       if (isLostInTerm.test(seen.revision(), seen.term())) {
+        positionsBeforeSkips.add(seen);
         return seen.revision();
       }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.protocol.read.SkippedRange;
 import java.util.List;
+import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 
 /** The vouch of term 100 committed revisions 4 and 5 of a log that ended in term 1. */
@@ -22,6 +23,18 @@ class ClusterFloorTailTest {
     assertThat(
             floor.findLostRevision((revision, term) -> SkippedRange.isLost(revision, term, RANGES)))
         .isEqualTo(4);
+  }
+
+  @Test
+  void laterRevisionDoesNotHideADetectedLoss() {
+    BiPredicate<Long, Long> isLost =
+        (revision, term) -> SkippedRange.isLost(revision, term, RANGES);
+    floor.raiseRevision(6, 2);
+    assertThat(floor.findLostRevision(isLost)).isEqualTo(6);
+
+    floor.raiseRevision(1000, 2);
+
+    assertThat(floor.findLostRevision(isLost)).isEqualTo(6);
   }
 
   @Test

@@ -48,8 +48,10 @@ public final class ScriptedNode implements ConnectionHandler {
   private final List<Request<?>> requests = new ArrayList<>();
   private final Map<Class<?>, Message> fixedReplies = new HashMap<>();
   private final List<Connection> streams = new ArrayList<>();
+  private final List<Connection> halfOpenConnections = new ArrayList<>();
   private final List<ChangeBatch> batches = new ArrayList<>();
   private Welcome welcome;
+  private long streamDelayNanos;
   private ProbeReply state = computeState();
 
   ScriptedNode(Member member, Machine machine, Welcome welcome) {
@@ -93,9 +95,27 @@ public final class ScriptedNode implements ConnectionHandler {
     pushMessage(topology);
   }
 
-  /** Pushes {@code message} on every connection. */
+  /** Pushes {@code message} on every connection that is not half-open. */
   public void pushMessage(Message message) {
-    getRequests(Hello.class).forEach(hello -> hello.connection().send(0, message));
+    getRequests(Hello.class).stream()
+        .filter(hello -> !halfOpenConnections.contains(hello.connection()))
+        .forEach(hello -> sendMessage(hello.connection(), 0, message));
+  }
+
+  /** Drops all further messages of the present connections, except those of streams. */
+  public void makeLinksHalfOpen() {
+    getRequests(Hello.class).forEach(hello -> halfOpenConnections.add(hello.connection()));
+    halfOpenConnections.removeAll(streams);
+  }
+
+  /** Delays the later pushes and probe replies of streams, as a backlog of batches does. */
+  public void setStreamDelay(long delayNanos) {
+    streamDelayNanos = delayNanos;
+  }
+
+  public void closeStreams() {
+    List.copyOf(streams).forEach(Connection::close);
+    streams.clear();
   }
 
   /** Appends and streams a batch of one commit. */
@@ -114,7 +134,7 @@ public final class ScriptedNode implements ConnectionHandler {
             .build();
     batches.add(batch);
     state = computeState();
-    streams.forEach(stream -> stream.send(0, new BatchFrame(batch)));
+    streams.forEach(stream -> sendMessage(stream, 0, new BatchFrame(batch)));
   }
 
   /** Answers each later request of {@code type} with {@code reply}; null restores the default. */
@@ -134,6 +154,9 @@ public final class ScriptedNode implements ConnectionHandler {
 
   @Override
   public void onMessage(Connection connection, long requestId, Message message) {
+    if (halfOpenConnections.contains(connection)) {
+      return;
+    }
     Request<?> request = new Request<>(connection, requestId, message);
     requests.add(request);
     Message fixedReply = fixedReplies.get(message.getClass());
@@ -146,7 +169,7 @@ public final class ScriptedNode implements ConnectionHandler {
         request.sendReply(welcome);
         connection.send(0, new CommitWindow(CommitWindow.MAX_SIZE, 0));
       }
-      case Probe _ -> request.sendReply(state);
+      case Probe _ -> sendMessage(connection, requestId, state);
       case DelayProbe _ -> request.sendReply(new DelayProbe(state.revision()));
       case Subscribe subscribe -> {
         request.sendReply(new Subscribed());
@@ -162,6 +185,16 @@ public final class ScriptedNode implements ConnectionHandler {
   @Override
   public void onClose(Connection connection, @Nullable Throwable cause) {
     streams.remove(connection);
+  }
+
+  private void sendMessage(Connection connection, long requestId, Message message) {
+    if (streamDelayNanos > 0 && streams.contains(connection)) {
+      connection
+          .getEventLoop()
+          .schedule(streamDelayNanos, () -> connection.send(requestId, message));
+    } else {
+      connection.send(requestId, message);
+    }
   }
 
   private ProbeReply computeState() {

@@ -9,6 +9,7 @@ import io.revmirror.protocol.Message;
 import io.revmirror.protocol.Success;
 import io.revmirror.protocol.WireVersion;
 import io.revmirror.protocol.cluster.Hello;
+import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.cluster.Welcome;
 import io.revmirror.protocol.rpc.RpcException.Delivery;
 import io.revmirror.protocol.runtime.Cancellable;
@@ -45,6 +46,7 @@ public final class RpcConnection {
   private long maxAnsweredRequestId;
   private long uploadProgressCount;
   private volatile @Nullable Welcome welcome;
+  private volatile @Nullable Topology topology;
   private volatile boolean closed;
 
   private RpcConnection(
@@ -156,6 +158,11 @@ public final class RpcConnection {
     return requireNonNull(welcome);
   }
 
+  /** Returns the latest topology that the other side has sent on this connection. */
+  public Topology getTopology() {
+    return requireNonNull(topology);
+  }
+
   public Endpoint getEndpoint() {
     return endpoint;
   }
@@ -230,6 +237,7 @@ public final class RpcConnection {
           "the certificate of " + endpoint + " has role " + identity.role() + ", expected NODE");
     }
     connection.setWireVersion(requireNonNull(hello.findWireVersion()));
+    topology = reply.topology();
     welcome = reply;
     return this;
   }
@@ -326,6 +334,9 @@ public final class RpcConnection {
       } else if (message instanceof Success) {
         uploadProgressCount++;
       } else if (welcome != null) {
+        if (message instanceof Topology pushed) {
+          topology = pushed;
+        }
         listener.onPush(RpcConnection.this, message);
       }
     }

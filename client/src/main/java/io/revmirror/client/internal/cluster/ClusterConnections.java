@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -195,16 +196,36 @@ public final class ClusterConnections {
     return leader != null && leader.isOpen() ? leader : null;
   }
 
-  /** Returns whether answers on {@code connection} come from the cluster's current history. */
+  /**
+   * Returns whether answers on {@code connection} come from the cluster's current history. Only its
+   * own topology shows that, because another connection to the endpoint may be half-open.
+   */
   public boolean isCurrent(RpcConnection connection) {
     context.checkLoopThread();
     return connection.getWelcome().clusterId().equals(clusterId)
-        && streamLinks()
-            .anyMatch(
-                link ->
-                    link.getEndpoint().equals(connection.getEndpoint())
-                        && fence.isAdmitted(
-                            link.getTopology(), connection.getWelcome().clusterId()));
+        && fence.isAdmitted(connection.getTopology(), connection.getWelcome().clusterId())
+        && streamLinks().anyMatch(link -> link.getEndpoint().equals(connection.getEndpoint()));
+  }
+
+  /**
+   * Returns a test of whether the reply to a call that starts now comes from the current history. A
+   * backlog on {@code connection} can delay a valid reply until a newer leader is accepted.
+   */
+  public BooleanSupplier createReplyCheck(RpcConnection connection) {
+    Topology admittedTopology = isCurrent(connection) ? connection.getTopology() : null;
+    TermFence admittingFence = fence;
+    long vouchCount = getVouchCount();
+    return () ->
+        (connection.getTopology().equals(admittedTopology)
+                && fence.equals(admittingFence)
+                && getVouchCount() == vouchCount)
+            || isCurrent(connection);
+  }
+
+  /** Returns whether {@code topology} follows a vouch that may have lost a seen commit. */
+  public boolean followsUnacceptedVouch(Topology topology) {
+    context.checkLoopThread();
+    return fence.followsVouch(topology);
   }
 
   /** Records the revision of a probe's answer, which every later leader must have. */

@@ -41,6 +41,9 @@ public final class NodeLink implements RpcListener {
   private static final long HANDSHAKE_TIMEOUT_NANOS = SECONDS.toNanos(3);
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(400);
 
+  /** How long this link may lack a topology that another connection has delivered. */
+  private static final long MAX_TOPOLOGY_LAG_NANOS = MILLISECONDS.toNanos(250);
+
   /** How long a replaced connection stays open for its views and outstanding calls. */
   private static final long DRAIN_NANOS = MINUTES.toNanos(60);
 
@@ -73,6 +76,7 @@ public final class NodeLink implements RpcListener {
   private long backoffNanos;
   private long nextDialNanos;
   private OptionalLong suspectedNanos = OptionalLong.empty();
+  private OptionalLong topologyDeadlineNanos = OptionalLong.empty();
 
   NodeLink(
       ClientContext context,
@@ -112,6 +116,21 @@ public final class NodeLink implements RpcListener {
     suspectedNanos = OptionalLong.of(context.getNanoTime());
   }
 
+  /**
+   * Takes the topology of a further connection to the endpoint. If it is newer and this link's
+   * connection delivers none in time, that may be half-open, and is replaced.
+   */
+  public void expectTopology(Topology expected) {
+    context.checkLoopThread();
+    boolean isNewer =
+        expected.term() == topology.term()
+            ? expected.leaderId() != 0 && topology.leaderId() == 0
+            : expected.term() > topology.term();
+    if (isNewer && topologyDeadlineNanos.isEmpty()) {
+      topologyDeadlineNanos = OptionalLong.of(context.getNanoTime() + MAX_TOPOLOGY_LAG_NANOS);
+    }
+  }
+
   /** Opens a further connection to the endpoint. */
   public CompletableFuture<RpcConnection> openConnection(
       @Nullable UUID clusterId, RpcListener listener) {
@@ -137,6 +156,7 @@ public final class NodeLink implements RpcListener {
       changeHandler.run();
     } else if (message instanceof Topology pushed) {
       topology = pushed;
+      topologyDeadlineNanos = OptionalLong.empty();
       // A leader is not probed, and may lose its role because it has become slow.
       roundTrips = isLeader() ? new RecentLatencies(ROUND_TRIP_COUNT) : roundTrips;
       changeHandler.run();
@@ -215,7 +235,8 @@ public final class NodeLink implements RpcListener {
   void dialIfDue() {
     Optional<CertificateStatus> certificate =
         context.getEnvironment().getCertificateStatus().map(CertificateStatus::withoutWarning);
-    if ((connection == null || !certificate.equals(dialedCertificate))
+    boolean isTopologyOverdue = topologyDeadlineNanos.stream().anyMatch(context::hasPassed);
+    if ((connection == null || isTopologyOverdue || !certificate.equals(dialedCertificate))
         && !isDialing
         && context.hasPassed(nextDialNanos)) {
       isDialing = true;
@@ -253,6 +274,7 @@ public final class NodeLink implements RpcListener {
     hasRevokedNames = false;
     nodeId = opened.getWelcome().nodeId();
     topology = opened.getWelcome().topology();
+    topologyDeadlineNanos = OptionalLong.empty();
     lastFailure = null;
     backoffNanos = 0;
     hasLoggedDenial = false;

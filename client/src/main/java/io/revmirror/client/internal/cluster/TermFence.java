@@ -139,7 +139,7 @@ final class TermFence {
     }
   }
 
-  private boolean followsVouch(Topology topology) {
+  boolean followsVouch(Topology topology) {
     return topology.term() / Topology.TERMS_PER_VOUCH > acceptedTerm / Topology.TERMS_PER_VOUCH;
   }
 

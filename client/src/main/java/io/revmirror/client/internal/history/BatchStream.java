@@ -34,7 +34,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -82,7 +81,6 @@ public final class BatchStream implements RpcListener, AutoCloseable {
   private volatile OptionalLong historyHash = OptionalLong.empty();
   private boolean hasStarted;
   private boolean hasSubscribed;
-  private volatile @Nullable Topology pushedTopology;
   private volatile @Nullable Failure streamFailure;
   private volatile RevokedIdentities pushedRevocations = RevokedIdentities.NONE;
   private volatile @Nullable Confirmation confirmation;
@@ -234,7 +232,6 @@ public final class BatchStream implements RpcListener, AutoCloseable {
       pushedRevocations = revocations;
     } else if (message instanceof Topology topology) {
       raiseLeaderTerm(topology);
-      pushedTopology = topology;
     }
   }
 
@@ -303,7 +300,6 @@ public final class BatchStream implements RpcListener, AutoCloseable {
       throws InterruptedException {
     // A node pushes its revocations only if it has any, and before it answers a later probe.
     pushedRevocations = RevokedIdentities.NONE;
-    pushedTopology = null;
     RpcConnection connection = openConnection(endpoint, this).join();
     try {
       requireAtLeast("term", connection.getWelcome().topology().term(), leaderTerm);
@@ -316,11 +312,11 @@ public final class BatchStream implements RpcListener, AutoCloseable {
           throw new RpcException(failure.code(), RpcException.Delivery.ANSWERED, failure.message());
         }
         requireProgress(connection);
-        endpoints.setMembers(endpoint, getTopology(connection));
+        endpoints.setMembers(endpoint, connection.getTopology());
         Thread.sleep(PROBE_INTERVAL_MILLIS);
       }
     } finally {
-      endpoints.addMembers(getTopology(connection));
+      endpoints.addMembers(connection.getTopology());
       if (connection.isReceivingMessage(Long.MAX_VALUE)) {
         transferTimeout.onTransferAborted(environment.nanoTime());
       }
@@ -342,10 +338,6 @@ public final class BatchStream implements RpcListener, AutoCloseable {
         throw e;
       }
     }
-  }
-
-  private Topology getTopology(RpcConnection connection) {
-    return Objects.requireNonNullElse(pushedTopology, connection.getWelcome().topology());
   }
 
   private void subscribe(Endpoint endpoint, RpcConnection connection) {

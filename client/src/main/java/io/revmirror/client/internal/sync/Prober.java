@@ -11,6 +11,7 @@ import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.read.ProbeReply;
 import io.revmirror.protocol.rpc.RpcConnection;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -95,10 +96,11 @@ final class Prober {
     long sequence = lastSentSequence;
     long sentNanos = context.getNanoTime();
     Probe probe = probeFactory.get();
+    BooleanSupplier isReplyCurrent = cluster.createReplyCheck(connection);
     Futures.addCallback(
         connection.call(probe, ProbeReply.class, PROBE_TIMEOUT_NANOS),
         (reply, _) -> {
-          if (reply != null && cluster.isCurrent(connection)) {
+          if (reply != null && isReplyCurrent.getAsBoolean()) {
             onAnswered(
                 connection, new AnsweredProbe(sequence, sentNanos, probe.appliedRevision(), reply));
           }

@@ -17,6 +17,7 @@ import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.propagation.FloorRequest;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
@@ -212,6 +213,7 @@ final class StreamFollower implements RpcListener {
       case CompressedBatchFrame frame ->
           frame.batches().forEach(batch -> receiveBatch(connection, batch));
       case FloorRequest(long revision) -> observer.onFloorRequested(connection, revision);
+      case Topology topology -> onTopologyChanged(source.link(), topology);
       case Failure failure ->
           onStreamFailed(
               connection,
@@ -225,6 +227,14 @@ final class StreamFollower implements RpcListener {
     if (source != null && source.connection().equals(connection)) {
       abandonSource(source, "the connection closed");
       connectIfNeeded();
+    }
+  }
+
+  /** Batches after a vouch wait for a new subscription, which needs the check of its leader. */
+  private void onTopologyChanged(NodeLink link, Topology topology) {
+    link.expectTopology(topology);
+    if (cluster.followsUnacceptedVouch(topology)) {
+      disconnect();
     }
   }
 
@@ -291,6 +301,7 @@ final class StreamFollower implements RpcListener {
 
   private void subscribe(NodeLink link, RpcConnection connection) {
     context.checkLoopThread();
+    link.expectTopology(connection.getTopology());
     Engine engine = replica.getEngine();
     if (engine == null || context.isClosed() || !cluster.isCurrent(connection)) {
       connection.close();

@@ -1,6 +1,7 @@
 package io.revmirror.client.internal.sync;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,9 +14,12 @@ import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Failure;
 import io.revmirror.protocol.Message;
+import io.revmirror.protocol.cluster.Hello;
 import io.revmirror.protocol.cluster.Topology;
+import io.revmirror.protocol.read.DelayProbe;
 import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.read.ProbeReply;
+import io.revmirror.protocol.read.SkippedRange;
 import io.revmirror.protocol.snapshot.ManifestRequest;
 import io.revmirror.protocol.stream.Subscribe;
 import java.util.ArrayList;
@@ -26,6 +30,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MirrorSyncTest implements BatchSubscriber {
@@ -125,6 +130,65 @@ class MirrorSyncTest implements BatchSubscriber {
     assertThat(cluster.connections.getRevisionFloor()).isEqualTo(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void halfOpenLinkAdmitsNoStreamAfterAVouchHasLostTheFloor(boolean isStreamReopened) {
+    cluster.startClient();
+    cluster.connections.raiseRevisionFloor(3);
+    SkippedRange.Tail tail = new SkippedRange.Tail(2, 1, Topology.TERMS_PER_VOUCH, false);
+    DelayProbe reply = new DelayProbe(1000, List.of(new SkippedRange(2, 1000, tail)));
+    cluster.nodes.forEach(node -> node.setFixedReply(DelayProbe.class, reply));
+
+    announceLeaderWithHalfOpenLinks(Topology.TERMS_PER_VOUCH, isStreamReopened);
+    cluster.nodes.forEach(node -> node.commitRowAt(1000));
+    cluster.scheduler.runForMillis(2500);
+
+    assertThat(sync.getStatistics().state()).isNotEqualTo(MirrorState.READY);
+    assertThat(events).containsExactly("reload 2");
+    assertThat(cluster.connections.createNoQuorumFailure())
+        .hasMessageContaining("a vouch has lost the commit of revision 3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void keepsServingWithHalfOpenLinksIfNothingIsLost(boolean isVouch, boolean isStreamReopened) {
+    cluster.startClient();
+    cluster.connections.raiseRevisionFloor(2);
+
+    announceLeaderWithHalfOpenLinks(isVouch ? Topology.TERMS_PER_VOUCH : 2, isStreamReopened);
+    cluster.commitRow();
+
+    assertStaysReady(SECONDS.toNanos(10));
+    assertThat(events).containsExactly("reload 2", "batch 3");
+  }
+
+  @Test
+  void laggingStreamKeepsServingAcrossALeaderTransfer() {
+    cluster.startClient();
+
+    for (int commitIndex = 0; commitIndex < 100; commitIndex++) {
+      // A sudden delay would move the stream to another node.
+      long delayNanos = MILLISECONDS.toNanos(Math.min(40L * commitIndex, 1500));
+      cluster.nodes.forEach(node -> node.setStreamDelay(delayNanos));
+      if (commitIndex == 60) {
+        cluster.nodes.forEach(node -> node.announceLeader(2, 1));
+      }
+      cluster.nodes.forEach(ScriptedNode::commitRow);
+      assertStaysReady(MILLISECONDS.toNanos(100));
+    }
+  }
+
+  @Test
+  void failoverReplacesNoConnection() {
+    cluster.startClient();
+    int connectionCount = cluster.getMessages(Hello.class).size();
+
+    cluster.announceLeader(2, 1);
+    cluster.scheduler.runForMillis(3000);
+
+    assertThat(cluster.getMessages(Hello.class)).hasSize(connectionCount);
+  }
+
   @Test
   void reloadsAfterADigestMismatch() {
     cluster.startClient();
@@ -205,8 +269,25 @@ class MirrorSyncTest implements BatchSubscriber {
   @Override
   public void onTick() {}
 
+  private void announceLeaderWithHalfOpenLinks(long term, boolean isStreamReopened) {
+    for (ScriptedNode node : cluster.nodes) {
+      node.makeLinksHalfOpen();
+      if (isStreamReopened) {
+        node.closeStreams();
+      }
+      node.announceLeader(term, 1);
+    }
+  }
+
   private void setProbeReply(@Nullable Message reply) {
     cluster.nodes.forEach(node -> node.setFixedReply(Probe.class, reply));
+  }
+
+  private void assertStaysReady(long durationNanos) {
+    assertThat(
+            cluster.scheduler.runUntil(
+                () -> sync.getStatistics().state() != MirrorState.READY, durationNanos))
+        .isFalse();
   }
 
   private void assertReloadStarts() {
