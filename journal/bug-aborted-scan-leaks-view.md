@@ -8,4 +8,6 @@ so the late request opened one that nobody closed. A connection may hold 8,192.
 **Fix.** `CloseView` goes through the loop too, which costs one task for each read. The node cannot tell a first request from a late one without a wire change,
 because concurrent views open in any order of their ids. An older client therefore still leaks until it reconnects.
 
+Another model found that a scan also continued, and leaked its view, after its callback had closed the snapshot. It now checks before each row and page.
+
 **Test.** `AbortedScanTest`.

@@ -25,7 +25,7 @@ and etcd were not at hand; statements about them rest on their known contracts a
 | Buffer ownership | Inbound buffers are released by `SimpleChannelInboundHandler`, and decoded messages are copies. An outbound buffer passes to `Channel.write` or is released at close. |
 | TLS | The main, etcd and HTTP ports build their context from one `TlsConfig` that requires a client certificate, and each refuses a non-loopback address without it. |
 | Memory ordering | Row versions, hash slots and directory entries are published by release stores and read by acquire loads, on 8-byte aligned addresses. Pinning and publication are sequentially consistent on both sides. |
-| Memory lifetime | Reads of a view lie between `beginAccess` and `endAccess`, which has a reachability fence; freeing waits for them. Prefetches and 8-byte over-reads stay within the 1 KiB pad of a region. |
+| Memory lifetime | Reads of a view lie within `runAccess`, which has a reachability fence; freeing waits for them. Prefetches and 8-byte over-reads stay within the 1 KiB pad of a region. |
 | Clocks | The wall clock only orders snapshot downloads and the ids of restored clusters. Staleness uses `CLOCK_BOOTTIME`. Raft uses no lease. |
 | etcd | Comparisons on absent keys, branch choice before any write, duplicate keys, `range_end` forms, `count` and `more` under a limit, delete events, and a progress revision that no watcher is behind. |
 

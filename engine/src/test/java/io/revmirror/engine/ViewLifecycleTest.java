@@ -8,6 +8,7 @@ import io.revmirror.engine.store.OffHeapEngine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -87,6 +88,29 @@ class ViewLifecycleTest {
     assertThatThrownBy(() -> engine.getWriterView().getRow(KEY))
         .isInstanceOf(ViewExpiredException.class);
     assertThatIllegalStateException().isThrownBy(() -> overwriteRow(1));
+  }
+
+  /** Which call overflows depends on the compiler, so the reads repeat while it makes progress. */
+  @Test
+  void stackOverflowsDuringReadsRetainNoMemory() throws InterruptedException {
+    overwriteRow(1);
+    try (EngineView view = engine.openView()) {
+      IntStream.range(0, 1_000_000).forEach(_ -> view.getValue(KEY));
+      Runnable reader = () -> IntStream.range(0, 2000).forEach(_ -> readAtTheStackLimit(view));
+      Thread.ofPlatform().stackSize(256 << 10).start(reader).join();
+    }
+    overwriteRow(500);
+
+    assertThat(engine.getMemoryUsage().retainedBytes()).isLessThan(100_000);
+  }
+
+  @SuppressWarnings("InfiniteRecursion")
+  private static void readAtTheStackLimit(EngineView view) {
+    try {
+      readAtTheStackLimit(view);
+    } catch (StackOverflowError _) {
+      view.getValue(KEY);
+    }
   }
 
   private void overwriteRow(int writeCount) {

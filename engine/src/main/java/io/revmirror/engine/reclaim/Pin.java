@@ -2,15 +2,17 @@ package io.revmirror.engine.reclaim;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One view's claim on the memory of an epoch. Its state is one word in a {@link PinTable}:
  *
  * <pre>epoch:46 | OPEN:1 | EXPIRED:1 | accessCount:16</pre>
  *
- * <p>Readers touch off-heap memory only between {@link #tryBeginAccess} and {@link #endAccess}. An
- * access begins only while the pin is valid (open and not expired), and the epoch stays protected
- * until the last access has ended. So closing or expiring a pin cannot free memory under a reader.
+ * <p>Readers touch off-heap memory only within {@link #runAccess}. An access begins only while the
+ * pin is valid (open and not expired), and the epoch stays protected until the last access has
+ * ended. So closing or expiring a pin cannot free memory under a reader.
  */
 public final class Pin {
   static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(long[].class);
@@ -18,6 +20,10 @@ public final class Pin {
   static final long EXPIRED = 1 << 16;
   private static final long OPEN = 1 << 17;
   private static final int EPOCH_SHIFT = 18;
+
+  // Words in a slot's padding: its accesses that overflowed their stack, and how many have ended.
+  private static final int ABANDONED_COUNT_OFFSET = -1;
+  private static final int ENDED_COUNT_OFFSET = -2;
 
   /** An epoch that is never reached. Its pin retains nothing, but delays freeing the engine. */
   public static final long MAX_EPOCH = -1L >>> EPOCH_SHIFT;
@@ -32,8 +38,24 @@ public final class Pin {
     this.idleWord = idleWord;
   }
 
-  /** Returns false if the pin has expired or was released. An access must not block. */
-  public boolean tryBeginAccess() {
+  /** Runs {@code reader}, which must not block, or {@code onInvalid} if the pin is not valid. */
+  public <T extends @Nullable Object> T runAccess(Supplier<T> reader, Supplier<T> onInvalid) {
+    if (!tryBeginAccess()) {
+      return onInvalid.get();
+    }
+    try {
+      return reader.get();
+    } finally {
+      try {
+        endAccess();
+      } catch (StackOverflowError _) {
+        // A call or a lock would overflow too, so readWord ends this access.
+        slots[slotIndex + ABANDONED_COUNT_OFFSET]++;
+      }
+    }
+  }
+
+  boolean tryBeginAccess() {
     long expected = idleWord;
     while (true) {
       long actual = (long) SLOT.compareAndExchange(slots, slotIndex, expected, expected + 1);
@@ -48,13 +70,28 @@ public final class Pin {
     }
   }
 
-  public void endAccess() {
+  void endAccess() {
     long _ = (long) SLOT.getAndAdd(slots, slotIndex, -1L);
   }
 
   /** Gives up the slot. Must be called at most once, because another pin may then reuse it. */
   public void release() {
     long _ = (long) SLOT.getAndAdd(slots, slotIndex, -OPEN);
+  }
+
+  /** Returns the word of a slot, after ending the accesses that overflowed their stack. */
+  static long readWord(long[] slots, int slotIndex) {
+    long word = (long) SLOT.getVolatile(slots, slotIndex);
+    if (!isAccessed(word)) {
+      return word;
+    }
+    synchronized (slots) {
+      long abandonedCount = (long) SLOT.getVolatile(slots, slotIndex + ABANDONED_COUNT_OFFSET);
+      long pendingCount = abandonedCount - slots[slotIndex + ENDED_COUNT_OFFSET];
+      word = (long) SLOT.getAndAdd(slots, slotIndex, -pendingCount);
+      slots[slotIndex + ENDED_COUNT_OFFSET] = abandonedCount;
+      return word - pendingCount;
+    }
   }
 
   static long createWord(long epoch) {

@@ -95,7 +95,7 @@ public final class PinTable {
     int count = 0;
     for (long[] page : getPages()) {
       for (int index = SLOT_STRIDE - 1; index < page.length; index += SLOT_STRIDE) {
-        long word = (long) SLOT.getVolatile(page, index);
+        long word = Pin.readWord(page, index);
         if (wordFilter.test(word)) {
           if (count == epochs.length) {
             epochs = Arrays.copyOf(epochs, 2 * count);

@@ -45,13 +45,12 @@ final class RowScanner {
     if (!hasMembers()) {
       return null;
     }
-    view.beginAccess(state);
-    try {
-      long version = nextVersion();
-      return version == NULL ? null : RowVersion.copyRow(version, RowVersion.copyKey(version));
-    } finally {
-      view.endAccess();
-    }
+    return view.<@Nullable StoredRow>runAccess(
+        state,
+        () -> {
+          long version = nextVersion();
+          return version == NULL ? null : RowVersion.copyRow(version, RowVersion.copyKey(version));
+        });
   }
 
   /** Visits the remaining rows, each outside an access, until {@code visitor} returns false. */
@@ -65,36 +64,32 @@ final class RowScanner {
   }
 
   private boolean visitNextMember(IndexMemberVisitor visitor, boolean readsValues) {
-    long createRevision;
-    long modRevision;
-    long writeCount;
-    byte[] key;
-    byte[] value;
-    view.beginAccess(state);
-    try {
-      long version = nextVersion();
-      if (version == NULL) {
-        return false;
-      }
-      createRevision = RowVersion.getCreateRevision(version);
-      modRevision = RowVersion.getModRevision(version);
-      writeCount = RowVersion.getWriteCount(version);
-      key = RowVersion.copyKey(version);
-      value = readsValues ? RowVersion.copyValue(version) : EMPTY_VALUE;
-    } finally {
-      view.endAccess();
-    }
-    return visitor.visitFields(getIndexKey(), key, value, createRevision, modRevision, writeCount);
+    StoredRow row = view.<@Nullable StoredRow>runAccess(state, () -> copyNextRow(readsValues));
+    return row != null
+        && visitor.visitFields(
+            getIndexKey(),
+            row.key(),
+            row.value(),
+            row.createRevision(),
+            row.modRevision(),
+            row.version());
+  }
+
+  private @Nullable StoredRow copyNextRow(boolean readsValues) {
+    long version = nextVersion();
+    return version == NULL
+        ? null
+        : new StoredRow(
+            RowVersion.copyKey(version),
+            readsValues ? RowVersion.copyValue(version) : EMPTY_VALUE,
+            RowVersion.getCreateRevision(version),
+            RowVersion.getModRevision(version),
+            RowVersion.getWriteCount(version));
   }
 
   /** Moves past the next row without copying it, and returns false at the end. */
   boolean skipRow() {
-    view.beginAccess(state);
-    try {
-      return nextVersion() != NULL;
-    } finally {
-      view.endAccess();
-    }
+    return view.runAccess(state, () -> nextVersion() != NULL);
   }
 
   /** Returns the next row's version, or NULL at the end. The caller must have begun an access. */

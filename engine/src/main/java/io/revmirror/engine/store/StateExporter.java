@@ -45,48 +45,46 @@ public final class StateExporter {
    * {@code onEntry} runs for each.
    */
   public int delimitChunk(int space, int fromRank, int targetBytes, Runnable onEntry) {
-    view.beginAccess(state);
-    try {
-      return space == Keys.ROW_SPACE
-          ? delimitRows(fromRank, targetBytes, onEntry)
-          : delimitMembers(state.findIndexRoot(space), fromRank, targetBytes, onEntry);
-    } finally {
-      view.endAccess();
-    }
+    return view.runAccess(
+        state,
+        () ->
+            space == Keys.ROW_SPACE
+                ? delimitRows(fromRank, targetBytes, onEntry)
+                : delimitMembers(state.findIndexRoot(space), fromRank, targetBytes, onEntry));
   }
 
   /** Passes rows to {@code encoder}, which must neither block nor keep a slice. */
   public void exportRows(int fromRank, int rowCount, Consumer<RowSlice> encoder) {
     RowBuffer buffer = new RowBuffer();
-    view.beginAccess(state);
-    try {
-      RowScanner scanner = openRowScanner(fromRank, rowCount);
-      for (long version = scanner.nextVersion(); version != NULL; version = scanner.nextVersion()) {
-        encoder.accept(buffer.readVersion(version));
-      }
-    } finally {
-      view.endAccess();
-    }
+    view.runVoidAccess(
+        state,
+        () -> {
+          RowScanner scanner = openRowScanner(fromRank, rowCount);
+          for (long version = scanner.nextVersion();
+              version != NULL;
+              version = scanner.nextVersion()) {
+            encoder.accept(buffer.readVersion(version));
+          }
+        });
   }
 
   /** Passes the index key and the row's rank of each member to {@code encoder}. */
   public void exportMembers(
       int indexId, int fromRank, int memberCount, ObjIntConsumer<byte[]> encoder) {
-    view.beginAccess(state);
-    try {
-      TreeCursor cursor =
-          TreeCursor.openAtRank(state.findIndexRoot(indexId), fromRank)
-              .enablePrefetching(rankTable, Integer.BYTES);
-      for (int count = 0; count < memberCount; count++) {
-        int rowRank = NativeMemory.getInt(getRankAddress(cursor.nextRowId())) - 1;
-        if (rowRank < 0) {
-          throw new IllegalStateException("index " + indexId + " has a member without a row");
-        }
-        encoder.accept(cursor.getIndexKey(), rowRank);
-      }
-    } finally {
-      view.endAccess();
-    }
+    view.runVoidAccess(
+        state,
+        () -> {
+          TreeCursor cursor =
+              TreeCursor.openAtRank(state.findIndexRoot(indexId), fromRank)
+                  .enablePrefetching(rankTable, Integer.BYTES);
+          for (int count = 0; count < memberCount; count++) {
+            int rowRank = NativeMemory.getInt(getRankAddress(cursor.nextRowId())) - 1;
+            if (rowRank < 0) {
+              throw new IllegalStateException("index " + indexId + " has a member without a row");
+            }
+            encoder.accept(cursor.getIndexKey(), rowRank);
+          }
+        });
   }
 
   /**

@@ -91,9 +91,7 @@ final class PeerConnection implements ConnectionHandler {
             .environment()
             .getNetwork()
             .connect(endpoint, context.coreLoop().getUnguardedLoop(), handler);
-    Hello hello = Hello.forPeer(context.clusterId(), context.getNodeId());
     handler.connection.setWireVersion(version);
-    handler.connection.send(1, hello.withWireVersion(version));
     return handler;
   }
 
@@ -206,6 +204,12 @@ final class PeerConnection implements ConnectionHandler {
       connection = opened;
       listener.sendHeartbeat(this);
       listener.onAccepted(this);
+    } else if (opened.getIdentity().hasRole(Role.NODE)) {
+      Hello hello = Hello.forPeer(context.clusterId(), context.getNodeId());
+      opened.send(1, hello.withWireVersion(opened.getWireVersion()));
+    } else {
+      closeCause = "its certificate has role " + opened.getIdentity().role() + ", expected NODE";
+      opened.close();
     }
   }
 
@@ -226,9 +230,6 @@ final class PeerConnection implements ConnectionHandler {
       isEstablished = true;
       processId = state.processId();
       listener.onMessage(peerId, state);
-    } else if (!getIdentity().hasRole(Role.NODE)) {
-      closeCause = "its certificate has role " + getIdentity().role() + ", expected NODE";
-      source.close();
     } else if (message instanceof Welcome welcome && welcome.nodeId() == peerId) {
       isWelcomed = true;
       listener.sendHeartbeat(this);

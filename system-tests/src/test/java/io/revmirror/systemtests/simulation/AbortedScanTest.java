@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.revmirror.client.Snapshot;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
 import io.revmirror.protocol.read.CloseView;
@@ -16,15 +17,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A scan of a store client whose callback throws, in simulated time. */
+/** A scan of a store client whose callback throws or closes the snapshot, in simulated time. */
 class AbortedScanTest {
   private static final Table<String> ROWS = Table.ofStrings("rows/");
 
   /** A request after {@link CloseView} would open a view that nobody closes. */
-  @Test
-  void viewIsClosedAfterTheRequestForTheNextPage() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void viewIsClosedAfterTheRequestForTheNextPage(boolean closesSnapshot) throws IOException {
     try (SimulatedFleet fleet = new SimulatedFleet(1, 3, 0, MILLISECONDS.toNanos(2))) {
       SimulatedProcess process = new Machine("app", fleet.scheduler, fleet.network).startProcess();
       List<Class<?>> sentTypes = new ArrayList<>();
@@ -38,7 +41,10 @@ class AbortedScanTest {
 
       fleet.scheduler.runUntilDone(
           CompletableFuture.runAsync(
-              () -> abortScan(fleet.configureBuilder(StoreClient.builder(), process).connect()),
+              () ->
+                  abortScan(
+                      fleet.configureBuilder(StoreClient.builder(), process).connect(),
+                      closesSnapshot),
               task -> ApplicationThread.start(process, task)));
       fleet.runInterval(1);
 
@@ -46,9 +52,15 @@ class AbortedScanTest {
     }
   }
 
-  private static void abortScan(StoreClient client) {
-    for (int index = 0; index < 4; index++) {
+  private static void abortScan(StoreClient client, boolean closesSnapshot) {
+    for (int index = 0; index < 8; index++) {
       client.put(ROWS, "key" + index, "v".repeat(600_000));
+    }
+    if (closesSnapshot) {
+      Snapshot snapshot = client.pinSnapshot();
+      assertThatThrownBy(() -> snapshot.forEach(ROWS.selectAll(), _ -> snapshot.close()))
+          .isInstanceOf(IllegalStateException.class);
+      return;
     }
     assertThatThrownBy(
             () ->

@@ -153,6 +153,7 @@ final class RemoteView implements SourceView {
             ScanReply::revision);
     long remainingCount = limit - page.rows().size();
     while (page.hasMore() && remainingCount > 0) {
+      requireOpen();
       ScannedRow last = page.rows().getLast();
       KeyRange remainingRange =
           range.getRemainingRange(Keys.concat(last.indexKey(), last.row().key()), reverse);
@@ -231,6 +232,7 @@ final class RemoteView implements SourceView {
 
   private boolean visitPage(ScanReply page, boolean keysOnly, IndexMemberVisitor visitor) {
     for (ScannedRow member : page.rows()) {
+      requireOpen();
       if (!keysOnly) {
         cacheRow(member.row());
       }
