@@ -31,9 +31,10 @@ import org.jspecify.annotations.Nullable;
  * journal/typed-spellings.md.
  */
 final class IndexKeyCheck {
-  /** Tells whether the row may differ from its decoded value at a JSON Pointer. */
+  /** Tells in which members the row may differ from its decoded value. */
   interface Exemption {
-    boolean isExempt(String pointer) throws IOException;
+    /** Returns the encoding without them, or null if no exemption applies at {@code pointer}. */
+    @Nullable JsonTree removeExemptMembers(String pointer) throws IOException;
   }
 
   /** Bounds the quadratic cost of parsing a decimal. */
@@ -111,11 +112,7 @@ final class IndexKeyCheck {
       if (!(field instanceof IndexField.Json json) || !isQueriedByValue(json)) {
         continue;
       }
-      converted =
-          convertScalars(
-              converted,
-              IndexedPaths.splitPointer(json.pointer()),
-              scalar -> convertScalar(scalar, json));
+      converted = convertField(converted, json);
       byte[] encodedValue = JsonText.writeTree(converted);
       Set<ByteBuffer> fieldKeys = extractKeys(spec, List.of(field), encodedValue);
       // A field without a decoded value is left out, because the class may not know its member.
@@ -125,9 +122,9 @@ final class IndexKeyCheck {
       fields.add(field);
       Set<ByteBuffer> expectedKeys =
           fields.size() == 1 ? fieldKeys : extractKeys(spec, fields, encodedValue);
-      Set<ByteBuffer> storedKeys = extractKeys(spec, fields, storedValue);
-      if (expectedKeys != null && storedKeys != null && !storedKeys.containsAll(expectedKeys)) {
-        if (exemption.isExempt(json.pointer())) {
+      if (lacksKeys(spec, fields, expectedKeys)) {
+        JsonTree required = exemption.removeExemptMembers(json.pointer());
+        if (required != null && hasStoredKeys(spec, json, required)) {
           fields.removeLast();
           continue;
         }
@@ -139,6 +136,25 @@ final class IndexKeyCheck {
                 .formatted(json.pointer(), spec.name()));
       }
     }
+  }
+
+  /** Returns whether the row has each key that {@code tree} has in {@code field} alone. */
+  private boolean hasStoredKeys(IndexSpec spec, IndexField.Json field, JsonTree tree)
+      throws IOException {
+    Set<ByteBuffer> expectedKeys =
+        extractKeys(spec, List.of(field), JsonText.writeTree(convertField(tree, field)));
+    return !lacksKeys(spec, List.of(field), expectedKeys);
+  }
+
+  private boolean lacksKeys(
+      IndexSpec spec, List<IndexField> fields, @Nullable Set<ByteBuffer> expectedKeys) {
+    Set<ByteBuffer> storedKeys = extractKeys(spec, fields, storedValue);
+    return expectedKeys != null && storedKeys != null && !storedKeys.containsAll(expectedKeys);
+  }
+
+  private JsonTree convertField(JsonTree tree, IndexField.Json field) {
+    return convertScalars(
+        tree, IndexedPaths.splitPointer(field.pointer()), scalar -> convertScalar(scalar, field));
   }
 
   /** One instant has many texts, so a query of a string field does not take one. */

@@ -117,9 +117,13 @@ public final class JsonCodec<T> implements ValueCodec<T> {
           bytes,
           encoded,
           indexes,
-          pointer ->
-              ComputedMembers.hasStoredResult(
-                  catalog, JsonText.parseTree(bytes), encoder.describeValue(value), pointer));
+          pointer -> {
+            JsonTree known = encoder.describeValue(value);
+            return ComputedMembers.hasStoredResult(
+                    catalog, JsonText.parseTree(bytes), known, pointer)
+                ? ComputedMembers.removeResults(catalog, known)
+                : null;
+          });
     }
   }
 

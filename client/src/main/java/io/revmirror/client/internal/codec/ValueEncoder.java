@@ -48,16 +48,18 @@ final class ValueEncoder {
   }
 
   /**
-   * Returns the unfiltered encoding with its source classes, or an absent value if there is none.
+   * Returns the result of {@link #encodeCompletely} with its source classes, or an absent value.
    */
   JsonTree describeValue(Object value) {
-    Map<String, Object> sources = new HashMap<>();
-    try {
-      return JsonText.parseTree(
-          binding.writeValue(value, MemberScope.UNFILTERED, sources::put), sources);
-    } catch (IOException | RuntimeException _) {
-      return Scalar.ABSENT;
+    for (MemberScope scope : List.of(MemberScope.values()).reversed()) {
+      Map<String, Object> sources = new HashMap<>();
+      try {
+        return JsonText.parseTree(binding.writeValue(value, scope, sources::put), sources);
+      } catch (IOException | RuntimeException _) {
+        // A narrower scope may lack the member that the mapper cannot write.
+      }
     }
+    return Scalar.ABSENT;
   }
 
   /** Returns the encoding in the widest scope in which the mapper can write {@code value}. */

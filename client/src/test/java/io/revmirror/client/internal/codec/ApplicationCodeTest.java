@@ -9,6 +9,8 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.model.FieldType;
@@ -146,6 +148,94 @@ class ApplicationCodeTest {
       String stored = "{'items':[" + element + ",{'expiresAt':1}]}";
       assertThatThrownBy(() -> decodeRow(Permits.class, stored, "/items/state"))
           .hasMessageStartingWith("member /items/state ");
+    }
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+  @JsonSubTypes({
+    @JsonSubTypes.Type(value = DomainRule.class, name = "domain"),
+    @JsonSubTypes.Type(value = EmailRule.class, name = "email"),
+    @JsonSubTypes.Type(value = PublicRule.class, name = "public")
+  })
+  interface Rule {}
+
+  record DomainRule(String domain) implements Rule {
+    DomainRule {
+      domain = domain == null ? "local" : domain.toLowerCase(Locale.ROOT);
+    }
+  }
+
+  record EmailRule(String email, String role) implements Rule {
+    EmailRule {
+      email = email.toLowerCase(Locale.ROOT);
+      role = role == null ? "viewer" : role;
+    }
+
+    public String getDomain() {
+      return email.contains("@") ? new Address(email).getDomain() : null;
+    }
+  }
+
+  record PublicRule() implements Rule {}
+
+  record RuleList(List<Rule> rules) {}
+
+  record RuleSet(Set<Rule> rules) {}
+
+  @Test
+  void refusesAnAbsentComputedMemberThatAnotherElementStores() throws IOException {
+    for (String sibling :
+        List.of(
+            "{'type':'domain','domain':'y'}",
+            "{'type':'public','domain':'y'}",
+            "{'type':'email','email':'a','role':'viewer','domain':'y'}")) {
+      for (String email : List.of("b@x", "B@X")) {
+        String prefix = "{'rules':[" + sibling + ",{'type':'email','email':'" + email + "'";
+        for (Class<?> type : List.of(RuleList.class, RuleSet.class)) {
+          assertRefusedIfIndexed(
+              type, prefix + "}]}", prefix + ",'domain':'x'}]}", "/rules/domain");
+        }
+      }
+    }
+  }
+
+  @Test
+  void refusesAnAbsentComputedMemberBesideAnOutdatedOneWithOnlyConvertedValues() {
+    String stored =
+        "{'rules':[{'type':'email','email':'A','domain':'y'},{'type':'email','email':'B@X'}]}";
+    Throwable failure = catchThrowable(() -> decodeRow(RuleList.class, stored, "/rules/domain"));
+    ExpectedFailure.assertFails("not to be null", () -> assertThat(failure).isNotNull());
+  }
+
+  @Test
+  void refusesAChangedComponentThatAnotherElementComputes() throws IOException {
+    String prefix = "{'rules':[{'type':'email','email':'b@x','domain':'x'},{'type':'domain'";
+    for (String suffix : List.of("}]}", ",'domain':'Y'}]}")) {
+      assertRefusedIfIndexed(
+          RuleList.class, prefix + suffix, prefix + ",'domain':'y'}]}", "/rules/domain");
+    }
+  }
+
+  @Test
+  void readsAnOutdatedComputedMemberBesideAnyValidElements() throws IOException {
+    String outdated = "{'type':'email','email':'b@x','domain':'old'}";
+    List<String> siblings =
+        List.of(
+            outdated,
+            "null",
+            "{'type':'domain','domain':'y'}",
+            "{'type':'public'}",
+            "{'type':'email','email':'a'}",
+            "{'type':'email','email':'A','role':'viewer','unknown':1}",
+            "{'type':'email','email':'b@x','role':'viewer','domain':'old'}",
+            "{'type':'email','email':'C@Z','domain':'old'}");
+    for (Class<?> type : List.of(RuleList.class, RuleSet.class)) {
+      for (String first : siblings) {
+        for (String last : siblings) {
+          String stored = "{'rules':[" + String.join(",", first, outdated, last) + "]}";
+          assertThat(decodeRow(type, stored, "/rules/domain")).isNotNull();
+        }
+      }
     }
   }
 
