@@ -499,15 +499,21 @@ public final class ClusterConnections {
     return null;
   }
 
-  /** Dials the advertised endpoint of each member that no configured endpoint leads to. */
+  /**
+   * Dials the advertised endpoint of each member that no configured endpoint leads to. Only the
+   * leader's own topology removes links, because a node that is catching up lists former members.
+   */
   private void discoverMembers(Topology topology) {
     List<Endpoint> endpoints =
         topology.members().stream()
             .filter(member -> !isConfigured(member))
             .map(this::selectEndpoint)
             .toList();
+    boolean isFromLeader =
+        streamConnectedLinks()
+            .anyMatch(link -> link.isLeader() && link.getTopology().equals(topology));
     for (NodeLink link : List.copyOf(discoveredLinks.values())) {
-      if (!endpoints.contains(link.getEndpoint())) {
+      if (isFromLeader && !endpoints.contains(link.getEndpoint())) {
         discoveredLinks.remove(link.getEndpoint());
         link.close();
       }

@@ -48,6 +48,37 @@ class ClusterConnectionsTest {
   }
 
   @Test
+  void keepsMembersThatACatchingUpNodeOmits() {
+    try (ScriptedCluster partial = new ScriptedCluster(1)) {
+      partial.startClient();
+      List<Member> outdatedMembers = List.of(new Member(1, partial.getNode(1).getEndpoint(), true));
+      partial.getNode(3).pushMessage(new Topology(1, 1, outdatedMembers));
+      partial.getNode(2).announceLeader(2, 0);
+      partial.getNode(1).getMachine().killProcess();
+      partial.runTwoTicks();
+
+      partial.getNode(2).announceLeader(2, 2);
+      partial.runTwoTicks();
+
+      assertThat(partial.connections.getProblem()).isEmpty();
+      assertThat(partial.connections.getLeader().getWelcome().nodeId()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void removesMembersThatTheLeaderOmits() {
+    try (ScriptedCluster partial = new ScriptedCluster(1)) {
+      partial.startClient();
+      Member leader = new Member(1, partial.getNode(1).getEndpoint(), true);
+
+      partial.getNode(1).pushMessage(new Topology(1, 1, List.of(leader)));
+      partial.runTwoTicks();
+
+      assertThat(partial.connections.getEndpoints()).containsExactly(leader.endpoint());
+    }
+  }
+
+  @Test
   void followsAFailoverWithoutAHandshake() {
     cluster.announceLeader(2, 2);
 
