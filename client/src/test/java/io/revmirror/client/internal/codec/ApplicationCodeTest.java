@@ -20,6 +20,8 @@ import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.protocol.ErrorCode;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -257,6 +259,91 @@ class ApplicationCodeTest {
         .hasMessageStartingWith("member /items/state ");
     assertThatThrownBy(() -> decodeRow(Order.class, stored, "/items/kind"))
         .hasMessageStartingWith("member /items/kind ");
+  }
+
+  record Note(String text) {
+    public List<String> getTags() {
+      return List.of(text.split(" ", -1));
+    }
+
+    public Map<String, Integer> getSizes() {
+      return Map.of("text", text.length());
+    }
+  }
+
+  @Test
+  void readsAndMergesARecordWithAComputedUnmodifiableCollection() throws IOException {
+    record Notebook(List<Note> notes) {}
+    Notebook notebook = new Notebook(List.of(new Note("a b")));
+    assertThat(
+            decodeRow(
+                Notebook.class,
+                encodeRow(null, notebook, createIndex("/notes/tags")),
+                "/notes/tags"))
+        .isEqualTo(notebook);
+
+    String stored = encodeRow(null, new Note("a b"), createIndex("/tags"));
+    assertRefusedIfIndexed(Note.class, "{'text':'a b','sizes':{'text':3}}", stored, "/tags");
+    String merged = encodeRow("{'x':1," + stored.substring(1), new Note("c"), createIndex("/tags"));
+    assertThat(merged).contains("'x':1", "'tags':['c']", "'sizes':{'text':1}");
+    assertThat(decodeRow(Note.class, merged, "/tags")).isEqualTo(new Note("c"));
+  }
+
+  static final class TagView {
+    private final List<String> values = new ArrayList<>();
+
+    public List<String> getTags() {
+      return Collections.unmodifiableList(values);
+    }
+  }
+
+  @Test
+  void refusesARowWhoseUnmodifiableCollectionMayHoldState() {
+    JsonCodec<TagView> codec = TestCodecs.createCodec(JacksonVersion.JACKSON_2, TagView.class);
+    assertThatThrownBy(() -> TestCodecs.readRow(codec, "{'tags':['a']}"))
+        .hasCauseInstanceOf(UnsupportedOperationException.class);
+  }
+
+  @Test
+  void refusesAPutWhoseUnmodifiableCollectionWouldNotDecode() {
+    JsonCodec<TagView> codec = TestCodecs.createCodec(JacksonVersion.JACKSON_2, TagView.class);
+    TagView view = new TagView();
+    view.values.add("a");
+    Throwable failure =
+        catchThrowable(() -> codec.encodeRow(KEY, null, view, createIndex("/tags")));
+    ExpectedFailure.assertFails("not to be null", () -> assertThat(failure).isNotNull());
+  }
+
+  @Test
+  void readsAComponentThatAGetterOfAnotherNameReturns() throws IOException {
+    record Post(List<String> items) {
+      public List<String> getTags() {
+        return items;
+      }
+    }
+    JsonCodec<Post> codec = TestCodecs.createCodec(JacksonVersion.JACKSON_2, Post.class);
+    Post post = TestCodecs.readRow(codec, "{'items':['a'],'tags':['a']}");
+    ExpectedFailure.assertFails("but was: 2", () -> assertThat(post.items()).hasSize(1));
+  }
+
+  static final class AuditEntry {
+    public final String text;
+
+    AuditEntry(String user, String action) {
+      text = user + " " + action;
+    }
+
+    AuditEntry(String user, int code) {
+      this(user, Integer.toString(code));
+    }
+  }
+
+  @Test
+  void writesAClassThatTheMapperCannotDecode() throws IOException {
+    String stored = encodeRow(null, new AuditEntry("ann", "login"), createIndex("/text"));
+    assertThatThrownBy(() -> decodeRow(AuditEntry.class, stored, "/text"))
+        .hasMessageContaining("Cannot construct instance");
+    assertThat(decodeRow(Note.class, stored, "/text")).isEqualTo(new Note("ann login"));
   }
 
   @Test

@@ -44,6 +44,7 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
   private final ObjectReader reader;
   private final ObjectWriter writer;
   private final Map<MemberScope, ObjectWriter> widerWriters = new ConcurrentHashMap<>();
+  private @Nullable ObjectReader filteringReader;
 
   /** Binds {@code type} with the default mapper. */
   public Jackson2Binding(Class<T> type) {
@@ -73,7 +74,22 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
 
   @Override
   public @Nullable T readValue(byte[] json) throws IOException {
-    return reader.readValue(json);
+    try {
+      return reader.readValue(json);
+    } catch (IOException e) {
+      // Jackson adds a stored collection to its getter's result, which may be unmodifiable.
+      if (e.getCause() instanceof UnsupportedOperationException) {
+        return getFilteringReader().readValue(json);
+      }
+      throw e;
+    }
+  }
+
+  private synchronized ObjectReader getFilteringReader() {
+    if (filteringReader == null) {
+      filteringReader = Jackson2RecordGetterFilter.createReader(mapper, reader);
+    }
+    return filteringReader;
   }
 
   @Override
