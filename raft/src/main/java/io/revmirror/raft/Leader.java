@@ -12,7 +12,8 @@ import io.revmirror.raft.model.Membership;
 
 /**
  * The leader of one term. It replicates entries while it syncs them, and counts itself toward a
- * commit only for what it has synced. It resigns when a verified majority stops responding.
+ * commit only for what it has synced. It resigns when a verified majority stops responding, or
+ * needs entries that its disk does not return.
  */
 final class Leader implements Role {
   private final RaftContext context;
@@ -25,6 +26,8 @@ final class Leader implements Role {
   private final long termStartIndex;
   private long round;
   private long roundStartNanos;
+  private long progressCount;
+  private long progressNanos;
 
   /** Starts the term; {@code coldStartVotes} is empty after a majority election. */
   Leader(RaftContext context, Ballot coldStartVotes) {
@@ -43,6 +46,7 @@ final class Leader implements Role {
     context.state().markVerified();
     context.onLeaderFound();
     followers.updateMembers();
+    progressNanos = context.getNowNanos();
     startRound();
   }
 
@@ -118,7 +122,7 @@ final class Leader implements Role {
   public Role flush() {
     long contactNanos =
         followers.getMajorityValue(context.getNowNanos(), FollowerProgress::getQuorumContactNanos);
-    if (context.timeouts().isQuorumLost(contactNanos)) {
+    if (context.timeouts().isQuorumLost(contactNanos) || isBlockedByLogRead()) {
       return resign();
     }
     advanceCommitIndex();
@@ -132,6 +136,20 @@ final class Leader implements Role {
     notices.announceSync(context.getNodeId(), log.getDurableIndex());
     transfer.flush();
     return this;
+  }
+
+  /** Returns whether neither reads nor commits progress, and the followers are a majority. */
+  private boolean isBlockedByLogRead() {
+    long newProgressCount = log.getCompletedReadCount() + log.getCommitIndex();
+    if (newProgressCount != progressCount
+        || !log.isReading()
+        || log.getCommitIndex() == log.getLastIndex()) {
+      progressCount = newProgressCount;
+      progressNanos = context.getNowNanos();
+    }
+    return context.timeouts().isDiskStalled(context.getNowNanos() - progressNanos)
+        && log.getMembership()
+            .hasMajority(id -> id != context.getNodeId() && followers.isHealthy(id));
   }
 
   private Role resign() {

@@ -146,6 +146,22 @@ class ElectionTest {
   }
 
   @Test
+  void leaderResignsIfItsDiskWithholdsEntriesFromAMajority() {
+    Cluster threeVoters = Cluster.createSettled(3, 1);
+    threeVoters.getNode(3).crash();
+    for (int count = 0; count < 1000; count++) {
+      threeVoters.commitCommand();
+    }
+    threeVoters.getNode(1).setSyncMillis(1_000_000);
+    threeVoters.getNode(1).setReadMillis(1_000_000);
+    threeVoters.getNode(3).start();
+    long index = threeVoters.getDriver(1).proposeCommand();
+    threeVoters.runFor(5000);
+
+    assertThat(threeVoters.getDriver(3).getAppliedIndex()).isGreaterThanOrEqualTo(index);
+  }
+
+  @Test
   void singleNodeSurvivesAPowerLoss() {
     Cluster single = Cluster.createSettled(1, 1);
     long index = single.commitCommand();

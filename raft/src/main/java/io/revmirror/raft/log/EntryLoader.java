@@ -15,6 +15,7 @@ final class EntryLoader {
   private final Set<Integer> waitingConsumerIds = new HashSet<>();
   private final Map<Integer, List<LogEntry>> resultsByConsumerId = new HashMap<>();
   private final List<LogRead> newReads = new ArrayList<>();
+  private long completedReadCount;
 
   /** Returns loaded entries that are still in the log, or requests them and returns none. */
   List<LogEntry> takeOrRequest(LogRead read, TermMap terms) {
@@ -36,8 +37,17 @@ final class EntryLoader {
   }
 
   void completeRead(LogRead read, List<LogEntry> entries) {
+    completedReadCount++;
     waitingConsumerIds.remove(read.consumerId());
     resultsByConsumerId.put(read.consumerId(), entries);
+  }
+
+  boolean isReading() {
+    return !waitingConsumerIds.isEmpty();
+  }
+
+  long getCompletedReadCount() {
+    return completedReadCount;
   }
 
   List<LogRead> drainReads() {

@@ -225,6 +225,14 @@ public final class RaftLog {
     return loader.drainReads();
   }
 
+  public boolean isReading() {
+    return loader.isReading();
+  }
+
+  public long getCompletedReadCount() {
+    return loader.getCompletedReadCount();
+  }
+
   public void completeRead(LogRead read, List<LogEntry> entries) {
     loader.completeRead(read, entries);
   }

@@ -181,7 +181,7 @@ public final class SimulatedDriver {
 
   private void startLogRead(LogRead read) {
     List<LogEntry> entries = storage.disk.readEntries(read, 1 + cluster.random.nextInt(4));
-    schedule(cluster.drawDelayMillis(4), () -> raft.onLogRead(read, entries));
+    schedule(node.readMillis + cluster.drawDelayMillis(4), () -> raft.onLogRead(read, entries));
   }
 
   private void startDownload(long minimumIndex) {

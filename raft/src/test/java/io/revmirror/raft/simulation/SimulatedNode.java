@@ -13,6 +13,7 @@ public final class SimulatedNode {
 
   SimulatedStorage storage = new SimulatedStorage();
   long syncMillis = 1;
+  long readMillis;
   long pausedUntilMillis;
   private final Cluster cluster;
   private final int id;
@@ -104,6 +105,10 @@ public final class SimulatedNode {
 
   public void pause(long durationMillis) {
     pausedUntilMillis = cluster.getNowMillis() + durationMillis;
+  }
+
+  public void setReadMillis(long newReadMillis) {
+    readMillis = newReadMillis;
   }
 
   public void setSyncMillis(long newSyncMillis) {

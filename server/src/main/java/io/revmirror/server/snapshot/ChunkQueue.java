@@ -11,6 +11,7 @@ import io.revmirror.protocol.transfer.BandwidthBudget;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +25,7 @@ final class ChunkQueue {
   private static final int MAX_QUEUE_LENGTH = 16_384;
   private static final int MAX_ACTIVE_READS = 2;
   private static final long MAX_WAIT_NANOS = SECONDS.toNanos(2);
+  private static final long STALL_NANOS = SECONDS.toNanos(5);
 
   private static final long EXPIRY_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
   private static final int EXPIRY_CHECKS_PER_LOG_LINE = 20;
@@ -45,7 +47,8 @@ final class ChunkQueue {
           Comparator.comparingLong(
                   (QueuedChunkRequest queued) -> queued.request().startTimeMillis())
               .thenComparingLong(QueuedChunkRequest::arrivalNanos));
-  private int activeReadCount;
+  private final AtomicInteger activeReadCount = new AtomicInteger();
+  private volatile long progressNanos;
   private boolean isWaitingForBudget;
   private boolean isExpiryScheduled;
   private long expiryCheckCount;
@@ -68,12 +71,18 @@ final class ChunkQueue {
 
   /** Reports the end of a read that {@link Server#serveRequest} started. */
   void finishRead() {
-    activeReadCount--;
+    progressNanos = environment.nanoTime();
+    activeReadCount.decrementAndGet();
     releaseRequests();
   }
 
+  /** Returns whether the disk has finished none of its reads for a chunk timeout. Thread-safe. */
+  boolean isStalled() {
+    return activeReadCount.get() > 0 && environment.nanoTime() - progressNanos >= STALL_NANOS;
+  }
+
   private void releaseRequests() {
-    while (!requests.isEmpty() && activeReadCount < MAX_ACTIVE_READS && !isWaitingForBudget) {
+    while (!requests.isEmpty() && activeReadCount.get() < MAX_ACTIVE_READS && !isWaitingForBudget) {
       long delayNanos = budget.pollDelayNanos();
       if (delayNanos > 0) {
         isWaitingForBudget = true;
@@ -82,7 +91,10 @@ final class ChunkQueue {
       }
       int readBytes = server.serveRequest(requests.remove());
       if (readBytes > 0) {
-        activeReadCount++;
+        if (activeReadCount.get() == 0) {
+          progressNanos = environment.nanoTime();
+        }
+        activeReadCount.incrementAndGet();
         budget.chargeBytes(readBytes);
       }
     }

@@ -102,7 +102,8 @@ public final class SnapshotService {
         Endpoint reporter = connection.getRemoteEndpoint();
         failedPeers.forEach(peer -> loop.execute(() -> peerFailures.addReport(peer, reporter)));
         holds.renewHold(revision);
-        connection.send(requestId, new HoldReply(store.findByRevision(revision) != null, isLeader));
+        boolean canServe = store.findByRevision(revision) != null && !queue.isStalled();
+        connection.send(requestId, new HoldReply(canServe, isLeader));
       }
       case ChunkRequest chunkRequest ->
           loop.execute(

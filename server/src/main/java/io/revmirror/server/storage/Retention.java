@@ -232,9 +232,10 @@ final class Retention {
 
   /**
    * Returns the bound on the log plus superseded checkpoints while downloads hold them. With the
-   * newest checkpoint and the one being written, it bounds the data directory.
+   * newest checkpoint and the one being written, it bounds the data directory. A quarter of the
+   * history's size remains for the next segment and those that await deletion.
    */
   private long getMaxHeldBytes(long maxHistoryBytes) {
-    return maxHistoryBytes + Math.min(3 * config.maxHistoryBytes(), quotaBytes / 3);
+    return maxHistoryBytes + Math.min(11 * config.maxHistoryBytes() / 4, quotaBytes / 3);
   }
 }

@@ -34,6 +34,11 @@ final class CommitBudget {
     requireRoom(0);
   }
 
+  /** Reverses {@link #chargeChange} for a row that the same commit overwrites. */
+  void refundChange(int payloadBytes) {
+    writtenBytes -= CHANGE_OVERHEAD_BYTES + payloadBytes;
+  }
+
   /** Throws if {@code changeCount} more changes cannot fit, however small they are. */
   void requireRoom(long changeCount) {
     requireBytes(changeCount * (CHANGE_OVERHEAD_BYTES + 1));

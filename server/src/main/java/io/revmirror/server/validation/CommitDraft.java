@@ -95,14 +95,20 @@ public final class CommitDraft implements RowReader {
 
   public void putRow(byte[] key, byte[] value) {
     checkKey(key);
+    putRow(key, value, getRow(key));
+  }
+
+  private void putRow(byte[] key, byte[] value, @Nullable StoredRow current) {
     if (value.length > Limits.MAX_VALUE_BYTES) {
       throw new CommitException(
           ErrorCode.VALUE_TOO_LARGE,
           "the value of key %s has %d bytes, limit %d"
               .formatted(Keys.toDisplayString(key), value.length, Limits.MAX_VALUE_BYTES));
     }
+    if (current != null && current.modRevision() == commitRevision) {
+      budget.refundChange(RowChange.getDataBytes(current));
+    }
     chargeChange(key.length + value.length);
-    StoredRow current = getRow(key);
     long createRevision = current == null ? commitRevision : current.createRevision();
     long version =
         current == null ? 1 : current.version() + (current.modRevision() < commitRevision ? 1 : 0);
@@ -153,11 +159,12 @@ public final class CommitDraft implements RowReader {
   }
 
   void incrementField(byte[] key, String pointer, long delta) {
+    checkKey(key);
     StoredRow current = getRow(key);
     meter.chargeParsing(getValueBytes(current), 1);
     try {
       byte[] value = current == null ? null : current.value();
-      putRow(key, JsonIncrement.addToField(key, value, pointer, delta));
+      putRow(key, JsonIncrement.addToField(key, value, pointer, delta), current);
     } catch (InvalidValueException e) {
       throw new CommitException(e);
     }

@@ -10,6 +10,7 @@ import io.revmirror.engine.model.KeyRange;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.Write;
 import java.util.stream.IntStream;
@@ -49,6 +50,19 @@ class InvalidCommitTest {
     beginWithValidRow()
         .putRow("d/" + "k".repeat(4000), value)
         .expectFailure(ErrorCode.COMMIT_TOO_LARGE);
+  }
+
+  @Test
+  void commitLimitCountsOnlyTheLastValueOfAnIncrementedRow() {
+    session
+        .beginTransaction()
+        .putRow("row", "{'text':'" + "v".repeat(12_000) + "'}")
+        .expectCommit();
+    TestTransaction transaction = session.beginTransaction();
+    for (int index = 0; index < 800; index++) {
+      transaction.addWrite(new Write.Increment(Keys.fromString("row"), "/n" + index, 1));
+    }
+    assertThat(transaction.call()).isInstanceOf(Committed.class);
   }
 
   @Test

@@ -103,6 +103,28 @@ class RetentionTest extends StorageTestBase {
   }
 
   @Test
+  void heldLogAndTheNextSegmentStayWithinFourTimesTheHistory() throws IOException {
+    long historyBytes = 8L * TestNode.SMALL_CONFIG.segmentBytes();
+    TestNode node = startNode(TestNode.SMALL_CONFIG.withMaxHistoryBytes(historyBytes), 10);
+    node.writeCheckpoint(false);
+    long peakBytes = 0;
+    for (int revision = 11; revision <= 600; revision++) {
+      renewHold(node, 10);
+      node.commitThrough(revision);
+      long logBytes = node.disk.getUsedBytes();
+      for (Path path : node.listFiles("checkpoint-")) {
+        try (DiskFile file = node.disk.openForReading(path)) {
+          logBytes -= file.getSize();
+        }
+      }
+      peakBytes = Math.max(peakBytes, logBytes);
+      node.writeCheckpoint(false);
+    }
+
+    assertThat(peakBytes).isBetween(3 * historyBytes, 4 * historyBytes);
+  }
+
+  @Test
   void downloadAtTheQuotaKeepsItsCheckpointWhileCommitsContinue() throws IOException {
     TestNode node = startDownloadAtQuota();
 

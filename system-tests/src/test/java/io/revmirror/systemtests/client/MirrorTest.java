@@ -78,6 +78,34 @@ class MirrorTest {
   }
 
   @Test
+  void closeDiscardsTheBacklogOfAListener() throws InterruptedException {
+    Mirror mirror = fixture.connectMirror(builder -> builder);
+    List<Thread> callingThreads = new CopyOnWriteArrayList<>();
+    CompletableFuture<Void> closed = new CompletableFuture<>();
+    mirror.addListener(
+        new ChangeListener() {
+          @Override
+          public void onCommit(CommitEvent event) {
+            callingThreads.add(Thread.currentThread());
+            closed.join();
+          }
+
+          @Override
+          public void onReload(long revision) {}
+        });
+    for (int index = 0; index < 3; index++) {
+      mirror.put(TEXT, "backlog", "value");
+    }
+    await().atMost(TIMEOUT).until(() -> !callingThreads.isEmpty());
+
+    mirror.close();
+    closed.complete(null);
+
+    assertThat(callingThreads.getFirst().join(TIMEOUT)).isTrue();
+    assertThat(callingThreads).hasSize(1);
+  }
+
+  @Test
   void disconnectedMirrorRefusesReadsThenReloads() {
     Mirror mirror = fixture.connectInterceptedMirror();
     List<String> events = recordEvents(mirror);

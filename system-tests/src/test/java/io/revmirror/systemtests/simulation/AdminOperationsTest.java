@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.revmirror.client.Mirror;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.admin.AdminClient;
@@ -238,24 +239,31 @@ class AdminOperationsTest {
     assertFails(movedAdmin.waitUntilSafeToStop(5, TIMEOUT), ErrorCode.NOT_READY);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void downloadLeavesFollowersWhoseDisksHang(int hangingCount) throws IOException {
+    waitForResult(admin.transferLeadership(5, TIMEOUT));
+    fillLogSegments();
+    waitForResult(admin.compact(TIMEOUT));
+    for (int nodeId = 1; nodeId <= hangingCount; nodeId++) {
+      fleet.getNodeMachine(nodeId).getProcess().stallWorkersFor(FAULT_NANOS);
+    }
+
+    Mirror mirror = fleet.configureBuilder(Mirror.builder(), adminProcess).start();
+
+    waitForResult(
+        CompletableFuture.runAsync(
+            () -> mirror.waitUntilReady(Duration.ofMinutes(5)),
+            task -> ApplicationThread.start(adminProcess, task)));
+  }
+
   @Test
   void nodeThatHasNotRestartedDownloadsASnapshotFromMovedNodes() throws IOException {
     AdminClient movedAdmin = moveAllNodes();
     waitForResult(movedAdmin.transferLeadership(5, TIMEOUT));
     fleet.network.blockLinks(
         fleet.network.getMachines(), List.of(fleet.getNodeMachine(1)), SECONDS.toNanos(120));
-    CompletableFuture<Void> writes =
-        CompletableFuture.runAsync(
-            () -> {
-              try (StoreClient client =
-                  fleet.configureBuilder(StoreClient.builder(), adminProcess).connect()) {
-                for (int index = 0; index < 10; index++) {
-                  client.put(new byte[1], new byte[100_000]);
-                }
-              }
-            },
-            task -> ApplicationThread.start(adminProcess, task));
-    waitForResult(writes);
+    fillLogSegments();
     fleet.runInterval(60);
     var _ = movedAdmin.compact(TIMEOUT);
     fleet.runInterval(60);
@@ -420,6 +428,21 @@ class AdminOperationsTest {
       waitForResult(movedAdmin.waitUntilReady(TIMEOUT));
     }
     return movedAdmin;
+  }
+
+  private void fillLogSegments() {
+    CompletableFuture<Void> writes =
+        CompletableFuture.runAsync(
+            () -> {
+              try (StoreClient client =
+                  fleet.configureBuilder(StoreClient.builder(), adminProcess).connect()) {
+                for (int index = 0; index < 10; index++) {
+                  client.put(new byte[1], new byte[100_000]);
+                }
+              }
+            },
+            task -> ApplicationThread.start(adminProcess, task));
+    waitForResult(writes);
   }
 
   private void rebootOnly(int... nodeIds) throws IOException {

@@ -76,7 +76,8 @@ final class ListenerDispatcher implements BatchSubscriber {
     }
   }
 
-  void close() {
+  @Override
+  public void close() {
     isClosed = true;
   }
 

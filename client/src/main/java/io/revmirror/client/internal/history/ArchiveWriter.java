@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
@@ -418,13 +419,12 @@ public final class ArchiveWriter implements Closeable {
 
   /** A segment that is neither belongs to a copy of this backup that another run has continued. */
   private boolean isExpiredOrContained(Segment stored) {
-    return segments.stream().allMatch(own -> own.baseRevision() > stored.baseRevision())
-        || segments.stream()
-            .anyMatch(
-                own ->
-                    own.baseRevision() == stored.baseRevision()
-                        && own.lastRevision() >= stored.lastRevision()
-                        && own.fileBytes() >= stored.fileBytes());
+    int index =
+        Collections.binarySearch(segments, stored, Comparator.comparingLong(Segment::baseRevision));
+    return index == -1
+        || (index >= 0
+            && segments.get(index).lastRevision() >= stored.lastRevision()
+            && segments.get(index).fileBytes() >= stored.fileBytes());
   }
 
   private synchronized Catalog createCatalog() {

@@ -12,4 +12,7 @@ public interface BatchSubscriber {
 
   /** Called at each tick of the loop. */
   void onTick();
+
+  /** Called when the mirror closes. */
+  default void close() {}
 }

@@ -294,6 +294,7 @@ public final class MirrorSync
       context.deferCloseUntil(loader.close(null, null));
       return;
     }
+    state.subscribers.forEach(BatchSubscriber::close);
     Engine cached =
         intact != null && intact.getRevision() > Engine.INITIAL_REVISION ? intact : null;
     context.deferCloseUntil(
