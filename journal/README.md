@@ -164,6 +164,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-checker-version-after-delete](bug-checker-version-after-delete.md): Not reproduced: a checker of recorded histories reported wrong row versions in every run.
 - [bug-checkpoint-directory-sync-leak](bug-checkpoint-directory-sync-leak.md): A failed directory sync after a checkpoint's rename left a file that no retention deleted
 - [bug-checks-through-removed-node](bug-checks-through-removed-node.md): `ready` and `verify` succeeded while a voter was down, if their endpoint was a removed node.
+- [bug-client-adopts-outdated-members](bug-client-adopts-outdated-members.md): Running clients adopted the outdated members of a node that was catching up, and lost the cluster.
 - [bug-close-waits-for-stalled-cache-disk](bug-close-waits-for-stalled-cache-disk.md): `Mirror.close()`, and a failing `connect()`, never returned while the disk of the cache directory was stalled.
 - [bug-close-while-dialing-leaks](bug-close-while-dialing-leaks.md): Closing a client that was still connecting leaked direct memory.
 - [bug-closed-instead-of-timeout](bug-closed-instead-of-timeout.md): A transaction's future could fail with `CLOSED` on an open client when it was cancelled or timed out.
@@ -181,6 +182,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-divergent-node-exit-code](bug-divergent-node-exit-code.md): A node whose checkpoint belonged to another history exited with `INVALID_REQUEST` instead of `DIGEST_MISMATCH`.
 - [bug-download-beside-checkpoint-fills-disk](bug-download-beside-checkpoint-fills-disk.md): At the disk quota, a follower that downloaded a snapshot while it wrote a checkpoint filled its file system
 - [bug-download-starves-at-disk-quota](bug-download-starves-at-disk-quota.md): At the disk quota, a download that was slower than one checkpoint never finished
+- [bug-download-stays-with-hanging-disk](bug-download-stays-with-hanging-disk.md): A snapshot download never left a follower whose disk hung.
 - [bug-earlier-client-reads-after-lost-commit](bug-earlier-client-reads-after-lost-commit.md): Open: a client before 0.5.0 that has seen a commit that a `vouch` loses continues to read the kept history.
 - [bug-earlier-mirror-queries-unrepaired-index](bug-earlier-mirror-queries-unrepaired-index.md): During an upgrade, a mirror of 0.4.0 still answered from an index that omits rows with empty arrays.
 - [bug-embedded-cluster-port-race](bug-embedded-cluster-port-race.md): `EmbeddedCluster` could lose a node's port to another socket, which failed tests now and then.
@@ -213,6 +215,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-half-open-link-bypasses-vouch-fence](bug-half-open-link-bypasses-vouch-fence.md): A mirror that had read a commit which a `vouch` lost continued on the kept history, if one of its connections was half-open.
 - [bug-health-checks-ignore-stalled-disk](bug-health-checks-ignore-stalled-disk.md): `safe-to-stop` and `ready` counted a follower whose disk synced nothing, and the approved stop ended all commits.
 - [bug-held-history-counts-against-quota](bug-held-history-counts-against-quota.md): History that a slow reader held counted against the disk quota, so writes were refused early
+- [bug-held-log-exceeds-disk-bound](bug-held-log-exceeds-disk-bound.md): A data directory exceeded its documented bound for seconds while a slow reader held the log.
 - [bug-id-before-empty-commit-expires](bug-id-before-empty-commit-expires.md): An acknowledged id resolved to `OUTCOME_EXPIRED` although the history was whole, if it or a later commit of its session had changed nothing.
 - [bug-idle-etcd-streams-refuse-writes](bug-idle-etcd-streams-refuse-writes.md): Idle etcd watch streams filled the memory budget, and every etcd write then failed.
 - [bug-idle-session-outcome-expires](bug-idle-session-outcome-expires.md): The id of a client that had been idle for about a day resolved as `OUTCOME_EXPIRED` at once.
@@ -232,9 +235,11 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-late-etcd-write](bug-late-etcd-write.md): An etcd write could commit after its timeout, and undo a delete that followed that timeout.
 - [bug-late-mount-destroys-backup](bug-late-mount-destroys-backup.md): A continuous backup that started before its volume was mounted destroyed the backup on that volume.
 - [bug-late-write-of-busy-connection](bug-late-write-of-busy-connection.md): An etcd write of a client that keeps writing committed after its timeout and undid a later delete.
+- [bug-leader-with-hanging-read](bug-leader-with-hanging-read.md): A leader whose disk hung kept leading while a follower needed entries from that disk, and all commits stopped.
 - [bug-learner-reports-ready](bug-learner-reports-ready.md): A learner's `/readyz` was 200, and a removed follower claimed that the cluster had no leader.
 - [bug-list-indexes-not-validated](bug-list-indexes-not-validated.md): A transaction that listed the indexes, or caught a query's failure, committed although the indexes had changed.
 - [bug-listed-indexes-share-arrays](bug-listed-indexes-share-arrays.md): `listIndexes()` on a mirror returned the arrays of the mirror's own catalog.
+- [bug-listener-outlives-mirror](bug-listener-outlives-mirror.md): A listener received its backlog after `Mirror.close()`.
 - [bug-lost-commit-returned-after-vouch](bug-lost-commit-returned-after-vouch.md): A write whose reply arrived after a `vouch` had lost it returned as saved, and later reads of the process lacked it without an error.
 - [bug-lost-probe-keeps-mirror-stale](bug-lost-probe-keeps-mirror-stale.md): After a vouch, a probe of a lost revision kept a mirror `STALE`, or made it report a digest mismatch and reload.
 - [bug-lost-revision-looked-confirmed](bug-lost-revision-looked-confirmed.md): After a `vouch` skipped the lost revisions, a process that had seen one continued, and a barrier or `readAtLeast` for one succeeded.
@@ -267,6 +272,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-renewal-of-copied-certificate](bug-renewal-of-copied-certificate.md): `certs renew` wrote an admin key into the directory of a reader that held a copy of the admin's public certificate.
 - [bug-renumbering-before-admission](bug-renumbering-before-admission.md): An expired commit, or one of a revoked identity, renumbered the row of its guard.
 - [bug-renumbering-exceeds-commit-limit](bug-renumbering-exceeds-commit-limit.md): With `max-commit-bytes` at 8 MiB, a renumbering could exceed the limit on every retry.
+- [bug-repeated-increments-too-large](bug-repeated-increments-too-large.md): A transaction with 800 increments of one 11 KB row failed with `COMMIT_TOO_LARGE`.
 - [bug-resolve-inside-body](bug-resolve-inside-body.md): `resolveCommit` and `waitForPropagation` worked inside a transaction body.
 - [bug-restore-confirms-omitted-revision](bug-restore-confirms-omitted-revision.md): After a restore, a barrier or minimum revision confirmed a commit that the backup lacked.
 - [bug-restore-forgets-ambiguous-revisions](bug-restore-forgets-ambiguous-revisions.md): After a `vouch` and a `restore`, a guard on a lost commit's revision matched the abandoned write again.
@@ -316,10 +322,12 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-two-common-names](bug-two-common-names.md): A certificate with the subject `CN=alice,CN=Users,...` got the name `Users`, so revoking `alice` had no effect.
 - [bug-typed-absent-computed-member](bug-typed-absent-computed-member.md): Under `NON_NULL`, a typed read accepted a row that lacked an indexed computed member, so a query missed it.
 - [bug-typed-checks-refused-valid-use](bug-typed-checks-refused-valid-use.md): The stricter typed checks refused reads and writes that were correct in 0.4.0.
+- [bug-typed-computed-collection](bug-typed-computed-collection.md): Open: under Jackson 2, some classes with a computed collection do not read back what a typed put saved.
 - [bug-typed-ignored-field](bug-typed-ignored-field.md): Open: a merge drops a change of an unwritten member that its comparison does not encode.
 - [bug-typed-nondeterministic-decoding](bug-typed-nondeterministic-decoding.md): Open: a valid merge is refused if two decodings of its row differ.
 - [bug-typed-put-reads-back-initial-value](bug-typed-put-reads-back-initial-value.md): A typed put of false, null or an empty list read back as the field's initial value, if the mapper omitted it.
 - [bug-typed-row-missed-by-query](bug-typed-row-missed-by-query.md): A typed row decoded to a value whose query missed it, so a revocation by index left the row.
+- [bug-typed-sibling-hides-member](bug-typed-sibling-hides-member.md): A typed read accepted an array element without its indexed computed member if another element stored that name, so a query missed the row.
 - [bug-typed-unchecked-members](bug-typed-unchecked-members.md): A typed read returned a value that its query missed, and a merge dropped a change, for members that the index check did not see.
 - [bug-typed-varying-members](bug-typed-varying-members.md): Open: the typed checks misjudged varying members, and still accept wrong cases that they cannot tell from valid ones.
 - [bug-typed-wide-comparison](bug-typed-wide-comparison.md): A wider comparison of unwritten members dropped a password change and refused valid merges.

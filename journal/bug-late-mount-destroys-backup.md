@@ -11,7 +11,7 @@ or if the catalog shares no snapshot with its own, or lists a segment that is ne
 **Failed attempts.** c2dbeb40 accepted any catalog that shared a snapshot with its own, and did not check the deletions at its start. A model that checked it lost the later one of two copies,
 and all files of a volume that appeared during the start. 21fcd267 checked only the inode, and another model lost a backup whose files were moved into the directory.
 After e6aa5eef exited in that case, a third found that the next run deleted the running backup's files, so those now move to a subdirectory.
-That model also lost a later copy of the same backup, which shares a snapshot too.
+That model also lost a later copy of the same backup, which shares a snapshot too. 7a8b683a compared all pairs of segments, which slowed a long backup.
 
 | Rejected option, by reasoning | Why |
 |---|---|

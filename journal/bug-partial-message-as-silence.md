@@ -20,8 +20,12 @@ It also kept a mirror stale for 15 s on a second slow follower beside a fast lea
 That delays the recovery on a mirror's own slow link: from 11 to 13 s for one mirror, and from 19 to 27 s for 60, against transfers of 3.2 and 9.6 s.
 At 2 Mbit/s, 1 MB took 20 s instead of 7. All three exceed the finder's limit of twice the transfer plus 5 s.
 
-For 30 s after two slow replies, a `StoreClient` read also timed out on one slow node. Without that memory, each read on a slow link would share it with a second copy.
-In the last third of its timeout, a read now requests that copy if its reply is too slow to arrive in time, or is queued behind another (`SlowNodeReadTest`, `FrameAssemblerTest`).
-With one node at 2 Mbit/s, a read of 1 MB takes 2.1 s. If the client's own link is the slow one, the copy competes with the replies that are still arriving.
+**Open.** For 30 s after two slow replies, a `StoreClient` read waits for one slow node. Without that memory, each read on a slow link would share it with a second copy.
+`SlowTransferTest.readLeavesOneSlowNodeAfterAllLinksWereSlow` is an expected failure.
+Until it requests a second copy, the client sees the same in that test as in `readRequestsNoFurtherCopyWhileRepliesArrive`, which forbids the copy.
+So no rule on `isReceivingMessage` passes both.
+
+**Attempt, undone.** f1801a37 requested the copy in the last third of the timeout, if the reply was too slow or still queued. That fixed the case, but a model that checked it
+limited the client's own link to 12 Mbit/s: the copies delayed the other replies, and 27 of 30 reads failed instead of 8 of 31.
 
 The limit on upload progress let [a queued commit restart an upload](bug-queued-commit-restarts-upload.md).

@@ -201,11 +201,6 @@ public final class RpcConnection {
     return connection.isReceivingMessage(maxIdleNanos);
   }
 
-  /** See {@link Connection#isReplyDelayed(long, long)}. */
-  public boolean isReplyDelayed(long requestId, long remainingNanos) {
-    return connection.isReplyDelayed(requestId, remainingNanos);
-  }
-
   /** See {@link Connection#setReadEnabled(boolean)}. */
   public void setReadEnabled(boolean enabled) {
     connection.setReadEnabled(enabled);

@@ -48,14 +48,6 @@ public interface Connection {
     return false;
   }
 
-  /**
-   * Returns whether a partly received message is ahead of the reply to {@code requestId}, or is
-   * that reply and needs more than {@code remainingNanos} at its average rate. Call it on the loop.
-   */
-  default boolean isReplyDelayed(long requestId, long remainingNanos) {
-    return false;
-  }
-
   /** Stops or resumes reading the socket. Messages that were already read are still delivered. */
   void setReadEnabled(boolean enabled);
 

@@ -67,18 +67,6 @@ final class FrameAssembler {
     return body != null;
   }
 
-  /**
-   * Returns how much of the frame of {@code requestId} has arrived, or 0 unless it is the current
-   * one.
-   */
-  double getReceivedFraction(long requestId) {
-    return body != null
-            && bodyOffset >= FrameCodec.MAX_HEADER_BYTES
-            && FrameCodec.readRequestId(body) == requestId
-        ? (double) bodyOffset / bodyBytes
-        : 0;
-  }
-
   /** Charges later frames to {@code newBudget}. */
   void setBudget(Semaphore newBudget) {
     budget = newBudget;

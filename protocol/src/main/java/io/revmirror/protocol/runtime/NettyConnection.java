@@ -69,7 +69,6 @@ final class NettyConnection implements Connection {
   private volatile boolean receivedFrame;
   private volatile boolean hasPartialFrame;
   private volatile long partialReadNanos;
-  private long partialStartNanos;
   private long partialNotificationNanos;
   private @Nullable ConnectionHandler handler;
   private Cancellable dial = () -> {};
@@ -199,14 +198,6 @@ final class NettyConnection implements Connection {
   @Override
   public boolean isReceivingMessage(long maxIdleNanos) {
     return hasPartialFrame && System.nanoTime() - partialReadNanos <= maxIdleNanos;
-  }
-
-  @Override
-  public boolean isReplyDelayed(long requestId, long remainingNanos) {
-    long elapsedNanos = System.nanoTime() - partialStartNanos;
-    return hasPartialFrame
-        && assembler.getReceivedFraction(requestId) * (elapsedNanos + remainingNanos)
-            < elapsedNanos;
   }
 
   @Override
@@ -372,7 +363,6 @@ final class NettyConnection implements Connection {
     partialReadNanos = nowNanos;
     if (!hasPartialFrame) {
       hasPartialFrame = true;
-      partialStartNanos = nowNanos;
       partialNotificationNanos = nowNanos;
     } else if (!moving && nowNanos - partialNotificationNanos >= PARTIAL_MESSAGE_INTERVAL_NANOS) {
       partialNotificationNanos = nowNanos;

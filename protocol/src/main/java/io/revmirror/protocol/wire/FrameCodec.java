@@ -20,9 +20,6 @@ public final class FrameCodec {
   /** The size of the length prefix. */
   public static final int PREFIX_BYTES = Integer.BYTES;
 
-  /** The most bytes that the type id and the request id take. */
-  public static final int MAX_HEADER_BYTES = 11;
-
   /** The largest body: a commit of the highest configurable size, with its reads or its batch. */
   public static final int MAX_BODY_BYTES = 4 * Limits.MAX_COMMIT_BYTES;
 
@@ -61,13 +58,6 @@ public final class FrameCodec {
       writer.truncateTo(frameOffset);
       throw e;
     }
-  }
-
-  /** Returns the request id from the first {@link #MAX_HEADER_BYTES} of {@code body}. */
-  public static long readRequestId(byte[] body) {
-    ByteReader reader = new ByteReader(body, 0, MAX_HEADER_BYTES);
-    var _ = reader.readByte();
-    return reader.readVarLong();
   }
 
   /**

@@ -3,7 +3,6 @@ package io.revmirror.protocol.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.protocol.ErrorCode;
@@ -52,25 +51,6 @@ class FrameAssemblerTest {
 
     first.discardFrame();
     assertThat(createAssembler(budget).readFrame(Unpooled.copyInt(1 << 20))).isNull();
-  }
-
-  @Test
-  void reportsProgressOnlyForTheRequestOfTheCurrentFrame() throws IOException {
-    ByteWriter writer = new ByteWriter();
-    FrameCodec.writeFrame(
-        writer, 300, new Failure(ErrorCode.STALE, "x".repeat(400)), WireVersion.CURRENT);
-    ByteBuf input = Unpooled.wrappedBuffer(writer.toByteArray());
-    FrameAssembler assembler = createAssembler(new Semaphore(Integer.MAX_VALUE));
-
-    assertThat(assembler.readFrame(input.readSlice(6))).isNull();
-    assertThat(assembler.getReceivedFraction(300)).isZero();
-
-    assertThat(assembler.readFrame(input.readSlice(100))).isNull();
-    assertThat(assembler.getReceivedFraction(300)).isBetween(0.24, 0.26);
-    assertThat(assembler.getReceivedFraction(301)).isZero();
-
-    assertThat(assembler.readFrame(input)).isNotNull();
-    assertThat(assembler.getReceivedFraction(300)).isZero();
   }
 
   private static FrameAssembler createAssembler(Semaphore budget) {

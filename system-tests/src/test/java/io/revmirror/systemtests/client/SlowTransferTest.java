@@ -5,6 +5,7 @@ import static io.revmirror.systemtests.client.ClientFixture.TIMEOUT;
 import static io.revmirror.systemtests.client.ClientFixture.readText;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.revmirror.client.Mirror;
@@ -211,6 +212,28 @@ class SlowTransferTest {
     }
   }
 
+  @Test
+  void readLeavesOneSlowNodeAfterAllLinksWereSlow() throws IOException {
+    try (PartialReplyEnvironment partialReplies = new PartialReplyEnvironment();
+        ClientFixture fixture = new ClientFixture(directory, 3);
+        StoreClient client = connectReader(fixture, partialReplies)) {
+      await()
+          .atMost(TIMEOUT)
+          .pollInSameThread()
+          .until(
+              () -> {
+                assertThatThrownBy(() -> readText(client, KEY))
+                    .isInstanceOf(UnavailableException.class);
+                return partialReplies.requestCount.getAndSet(0) == 2;
+              });
+      partialReplies.maxStalledRequestCount = 1;
+
+      Throwable failure = catchThrowable(() -> readText(client, KEY));
+
+      ExpectedFailure.assertFails("UnavailableException", () -> assertThat(failure).isNull());
+    }
+  }
+
   private static StoreClient connectReader(
       ClientFixture fixture, PartialReplyEnvironment partialReplies) {
     return fixture
@@ -276,6 +299,7 @@ class SlowTransferTest {
   /** Makes the reply to each {@link GetRequest} appear to arrive without end. */
   private static final class PartialReplyEnvironment extends ForwardingEnvironment {
     final AtomicInteger requestCount = new AtomicInteger();
+    volatile int maxStalledRequestCount = Integer.MAX_VALUE;
 
     /** Once it is set, the batches of every other node arrive without end too. */
     volatile Endpoint fastEndpoint;
@@ -307,11 +331,11 @@ class SlowTransferTest {
                 if (method.getName().equals("isReceivingMessage")) {
                   return true;
                 }
-                if (method.getName().equals("send") && arguments[1] instanceof GetRequest) {
-                  requestCount.incrementAndGet();
-                  return null;
-                }
-                return method.invoke(connection, arguments);
+                return method.getName().equals("send")
+                        && arguments[1] instanceof GetRequest
+                        && requestCount.incrementAndGet() <= maxStalledRequestCount
+                    ? null
+                    : method.invoke(connection, arguments);
               });
     }
   }

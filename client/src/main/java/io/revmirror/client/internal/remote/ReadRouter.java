@@ -15,10 +15,9 @@ import io.revmirror.protocol.Message;
 import io.revmirror.protocol.read.CloseView;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -37,8 +36,6 @@ final class ReadRouter {
    * The first reply on a view, when its request was sent, and the connection that holds the view.
    */
   record OpenedView<R>(RpcConnection connection, R reply, long sentNanos) {}
-
-  private record SentRequest(RpcConnection connection, long requestId) {}
 
   private final ClientContext context;
   private final ClusterConnections cluster;
@@ -135,7 +132,7 @@ final class ReadRouter {
     private final CompletableFuture<OpenedView<R>> future;
     private final long startNanos = context.getNanoTime();
     private final long deadlineNanos = startNanos + context.getConfig().readTimeoutNanos();
-    private final Map<NodeLink, SentRequest> pendingLinks = new LinkedHashMap<>();
+    private final List<NodeLink> pendingLinks = new ArrayList<>();
     private long hedgeNanos;
     private @Nullable RpcException lastFailure;
 
@@ -152,9 +149,9 @@ final class ReadRouter {
       if (context.hasPassed(deadlineNanos)) {
         future.completeExceptionally(createTimeoutFailure());
       } else if (pendingLinks.isEmpty() || (context.hasPassed(hedgeNanos) && !detectSlowLink())) {
-        pendingLinks.keySet().forEach(NodeLink::markSuspected);
+        pendingLinks.forEach(NodeLink::markSuspected);
         cluster.rankNodes(seed).stream()
-            .filter(link -> !pendingLinks.containsKey(link))
+            .filter(link -> !pendingLinks.contains(link))
             .findFirst()
             .ifPresent(this::sendRequest);
       }
@@ -162,27 +159,16 @@ final class ReadRouter {
 
     /**
      * Returns whether a reply is arriving over a slow link of this client, which a further copy
-     * would have to share. One slow transfer may be the node's fault, so it takes two at first, and
-     * before a likely timeout.
+     * would have to share. One slow transfer may be the node's fault, so it takes two at first.
      */
     private boolean detectSlowLink() {
       long transferCount =
-          pendingLinks.keySet().stream()
-              .filter(link -> link.isReceivingMessage(HEDGE_DELAY_NANOS))
-              .count();
-      if (transferCount < (context.hasPassed(slowLinkEndNanos) || isTimeoutLikely() ? 2 : 1)) {
+          pendingLinks.stream().filter(link -> link.isReceivingMessage(HEDGE_DELAY_NANOS)).count();
+      if (transferCount < (context.hasPassed(slowLinkEndNanos) ? 2 : 1)) {
         return false;
       }
       slowLinkEndNanos = context.getNanoTime() + SLOW_LINK_NANOS;
       return true;
-    }
-
-    /** Returns whether the last third of the timeout has begun, and every reply is delayed. */
-    private boolean isTimeoutLikely() {
-      long remainingNanos = deadlineNanos - context.getNanoTime();
-      return remainingNanos <= context.getConfig().readTimeoutNanos() / 3
-          && pendingLinks.values().stream()
-              .allMatch(sent -> sent.connection().isReplyDelayed(sent.requestId(), remainingNanos));
     }
 
     private RevmirrorException createTimeoutFailure() {
@@ -196,7 +182,7 @@ final class ReadRouter {
 
     private void sendRequest(NodeLink link) {
       RpcConnection connection = link.getConnection();
-      pendingLinks.put(link, new SentRequest(connection, connection.getNextRequestId()));
+      pendingLinks.add(link);
       long sentNanos = context.getNanoTime();
       hedgeNanos = sentNanos + HEDGE_DELAY_NANOS;
       Futures.handleReply(
