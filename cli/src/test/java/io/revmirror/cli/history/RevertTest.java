@@ -24,6 +24,7 @@ import io.revmirror.engine.disk.DiskFile;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.engine.model.Keys;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -158,6 +159,51 @@ class RevertTest extends BackupFixture {
         .map(SkippedRow::toString)
         .containsExactly("permission: " + expectedCause + " at revision 4 by loopback");
     assertThat(readRows()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void skipsRestoredRowsWhoseRevertWasUndone(boolean hasGap) throws IOException {
+    commitWrites("", "deleted=viewer", "kept=viewer", "updated=viewer");
+    long revision =
+        commitWrites(
+            "job", "absent=admin", "deleted", "inserted=admin", "kept=admin", "updated=admin");
+    waitUntilSaved();
+    ChangeSelection selection = selectRevisions(revision, revision);
+    try (Revert revert = prepareRevert(selection)) {
+      revert.apply(TransactionOptions.DEFAULT, _ -> {});
+    }
+    waitUntilSaved();
+    RevertPlan plan =
+        RevertPlan.readArchive(
+            ArchiveReader.open(new LocalDisk(), backupDirectory),
+            selection,
+            "revert of %d-%<d.".formatted(revision));
+    commitWrites("undo", "deleted", "inserted=admin", "updated=admin");
+
+    RevertResult result;
+    if (hasGap) {
+      result =
+          client
+              .readFresh(
+                  view -> {
+                    plan.compareRows(view, /* mayHaveOtherHistory= */ false);
+                    return plan.createResult(0);
+                  })
+              .value();
+    } else {
+      try (Revert revert = prepareRevert(selection)) {
+        result = revert.apply(TransactionOptions.DEFAULT, _ -> {});
+      }
+    }
+
+    assertThat(result.skippedRows())
+        .allMatch(row -> row.getCause() == SkippedRow.Cause.CHANGED)
+        .map(row -> Keys.toDisplayString(row.getRawKey()))
+        .containsExactly("deleted", "inserted", "updated");
+    assertThat(result.unchangedCount()).isEqualTo(2);
+    assertThat(readRows())
+        .isEqualTo(Map.of("inserted", "admin", "kept", "viewer", "updated", "admin"));
   }
 
   @Test

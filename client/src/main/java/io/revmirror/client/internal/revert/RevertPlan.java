@@ -194,7 +194,10 @@ public final class RevertPlan {
    * @param mayHaveOtherHistory whether an equal revision may belong to another commit
    */
   public synchronized void compareRows(View view, boolean mayHaveOtherHistory) {
-    List<RevertedRow> rows = sortedRows.values().stream().filter(RevertedRow::needsWrite).toList();
+    List<RevertedRow> rows =
+        sortedRows.values().stream()
+            .filter(row -> row.needsWrite() || row.state == RevertedRow.State.UNCHANGED)
+            .toList();
     NavigableMap<byte[], Row<byte[]>> page = new TreeMap<>(Keys.ORDER);
     boolean isLastPage = false;
     for (RevertedRow row : rows) {

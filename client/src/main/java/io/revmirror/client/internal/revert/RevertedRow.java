@@ -60,6 +60,8 @@ final class RevertedRow {
       } else {
         skipRow(SkippedRow.Cause.CHANGED, description.get());
       }
+    } else if (state == State.UNCHANGED && !Arrays.equals(value, targetValue)) {
+      markSkipped(SkippedRow.Cause.CHANGED, description.get());
     }
     currentValue = value;
   }
@@ -83,8 +85,12 @@ final class RevertedRow {
 
   void skipRow(SkippedRow.Cause cause, String message) {
     if (state == State.PENDING) {
-      state = State.SKIPPED;
-      skip = new SkippedRow(key, cause, message);
+      markSkipped(cause, message);
     }
+  }
+
+  private void markSkipped(SkippedRow.Cause cause, String message) {
+    state = State.SKIPPED;
+    skip = new SkippedRow(key, cause, message);
   }
 }
