@@ -11,9 +11,7 @@ import io.revmirror.cli.command.Subcommand;
 import io.revmirror.cli.command.UsageException;
 import io.revmirror.client.BulkWriter;
 import io.revmirror.client.RevmirrorException;
-import io.revmirror.client.View;
-import io.revmirror.engine.model.IndexDefinition;
-import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.client.internal.api.IndexedPointers;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.Limits;
 import io.revmirror.protocol.ErrorCode;
@@ -123,7 +121,8 @@ final class ImportCommand extends Subcommand {
 
   private void importRows(Reader input) {
     IndexedNameCheck nameCheck =
-        new IndexedNameCheck(allowsSimilarNames ? List.of() : listIndexes());
+        new IndexedNameCheck(
+            allowsSimilarNames ? List.of() : IndexedPointers.readPointers(getClient()));
     BulkWriter writer = getClient().openBulkWriter(reason.createOptions());
     ShutdownDelay.beginDelay(getErrorOutput());
     ImportJob job = new ImportJob(writer, firstLine);
@@ -153,10 +152,6 @@ final class ImportCommand extends Subcommand {
       throw createLineError(
           e.getCode(), job.getResumeLine(), e.getMessage() + " (" + job.describeProgress() + ")");
     }
-  }
-
-  private List<IndexSpec> listIndexes() {
-    return getClient().read(View::listIndexes).value().stream().map(IndexDefinition::spec).toList();
   }
 
   /**

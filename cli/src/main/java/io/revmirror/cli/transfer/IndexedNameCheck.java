@@ -4,9 +4,8 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.JsonToken;
 import io.revmirror.cli.command.Json;
-import io.revmirror.engine.model.IndexField;
-import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.Keys;
+import io.revmirror.protocol.read.IndexedPointer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -47,17 +46,17 @@ final class IndexedNameCheck {
   /** Longest prefix first. */
   private final List<Scope> scopes = new ArrayList<>();
 
-  IndexedNameCheck(List<IndexSpec> indexes) {
-    for (IndexSpec scopeIndex : indexes) {
+  IndexedNameCheck(List<IndexedPointer> pointers) {
+    Set<byte[]> keyPrefixes = new TreeSet<>(Keys.ORDER);
+    pointers.forEach(indexed -> keyPrefixes.add(indexed.keyPrefix()));
+    for (byte[] keyPrefix : keyPrefixes) {
       Member root = new Member();
-      for (IndexSpec index : indexes) {
-        for (IndexField field : index.fields()) {
-          if (index.coversKey(scopeIndex.keyPrefix()) && field instanceof IndexField.Json json) {
-            root.addPath(JsonPointer.compile(json.pointer()));
-          }
+      for (IndexedPointer indexed : pointers) {
+        if (Keys.hasPrefix(keyPrefix, indexed.keyPrefix())) {
+          root.addPath(JsonPointer.compile(indexed.pointer()));
         }
       }
-      scopes.add(new Scope(scopeIndex.keyPrefix(), root));
+      scopes.add(new Scope(keyPrefix, root));
     }
     scopes.sort(Comparator.comparingInt(scope -> -scope.keyPrefix().length));
   }

@@ -16,6 +16,7 @@ import io.grpc.stub.MetadataUtils;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.revmirror.cli.CommandRun;
 import io.revmirror.cli.certs.CertificateAuthority;
 import io.revmirror.cli.monitoring.MonitoringServer;
 import io.revmirror.client.BulkWriter;
@@ -31,6 +32,7 @@ import io.revmirror.client.View;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.Futures;
+import io.revmirror.client.internal.api.IndexedPointers;
 import io.revmirror.client.internal.transaction.RangeDeletions;
 import io.revmirror.engine.model.CommitOrigin;
 import io.revmirror.engine.model.FieldType;
@@ -65,6 +67,7 @@ import io.revmirror.protocol.commit.RetryTiming;
 import io.revmirror.protocol.commit.Write;
 import io.revmirror.protocol.propagation.FloorReport;
 import io.revmirror.protocol.read.CountRequest;
+import io.revmirror.protocol.read.IndexedPointer;
 import io.revmirror.protocol.read.MultiGetRequest;
 import io.revmirror.protocol.read.Probe;
 import io.revmirror.protocol.read.ScanRequest;
@@ -84,6 +87,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -229,6 +233,50 @@ class AccessControlTest {
       assertDenied(() -> billing.createIndex(existing.asUnique()));
       assertDenied(() -> billing.createIndex(IndexSpec.of("new", "invoices/", field)));
       assertDenied(() -> billing.createIndex(IndexSpec.of("secrets", "secrets/", field)));
+    }
+  }
+
+  @Test
+  void importChecksNamesAgainstAnIndexWiderThanItsPrefix() throws Exception {
+    TlsConfig writerTls = issueCertificate("importer", Role.WRITER, "grants/eu/");
+    Path file = Files.writeString(directory.resolve("grants.csv"), "id,User\n17,ann\n");
+    Object[] arguments = {
+      "import",
+      file,
+      "--key-field=id",
+      "--prefix=grants/eu/",
+      "--tls-dir=" + writerTls.certificateFile().getParent()
+    };
+    try (StoreClient admin = connectClient(adminTls)) {
+      admin.createIndex(IndexSpec.of("by_user", "grants/", IndexField.ofJson("/user")));
+      admin.waitForIndex("by_user", TIMEOUT);
+
+      assertThat(CommandRun.start(cluster.getEndpoints(), arguments).waitForError())
+          .contains("'User' would not be indexed", "0 rows saved");
+
+      Files.writeString(file, "id,user\n17,ann\n");
+      CommandRun.start(cluster.getEndpoints(), arguments).waitForOutput();
+      assertThat(admin.readFresh(view -> view.count(Table.RAW.getIndex("by_user"), "ann")).value())
+          .isOne();
+    }
+  }
+
+  @Test
+  void hiddenIndexRevealsOnlyItsPointersAndOnlyToItsWriters() throws Exception {
+    try (StoreClient admin = connectClient(adminTls);
+        StoreClient writer = connectClient(issueCertificate("eu-writer", Role.WRITER, "cars/eu/"));
+        StoreClient reader =
+            connectClient(issueCertificate("eu-reader", Role.READER, "cars/eu/"))) {
+      admin.createIndex(IndexSpec.of("by_plate", "cars/", IndexField.ofJson("/plate")));
+      admin.createIndex(IndexSpec.of("by_state", "cars/us/", IndexField.ofJson("/state")));
+      admin.waitForIndex("by_plate", TIMEOUT);
+      admin.waitForIndex("by_state", TIMEOUT);
+
+      assertThat(IndexedPointers.readPointers(writer))
+          .map(IndexedPointer::pointer)
+          .containsExactly("/plate");
+      assertThat(IndexedPointers.readPointers(reader)).isEmpty();
+      assertThat(writer.read(View::listIndexes).value()).isEmpty();
     }
   }
 

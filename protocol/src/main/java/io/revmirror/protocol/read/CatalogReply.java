@@ -4,16 +4,32 @@ import io.revmirror.engine.codec.ByteReader;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.IndexCatalog;
 import io.revmirror.protocol.Message;
+import java.util.List;
 
-/** The index definitions at the revision of the view. */
-public record CatalogReply(long revision, IndexCatalog catalog) implements Message {
+/**
+ * The index definitions at the revision of the view.
+ *
+ * @param catalog the indexes that the identity may read
+ * @param hiddenIndexPointers the pointers of the other indexes that cover keys which it may write
+ */
+public record CatalogReply(
+    long revision, IndexCatalog catalog, List<IndexedPointer> hiddenIndexPointers)
+    implements Message {
   public static CatalogReply readFrom(ByteReader reader) {
-    return new CatalogReply(reader.readVarLong(), IndexCatalog.readFrom(reader));
+    return new CatalogReply(
+        reader.readVarLong(),
+        IndexCatalog.readFrom(reader),
+        reader.hasRemaining() ? reader.readList(IndexedPointer::readFrom) : List.of());
   }
 
   @Override
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(revision);
     catalog.writeTo(writer);
+  }
+
+  @Override
+  public void writeSecondExtensionTo(ByteWriter writer) {
+    writer.writeList(hiddenIndexPointers, IndexedPointer::writeTo);
   }
 }

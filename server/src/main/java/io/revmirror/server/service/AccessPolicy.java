@@ -69,6 +69,13 @@ final class AccessPolicy {
     return identity.canReadRange(KeyRange.ofPrefix(index.spec().keyPrefix()));
   }
 
+  /** Returns whether {@code identity} may write rows of {@code index}, but not read the index. */
+  static boolean writesToHiddenIndex(Identity identity, IndexDefinition index) {
+    return identity.hasRole(Role.WRITER)
+        && !canReadIndex(identity, index)
+        && identity.keyPrefixes().stream().map(Keys::fromString).anyMatch(index.spec()::coversKey);
+  }
+
   /** Returns the denial, or null if the request is allowed. */
   @Nullable Failure checkRequest(Message request) {
     return switch (request) {

@@ -15,6 +15,7 @@ import io.revmirror.protocol.read.CountReply;
 import io.revmirror.protocol.read.CountRequest;
 import io.revmirror.protocol.read.GetReply;
 import io.revmirror.protocol.read.GetRequest;
+import io.revmirror.protocol.read.IndexedPointer;
 import io.revmirror.protocol.read.MultiGetReply;
 import io.revmirror.protocol.read.MultiGetRequest;
 import io.revmirror.protocol.read.ScanReply;
@@ -76,7 +77,10 @@ final class ViewReader {
                   new CountReply(
                       view.getRevision(), countRange(view, count.space(), count.range())));
       case CatalogRequest _ ->
-          new CatalogReply(view.getRevision(), getReadableCatalog(view.getCatalog()));
+          new CatalogReply(
+              view.getRevision(),
+              getReadableCatalog(view.getCatalog()),
+              listHiddenIndexPointers(view.getCatalog()));
     };
   }
 
@@ -119,6 +123,13 @@ final class ViewReader {
             .filter(index -> AccessPolicy.canReadIndex(identity, index))
             .toList(),
         catalog.nextIndexId());
+  }
+
+  private List<IndexedPointer> listHiddenIndexPointers(IndexCatalog catalog) {
+    return catalog.definitions().stream()
+        .filter(index -> AccessPolicy.writesToHiddenIndex(identity, index))
+        .flatMap(IndexedPointer::streamPointers)
+        .toList();
   }
 
   private static long countRange(EngineView view, int space, KeyRange range) {

@@ -20,6 +20,7 @@ import io.revmirror.protocol.read.CountReply;
 import io.revmirror.protocol.read.CountRequest;
 import io.revmirror.protocol.read.GetReply;
 import io.revmirror.protocol.read.GetRequest;
+import io.revmirror.protocol.read.IndexedPointer;
 import io.revmirror.protocol.read.MultiGetReply;
 import io.revmirror.protocol.read.MultiGetRequest;
 import io.revmirror.protocol.read.ScanReply;
@@ -56,7 +57,7 @@ final class RemoteView implements SourceView {
 
   private long cachedBytes;
   private @Nullable RpcConnection connection;
-  private @Nullable IndexCatalog catalog;
+  private @Nullable CatalogReply catalogReply;
   private long revision;
   private long openedNanos;
   private boolean isClosed;
@@ -85,13 +86,12 @@ final class RemoteView implements SourceView {
 
   @Override
   public IndexCatalog getCatalog() {
-    requireOpen();
-    if (catalog == null) {
-      catalog =
-          sendRequest(new CatalogRequest(viewId), CatalogReply.class, CatalogReply::revision)
-              .catalog();
-    }
-    return catalog;
+    return fetchCatalog().catalog();
+  }
+
+  @Override
+  public List<IndexedPointer> listHiddenIndexPointers() {
+    return fetchCatalog().hiddenIndexPointers();
   }
 
   @Override
@@ -197,6 +197,15 @@ final class RemoteView implements SourceView {
   /** Returns when the request that opened this view was sent. */
   long getOpenedNanos() {
     return openedNanos;
+  }
+
+  private CatalogReply fetchCatalog() {
+    requireOpen();
+    if (catalogReply == null) {
+      catalogReply =
+          sendRequest(new CatalogRequest(viewId), CatalogReply.class, CatalogReply::revision);
+    }
+    return catalogReply;
   }
 
   private <R extends Message> R sendRequest(
