@@ -20,12 +20,10 @@ import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.channels.Channels;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.FileChannel;
-import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -220,7 +218,7 @@ final class ImportCommand extends Subcommand {
   }
 
   private Reader decodeText(InputStream input) {
-    return new InputStreamReader(input, charset.newDecoder());
+    return new DecodingReader(input, charset);
   }
 
   private static boolean isSeekable(FileChannel channel) {
@@ -253,10 +251,6 @@ final class ImportCommand extends Subcommand {
 
   private String describeCause(Exception exception) {
     return switch (exception) {
-      case CharacterCodingException _ ->
-          "text on or after this line is not "
-              + charset
-              + "; save the file as UTF-8, or pass --encoding, such as windows-1252 or UTF-16";
       case ClosedByInterruptException _ -> "the import was interrupted";
       case JsonProcessingException e ->
           "malformed " + (isCsv() ? "CSV" : "JSON Lines") + ": " + e.getOriginalMessage();

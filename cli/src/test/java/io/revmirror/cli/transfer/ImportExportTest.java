@@ -412,6 +412,77 @@ class ImportExportTest {
   }
 
   @Test
+  void utf8ByteOrderMarkOverridesTheEncoding() throws IOException {
+    importText(
+            "rows.csv",
+            "\uFEFFresource,id\ncafé,1\n",
+            "--key-field=id --prefix=marked/ --encoding=windows-1252")
+        .waitForOutput();
+
+    assertThat(client.readFresh(view -> view.get(Table.ofStrings("marked/"), "1")).value())
+        .contains("{\"resource\":\"café\",\"id\":\"1\"}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "csv|id,owner|%d,%s",
+        "csv|owner,id|%2$s,%1$d",
+        "jsonl|''|{\"id\":%d,\"owner\":\"%s\"}"
+      })
+  void stopsAtTheRowWithAnInvalidByte(String extension, String header, String rowFormat)
+      throws IOException {
+    String content =
+        IntStream.rangeClosed(2, 4000)
+            .mapToObj(line -> rowFormat.formatted(line, line == 3000 ? "é" : "acme"))
+            .collect(Collectors.joining("\n", header + "\n", "\n"));
+    Path file = Files.writeString(directory.resolve("rows." + extension), content, ISO_8859_1);
+
+    assertThat(
+            CommandRun.start(
+                    cluster.getEndpoints(),
+                    "import",
+                    file,
+                    "--key-field=id",
+                    "--prefix=invalid-byte/")
+                .waitForError())
+        .contains("line 3000: ", "--encoding", "2998 rows saved", "--from-line 3000");
+  }
+
+  @Test
+  void signalAfterTheHeaderLookaheadIsNoMalformedRow() throws IOException {
+    // Long rows of multibyte characters leave undecoded bytes buffered after the lookahead.
+    Path file =
+        Files.writeString(
+            directory.resolve("rows.csv"),
+            "Title\nid,owner\n" + ("1,é" + "x".repeat(1000) + "\n").repeat(500));
+    StringWriter errorOutput =
+        new StringWriter() {
+          @Override
+          public void write(String text, int offset, int length) {
+            if (text.startsWith("skipping the lines above the header")) {
+              Thread.currentThread().interrupt(); // As the signal handler does.
+            }
+            super.write(text, offset, length);
+          }
+        };
+
+    int exitCode =
+        Main.runCommand(
+            new PrintWriter(Writer.nullWriter()),
+            new PrintWriter(errorOutput),
+            "import",
+            file.toString(),
+            "--key-field=id",
+            "--dry-run");
+    boolean _ = Thread.interrupted();
+
+    assertThat(exitCode).isOne();
+    assertThat(errorOutput.toString()).contains("CLOSED: ", "the import was interrupted");
+  }
+
+  @Test
   void resumesFromTheLineThatTheStoreRejected() throws IOException {
     StringBuilder content = new StringBuilder();
     for (int line = 1; line <= 10_000; line++) {
