@@ -104,8 +104,13 @@ public final class ScriptedNode implements ConnectionHandler {
 
   /** Drops all further messages of the present connections, except those of streams. */
   public void makeLinksHalfOpen() {
-    getRequests(Hello.class).forEach(hello -> halfOpenConnections.add(hello.connection()));
+    makeConnectionsHalfOpen();
     halfOpenConnections.removeAll(streams);
+  }
+
+  /** Like {@link #makeLinksHalfOpen}, and also drops the requests of streams. */
+  public void makeConnectionsHalfOpen() {
+    getRequests(Hello.class).forEach(hello -> halfOpenConnections.add(hello.connection()));
   }
 
   /** Delays the later pushes and probe replies of streams, as a backlog of batches does. */

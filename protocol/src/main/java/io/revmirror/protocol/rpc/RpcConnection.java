@@ -45,6 +45,7 @@ public final class RpcConnection {
   private long lastRequestId = Connection.PUSH_REQUEST_ID;
   private long maxAnsweredRequestId;
   private long uploadProgressCount;
+  private long receivedMessageCount;
   private volatile @Nullable Welcome welcome;
   private volatile @Nullable Topology topology;
   private volatile boolean closed;
@@ -187,6 +188,11 @@ public final class RpcConnection {
     return maxAnsweredRequestId > requestId;
   }
 
+  /** Returns the number of pushes and replies so far, late ones included. Call it on the loop. */
+  public long getReceivedMessageCount() {
+    return receivedMessageCount;
+  }
+
   public boolean isOpen() {
     return !closed;
   }
@@ -320,6 +326,7 @@ public final class RpcConnection {
   private final class ReplyHandler implements ConnectionHandler {
     @Override
     public void onMessage(Connection source, long requestId, Message message) {
+      receivedMessageCount++;
       if (requestId != Connection.PUSH_REQUEST_ID) {
         maxAnsweredRequestId = Math.max(maxAnsweredRequestId, requestId);
         PendingCall<?> call = pendingCalls.remove(requestId);

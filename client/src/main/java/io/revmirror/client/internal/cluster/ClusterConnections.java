@@ -293,7 +293,7 @@ public final class ClusterConnections {
     List<UUID> reportedIds = selector.listClusterIds(answers);
     if (streamClusterLinks().findAny().isEmpty() && !reportedIds.isEmpty()) {
       return Failures.fromCode(
-          answers.keySet().containsAll(selector.endpoints())
+          answers.keySet().containsAll(selector.endpoints()) && !hasUnresponsiveNode()
               ? ErrorCode.CLUSTER_MISMATCH
               : ErrorCode.NO_QUORUM,
           clusterId == null
@@ -353,6 +353,7 @@ public final class ClusterConnections {
       onLinkChanged();
     }
     publishProblem();
+    streamLinks().toList().forEach(NodeLink::checkLiveness);
     streamLinks().forEach(NodeLink::dialIfDue);
     if (++tickCount % KEEPALIVE_INTERVAL_TICKS == 0) {
       // A node that lost power has left a half-open connection, which only a write reveals.
@@ -438,7 +439,15 @@ public final class ClusterConnections {
       selector.listOtherMembers(answers).forEach(this::dialMember);
       selectedId = selector.selectCluster(answers);
     }
-    selectedId.filter(selector.listClusterIds(answers)::contains).ifPresent(this::switchCluster);
+    selectedId
+        .filter(selector.listClusterIds(answers)::contains)
+        .filter(id -> !(hasUnresponsiveNode() && restoreDetector.hasCoexisted(id)))
+        .ifPresent(this::switchCluster);
+  }
+
+  /** Returns whether a node of the client's cluster may be only paused or partitioned. */
+  private boolean hasUnresponsiveNode() {
+    return streamLinks().anyMatch(link -> link.hasUnresponsiveNode(clusterId));
   }
 
   /** Returns the cluster of most configured endpoints, unless it is the client's. */

@@ -16,6 +16,7 @@ import io.revmirror.protocol.cluster.Topology;
 import io.revmirror.protocol.cluster.Welcome;
 import io.revmirror.protocol.commit.CommitWindow;
 import io.revmirror.protocol.delay.RecentLatencies;
+import io.revmirror.protocol.read.DelayProbe;
 import io.revmirror.protocol.rpc.RpcConnection;
 import io.revmirror.protocol.rpc.RpcException;
 import io.revmirror.protocol.rpc.RpcListener;
@@ -36,6 +37,9 @@ import org.slf4j.LoggerFactory;
  * The connection to one endpoint, redialed with back-off while it is down. After a renewal of the
  * certificate it is replaced without a gap, because the node ends it at the old expiry.
  * Loop-confined.
+ *
+ * <p>A silent connection is replaced in the same way, and the link is down if that dial fails.
+ * Silence does not close it, because a node that was only paused still holds its views.
  */
 public final class NodeLink implements RpcListener {
   private static final long HANDSHAKE_TIMEOUT_NANOS = SECONDS.toNanos(3);
@@ -46,6 +50,8 @@ public final class NodeLink implements RpcListener {
 
   /** How long a replaced connection stays open for its views and outstanding calls. */
   private static final long DRAIN_NANOS = MINUTES.toNanos(60);
+
+  private static final int MAX_DRAINING_CONNECTIONS = 4;
 
   /** At the highest rate these span more than a second, and so reveal a stall in each second. */
   private static final int ROUND_TRIP_COUNT = 16;
@@ -58,6 +64,11 @@ public final class NodeLink implements RpcListener {
   private final BiConsumer<RpcConnection, Message> pushHandler;
 
   private @Nullable RpcConnection connection;
+  private @Nullable SilenceDetector silenceDetector;
+
+  /** Whether the connection is silent and a dial to replace it has failed. */
+  private boolean isUnresponsive;
+
   private @Nullable RpcException lastFailure;
   private Topology topology = new Topology(0, 0, List.of());
   private List<String> revokedNames = List.of();
@@ -175,6 +186,8 @@ public final class NodeLink implements RpcListener {
     drainingConnections.remove(source);
     if (source.equals(connection)) {
       connection = null;
+      silenceDetector = null;
+      isUnresponsive = false;
       changeHandler.run();
     }
   }
@@ -187,7 +200,16 @@ public final class NodeLink implements RpcListener {
 
   /** Returns the cluster of the node, or null while the link is down. */
   @Nullable UUID getClusterId() {
-    return connection == null || !connection.isOpen() ? null : connection.getWelcome().clusterId();
+    return connection == null || !connection.isOpen() || isUnresponsive
+        ? null
+        : connection.getWelcome().clusterId();
+  }
+
+  /**
+   * Returns whether the link is down, but still has a connection to a node of {@code clusterId}.
+   */
+  boolean hasUnresponsiveNode(@Nullable UUID clusterId) {
+    return isUnresponsive && requireNonNull(connection).getWelcome().clusterId().equals(clusterId);
   }
 
   Topology getTopology() {
@@ -232,20 +254,29 @@ public final class NodeLink implements RpcListener {
     return nodeId == 0 && lastFailure == null;
   }
 
+  /**
+   * Counts one tick, and sends a heartbeat on an idle connection. Any reply shows that it works.
+   */
+  void checkLiveness() {
+    if (silenceDetector == null) {
+      return;
+    }
+    silenceDetector.countTick();
+    if (silenceDetector.isHeartbeatDue()) {
+      var _ = getConnection().call(new DelayProbe(), HANDSHAKE_TIMEOUT_NANOS);
+    }
+    if (isUnresponsive && !isSilent()) {
+      markResponsive();
+    }
+  }
+
   void dialIfDue() {
-    Optional<CertificateStatus> certificate =
-        context.getEnvironment().getCertificateStatus().map(CertificateStatus::withoutWarning);
-    boolean isTopologyOverdue = topologyDeadlineNanos.stream().anyMatch(context::hasPassed);
-    if ((connection == null || isTopologyOverdue || !certificate.equals(dialedCertificate))
-        && !isDialing
-        && context.hasPassed(nextDialNanos)) {
+    if (needsNewConnection() && !isDialing && context.hasPassed(nextDialNanos)) {
       isDialing = true;
+      Optional<CertificateStatus> certificate = getCertificate();
       Futures.handleReply(
           openConnection(null, this),
-          opened -> {
-            dialedCertificate = certificate;
-            onConnected(opened);
-          },
+          opened -> onConnected(opened, certificate),
           this::onDialFailed);
     }
   }
@@ -258,23 +289,54 @@ public final class NodeLink implements RpcListener {
     }
   }
 
-  private void onConnected(RpcConnection opened) {
+  private boolean needsNewConnection() {
+    return connection == null
+        || isSilent()
+        || topologyDeadlineNanos.stream().anyMatch(context::hasPassed)
+        || !getCertificate().equals(dialedCertificate);
+  }
+
+  private boolean isSilent() {
+    return silenceDetector != null && silenceDetector.isSilent();
+  }
+
+  private Optional<CertificateStatus> getCertificate() {
+    return context.getEnvironment().getCertificateStatus().map(CertificateStatus::withoutWarning);
+  }
+
+  private void onConnected(RpcConnection opened, Optional<CertificateStatus> certificate) {
     context.checkLoopThread();
     isDialing = false;
-    if (isClosed) {
+    if (isClosed || !needsNewConnection()) {
       opened.close();
+      return;
+    }
+    if (silenceDetector != null && silenceDetector.tryStartGracePeriod()) {
+      // A node that resumes from a pause answers a handshake before the earlier heartbeat.
+      opened.close();
+      nextDialNanos = context.getNanoTime() + MAX_BACKOFF_NANOS;
       return;
     }
     if (connection != null) {
       drainingConnections.add(connection);
       context.getLoop().schedule(DRAIN_NANOS, connection::close);
+      if (drainingConnections.size() > MAX_DRAINING_CONNECTIONS) {
+        drainingConnections.removeFirst().close();
+      }
     }
     connection = opened;
+    silenceDetector = new SilenceDetector(opened);
+    dialedCertificate = certificate;
     revokedNames = List.of();
     hasRevokedNames = false;
     nodeId = opened.getWelcome().nodeId();
     topology = opened.getWelcome().topology();
     topologyDeadlineNanos = OptionalLong.empty();
+    markResponsive();
+  }
+
+  private void markResponsive() {
+    isUnresponsive = false;
     lastFailure = null;
     backoffNanos = 0;
     hasLoggedDenial = false;
@@ -284,6 +346,10 @@ public final class NodeLink implements RpcListener {
   private void onDialFailed(RpcException failure) {
     context.checkLoopThread();
     isDialing = false;
+    if (!needsNewConnection()) {
+      return;
+    }
+    isUnresponsive |= isSilent();
     if (Failures.isAccessDenied(failure.getCode()) && !hasLoggedDenial) {
       hasLoggedDenial = true;
       LOGGER.warn("Cannot connect to {}: {}", endpoint, failure.getMessage());

@@ -31,6 +31,10 @@ final class RestoreDetector {
     }
   }
 
+  boolean hasCoexisted(UUID candidateId) {
+    return coexistingIds.contains(candidateId);
+  }
+
   /** Returns the advertised endpoints of the voters under the last leader. */
   List<Endpoint> getVoterEndpoints() {
     return voterEndpoints;
@@ -42,7 +46,7 @@ final class RestoreDetector {
    */
   boolean isReplacedBy(UUID clusterId, UUID candidateId, Map<Endpoint, Welcome> answers) {
     return candidateId.version() == Topology.RESTORED_ID_VERSION
-        && !coexistingIds.contains(candidateId)
+        && !hasCoexisted(candidateId)
         && (voterEndpoints.isEmpty() || hasMajority(candidateId, voterEndpoints, answers))
         && answers.values().stream()
             .filter(answer -> answer.clusterId().equals(clusterId))

@@ -17,7 +17,9 @@ import java.util.function.Supplier;
 
 /**
  * Asks the store for its current revision, periodically and on demand. Probes go to the source of
- * the stream; while that one does not answer, each also goes to one other node. Loop-confined.
+ * the stream; while that one does not answer, each also goes to one other node. Once the stream's
+ * connection is silent, the link to its own node qualifies too, which may be the only reachable
+ * one. Loop-confined.
  */
 final class Prober {
   private static final int PROBE_INTERVAL_TICKS = 2;
@@ -83,7 +85,9 @@ final class Prober {
     if (source == null || tickCount - lastSourceAnswerTick >= HEDGE_DELAY_TICKS) {
       List<NodeLink> others =
           cluster.rankNodes(follower.getSeed()).stream()
-              .filter(link -> link.getNodeId() != follower.getSourceNodeId())
+              .filter(
+                  link ->
+                      link.getNodeId() != follower.getSourceNodeId() || follower.isSourceSilent())
               .toList();
       if (!others.isEmpty()) {
         sendProbeTo(others.get(Math.floorMod(lastSentSequence, others.size())).getConnection());

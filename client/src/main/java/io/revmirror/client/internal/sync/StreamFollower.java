@@ -11,6 +11,7 @@ import io.revmirror.client.internal.TransferTimeout;
 import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.client.internal.cluster.DelayMonitor;
 import io.revmirror.client.internal.cluster.NodeLink;
+import io.revmirror.client.internal.cluster.SilenceDetector;
 import io.revmirror.client.internal.replica.Replica;
 import io.revmirror.engine.Engine;
 import io.revmirror.engine.batch.ChangeBatch;
@@ -75,7 +76,11 @@ final class StreamFollower implements RpcListener {
     void onAccessDenied(RpcException cause);
   }
 
-  private record Source(NodeLink link, RpcConnection connection, SourceMonitor monitor) {}
+  private record Source(
+      NodeLink link,
+      RpcConnection connection,
+      SourceMonitor monitor,
+      SilenceDetector silenceDetector) {}
 
   private final ClientContext context;
   private final ClusterConnections cluster;
@@ -123,6 +128,10 @@ final class StreamFollower implements RpcListener {
 
   @Nullable RpcConnection getConnection() {
     return source == null ? null : source.connection();
+  }
+
+  boolean isSourceSilent() {
+    return source != null && source.silenceDetector().isSilent();
   }
 
   /** Returns the seed of this mirror's order of preference among nodes. */
@@ -252,6 +261,7 @@ final class StreamFollower implements RpcListener {
 
   private void onTick() {
     if (source != null) {
+      source.silenceDetector().countTick();
       boolean isServing = replica.getState(context.getNanoTime()) == MirrorState.READY;
       if (isServing && context.hasPassed(lastDialNanos + SUBSCRIBE_TIMEOUT_NANOS)) {
         resetTriedNodes();
@@ -308,7 +318,12 @@ final class StreamFollower implements RpcListener {
       return;
     }
     disconnect();
-    source = new Source(link, connection, new SourceMonitor(engine.getRevision()));
+    source =
+        new Source(
+            link,
+            connection,
+            new SourceMonitor(engine.getRevision()),
+            new SilenceDetector(connection));
     sourceNodeId = link.getNodeId();
     // On loopback, receiving a byte costs less than decompressing it.
     Subscribe.Mode mode =

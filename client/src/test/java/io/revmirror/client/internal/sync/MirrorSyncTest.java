@@ -76,6 +76,22 @@ class MirrorSyncTest implements BatchSubscriber {
     assertThat(sync.getStatistics().reloadCount()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void resumesAfterAllConnectionsBecameHalfOpen(int reachableNodeCount) {
+    cluster.startClient();
+    cluster.nodes.subList(reachableNodeCount, 3).forEach(node -> node.getMachine().killProcess());
+    cluster.scheduler.runForMillis(1000);
+    int subscriptionCount = cluster.getMessages(Subscribe.class).size();
+
+    cluster.nodes.forEach(ScriptedNode::makeConnectionsHalfOpen);
+    cluster.scheduler.runForMillis(8000);
+
+    assertState(MirrorState.READY, 2);
+    assertThat(cluster.getMessages(Subscribe.class)).hasSize(subscriptionCount + 1);
+    assertThat(sync.getStatistics().reloadCount()).isZero();
+  }
+
   @Test
   void probeOfAnUnappliedRevisionConfirmsNothing() {
     cluster.startClient();
