@@ -85,7 +85,10 @@ class SilentLinkTest {
   void keepsAConnectionThatResumesJustAfterANewHandshake() {
     RpcConnection leader = connections.getLeader();
     cluster.getNode(1).makeLinksHalfOpen();
-    assertThat(cluster.scheduler.runUntil(() -> cluster.getMessages(Hello.class).size() > 3, SECONDS.toNanos(6))).isTrue();
+    assertThat(
+            cluster.scheduler.runUntil(
+                () -> cluster.getMessages(Hello.class).size() > 3, SECONDS.toNanos(6)))
+        .isTrue();
     cluster.runTwoTicks();
 
     pushUploadProgress();
