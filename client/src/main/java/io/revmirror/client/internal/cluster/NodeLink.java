@@ -265,9 +265,14 @@ public final class NodeLink implements RpcListener {
     if (silenceDetector.isHeartbeatDue()) {
       var _ = getConnection().call(new DelayProbe(), HANDSHAKE_TIMEOUT_NANOS);
     }
-    if (isUnresponsive && !isSilent()) {
+    if (hasResumed()) {
       markResponsive();
     }
+  }
+
+  /** Returns whether the link is down only until the next {@link #checkLiveness}. */
+  boolean hasResumed() {
+    return isUnresponsive && !isSilent();
   }
 
   void dialIfDue() {

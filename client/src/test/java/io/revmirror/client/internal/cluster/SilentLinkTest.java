@@ -75,7 +75,10 @@ class SilentLinkTest {
     cluster.scheduler.runForMillis(30_000);
     assertThat(connections.getLeader()).isNull();
 
+    long messageCount = leader.getReceivedMessageCount();
     pushUploadProgress();
+    assertThat(cluster.scheduler.runUntil(() -> leader.getReceivedMessageCount() > messageCount, SECONDS.toNanos(1))).isTrue();
+    assertThat(connections.isQuorumLost()).isFalse();
     cluster.runTwoTicks();
 
     assertThat(connections.getLeader()).isSameAs(leader);
