@@ -266,7 +266,9 @@ public final class ClusterConnections {
 
   /** Returns whether no leader has been reachable for longer than a failover takes. */
   public boolean isQuorumLost() {
-    return leader == null && leaderlessTicks * ClientContext.TICK_NANOS > MAX_FAILOVER_NANOS && streamLinks().noneMatch(link -> link.hasResumed() && link.isLeader());
+    return leader == null
+        && leaderlessTicks * ClientContext.TICK_NANOS > MAX_FAILOVER_NANOS
+        && streamLinks().noneMatch(link -> link.hasResumed() && link.isLeader());
   }
 
   /** Returns the cause if a majority of the configured endpoints reject this client, else null. */

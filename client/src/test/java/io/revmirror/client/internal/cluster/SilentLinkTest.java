@@ -77,7 +77,10 @@ class SilentLinkTest {
 
     long messageCount = leader.getReceivedMessageCount();
     pushUploadProgress();
-    assertThat(cluster.scheduler.runUntil(() -> leader.getReceivedMessageCount() > messageCount, SECONDS.toNanos(1))).isTrue();
+    assertThat(
+            cluster.scheduler.runUntil(
+                () -> leader.getReceivedMessageCount() > messageCount, SECONDS.toNanos(1)))
+        .isTrue();
     assertThat(connections.isQuorumLost()).isFalse();
     cluster.runTwoTicks();
 
