@@ -6,6 +6,7 @@ A model checking restores found it, also in 0.4.0. After a backup, a revocation 
 
 **Fix.** A restore records the range from the backup's revision to its first one, and later backups carry it. The ranges that precede a cluster refuse only a revision that a caller names.
 They cannot refuse a process's floor, as those of a vouch do: running clients must follow a restore, and their blind writes carry the old floor as the read revision.
+A model that checked this saved a blind write from a client that had not yet noticed the restore, so an attempt checks again once it has a leader (`CommitAttemptTest`).
 
 **Open.** A `restore` of 0.4.0 records no range, its `backup` drops the earlier ones, and its client does not check them. The missing bounds cannot be derived later.
 `RestoreAfterVouchTest.backupOfAnEarlierClientKeepsTheOmittedRevisions` is an expected failure.

@@ -309,7 +309,7 @@ public final class ClusterConnections {
             .formatted(streamClusterLinks().count()));
     Optional.ofNullable(fence.findRegression()).ifPresent(clauses::add);
     streamClusterLinks()
-        .filter(this::isIgnored)
+        .filter(link -> isIgnored(link) && fence.getAcceptedTerm() > 0)
         .forEach(
             link ->
                 clauses.add(

@@ -46,6 +46,7 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
   private final EventLoop loop;
   private final CommitPayload payload;
   private final long grantToken;
+  private final Runnable revisionCheck;
   private final @Nullable Function<TransactionId, CompletableFuture<?>> idAnnouncer;
   private final TransactionFuture<?> callResult;
   private @Nullable Registration registration;
@@ -77,6 +78,7 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
     this.payload = submission.payload();
     this.callResult = submission.callResult();
     this.grantToken = submission.grantToken();
+    revisionCheck = submission.revisionCheck();
     this.idAnnouncer = submission.idAnnouncer();
   }
 
@@ -117,6 +119,7 @@ final class CommitAttempt extends LeaderCall<AttemptResult> {
   private void registerAttempt(RpcConnection leader) {
     ClientSession session;
     try {
+      revisionCheck.run();
       session = sessionOpener.getSession(leader);
     } catch (RevmirrorException e) {
       abort(e);

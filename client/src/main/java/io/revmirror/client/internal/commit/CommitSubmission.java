@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * One attempt, as a transaction hands it to the {@link CommitSender}.
  *
  * @param callResult completes when the application receives the result of the transaction
+ * @param revisionCheck throws if the cluster that will receive the attempt lacks its minimum
+ *     revision
  * @param idAnnouncer if not null, receives the transaction id; nothing is sent until its future has
  *     succeeded
  */
@@ -18,4 +20,5 @@ public record CommitSubmission(
     long deadlineNanos,
     TransactionSlots slots,
     TransactionFuture<?> callResult,
+    Runnable revisionCheck,
     @Nullable Function<TransactionId, CompletableFuture<?>> idAnnouncer) {}

@@ -279,6 +279,7 @@ final class TransactionRun<T extends @Nullable Object> {
             deadlineNanos,
             slots,
             result,
+            () -> runner.backend.requireUnambiguous(minRevision),
             action == null
                 ? null
                 : id -> CompletableFuture.runAsync(() -> runAction(action, id), executor));

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.revmirror.client.OutcomeUnknownException;
 import io.revmirror.client.UnavailableException;
 import io.revmirror.client.internal.ClientContext;
+import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.ScriptedCluster;
 import io.revmirror.client.internal.cluster.ClusterConnections;
 import io.revmirror.engine.model.Keys;
@@ -50,6 +51,7 @@ class CommitAttemptTest {
           3,
           RetryTiming.UNKNOWN,
           "");
+  private Runnable revisionCheck = () -> {};
 
   @AutoClose private final ScriptedCluster cluster = new ScriptedCluster(3);
   private final CommitSender sender =
@@ -61,6 +63,20 @@ class CommitAttemptTest {
   void startClient() {
     cluster.nodes.forEach(node -> node.setFixedReply(OpenSession.class, new SessionOpened(7)));
     cluster.startClient();
+  }
+
+  @Test
+  void isNotSentToAClusterThatLacksItsMinimumRevision() {
+    revisionCheck =
+        () -> {
+          throw Failures.fromCode(ErrorCode.HISTORY_MISMATCH, "omitted");
+        };
+    int sentCount = cluster.getMessages(CommitRequest.class).size();
+
+    submitAttempt(null);
+
+    assertThat(cluster.getMessages(CommitRequest.class)).hasSize(sentCount);
+    assertThat(attempt.exceptionNow()).hasMessageContaining("omitted");
   }
 
   @Test
@@ -392,7 +408,13 @@ class CommitAttemptTest {
     attempt =
         sender.submitAttempt(
             new CommitSubmission(
-                PAYLOAD, Conflict.NO_GRANT, deadlineNanos, slots, callResult, idAnnouncer));
+                PAYLOAD,
+                Conflict.NO_GRANT,
+                deadlineNanos,
+                slots,
+                callResult,
+                revisionCheck,
+                idAnnouncer));
     cluster.runTwoTicks();
   }
 
