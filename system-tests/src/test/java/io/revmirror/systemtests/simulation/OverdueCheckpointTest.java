@@ -3,6 +3,7 @@ package io.revmirror.systemtests.simulation;
 import static io.revmirror.server.quota.Quotas.UNLIMITED_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.client.Client;
@@ -64,7 +65,13 @@ class OverdueCheckpointTest {
     assertThat(deleteRows(KEYS)).contains(ErrorCode.OVERLOADED);
 
     followerProcess.setPoolPaused("checkpoint-writer", false);
-    fleet.runInterval(2);
+    // The paused checkpoint began among the puts, so only the second one releases their log.
+    fleet.scheduler.runUntil(
+        () ->
+            followerDisk.listFiles().stream()
+                .anyMatch(file -> file.toString().matches(".*/checkpoint-0*2")),
+        SECONDS.toNanos(2));
+    fleet.runInterval(1);
     assertThat(deleteRows(KEYS)).isEmpty();
   }
 
