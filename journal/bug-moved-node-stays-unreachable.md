@@ -8,4 +8,7 @@ etcd writes through other nodes failed while a moved node led.
 **Fix.** While a peer is connected but its endpoint does not answer, `PeerEndpoint` also dials the one that it announces, and adopts it if that works. An endpoint that the peer
 announced when it answered at the configured one is never dialed, so a failed proxy is not bypassed.
 
+A model that checked this found that running Java clients, also of 0.4.0, did not dial a moved node either: the link to its former endpoint kept its node id.
+That link no longer counts once it is down and the cluster advertises another endpoint (`AdminOperationsTest.runningClientFollowsMovedNodes`).
+
 **Test.** `AdminOperationsTest.nodeThatHasNotRestartedDownloadsASnapshotFromMovedNodes`. Its first draft wrote no rows, needed no snapshot, and passed without the fix.

@@ -258,6 +258,22 @@ class AdminOperationsTest {
   }
 
   @Test
+  void runningClientFollowsMovedNodes() throws IOException {
+    StoreClient client = fleet.configureBuilder(StoreClient.builder(), adminProcess).connect();
+    fleet.runInterval(1);
+
+    for (int nodeId = 1; nodeId <= 5; nodeId++) {
+      fleet.moveNode(nodeId);
+      fleet.runInterval(10); // The link to the former host becomes silent.
+    }
+
+    waitForResult(
+        CompletableFuture.runAsync(
+            () -> client.put(new byte[1], new byte[1]),
+            task -> ApplicationThread.start(adminProcess, task)));
+  }
+
+  @Test
   void nodeThatHasNotRestartedDownloadsASnapshotFromMovedNodes() throws IOException {
     AdminClient movedAdmin = moveAllNodes();
     waitForResult(movedAdmin.transferLeadership(5, TIMEOUT));

@@ -550,7 +550,18 @@ public final class ClusterConnections {
         .anyMatch(
             link ->
                 link.getEndpoint().equals(member.endpoint())
-                    || (link.getNodeId() == member.id() && !isIgnored(link)));
+                    || (link.getNodeId() == member.id()
+                        && !isIgnored(link)
+                        && !hasMoved(member, link)));
+  }
+
+  /** Returns whether {@code link} is down, and its node last advertised another endpoint. */
+  private static boolean hasMoved(Member member, NodeLink link) {
+    return link.getClusterId() == null
+        && link.getTopology().members().stream()
+            .anyMatch(
+                former ->
+                    former.id() == member.id() && !former.endpoint().equals(member.endpoint()));
   }
 
   private NodeLink createLink(Endpoint endpoint) {
