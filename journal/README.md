@@ -165,6 +165,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-checkpoint-directory-sync-leak](bug-checkpoint-directory-sync-leak.md): A failed directory sync after a checkpoint's rename left a file that no retention deleted
 - [bug-checks-through-removed-node](bug-checks-through-removed-node.md): `ready` and `verify` succeeded while a voter was down, if their endpoint was a removed node.
 - [bug-client-adopts-outdated-members](bug-client-adopts-outdated-members.md): Running clients adopted the outdated members of a node that was catching up, and lost the cluster.
+- [bug-client-keeps-silent-connections](bug-client-keeps-silent-connections.md): Clients never replaced a silent connection, and stayed down long after the cluster was reachable.
 - [bug-close-waits-for-stalled-cache-disk](bug-close-waits-for-stalled-cache-disk.md): `Mirror.close()`, and a failing `connect()`, never returned while the disk of the cache directory was stalled.
 - [bug-close-while-dialing-leaks](bug-close-while-dialing-leaks.md): Closing a client that was still connecting leaked direct memory.
 - [bug-closed-instead-of-timeout](bug-closed-instead-of-timeout.md): A transaction's future could fail with `CLOSED` on an open client when it was cancelled or timed out.
@@ -219,8 +220,12 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-id-before-empty-commit-expires](bug-id-before-empty-commit-expires.md): An acknowledged id resolved to `OUTCOME_EXPIRED` although the history was whole, if it or a later commit of its session had changed nothing.
 - [bug-idle-etcd-streams-refuse-writes](bug-idle-etcd-streams-refuse-writes.md): Idle etcd watch streams filled the memory budget, and every etcd write then failed.
 - [bug-idle-session-outcome-expires](bug-idle-session-outcome-expires.md): The id of a client that had been idle for about a day resolved as `OUTCOME_EXPIRED` at once.
+- [bug-import-byte-order-mark-as-text](bug-import-byte-order-mark-as-text.md): `import --encoding windows-1252` stored a UTF-8 byte order mark in the first member's name.
+- [bug-import-names-under-hidden-index](bug-import-names-under-hidden-index.md): An import with a prefix-limited certificate skipped the check of similar names.
 - [bug-import-saves-malformed-csv-rows](bug-import-saves-malformed-csv-rows.md): An import saved a ragged first CSV row with shifted cells, and a repeated header with a byte order mark as a row.
 - [bug-import-shifted-cells](bug-import-shifted-cells.md): A CSV import saved shifted cells if every row had an unquoted delimiter, or the header ended with one.
+- [bug-import-signal-blames-row](bug-import-signal-blames-row.md): SIGINT during a CSV import reported a valid row as `INVALID_REQUEST`.
+- [bug-import-stops-before-invalid-byte](bug-import-stops-before-invalid-byte.md): An import stopped at a valid row, up to thousands of lines before an invalid byte.
 - [bug-increment-conflicts-through-index-query](bug-increment-conflicts-through-index-query.md): An increment conflicted if its body later queried any index over that row.
 - [bug-index-build-starves](bug-index-build-starves.md): Not reproduced: an index build takes over 90 s on saturated CPUs.
 - [bug-index-wait-exceeds-timeout](bug-index-wait-exceeds-timeout.md): Without a majority, `waitForIndex` with a timeout of 100 ms took the read timeout of 3 s.
@@ -280,6 +285,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-resumed-watches-exhaust-heap](bug-resumed-watches-exhaust-heap.md): Watches and subscribers that resumed from the log each held their own copy of it, and exhausted the heap of one node after another.
 - [bug-reverse-scan-retry-storm](bug-reverse-scan-retry-storm.md): Transactions that read with `reverse().limit(1)` and appended caused a retry storm.
 - [bug-revert-after-empty-etcd-delete](bug-revert-after-empty-etcd-delete.md): `revert --yes` restored a grant whose revocation through the etcd API had found no row.
+- [bug-revert-after-undone-revert](bug-revert-after-undone-revert.md): After a revert had been reverted, repeating it reported that the job's rows needed no change.
 - [bug-revert-after-unrelated-delete](bug-revert-after-unrelated-delete.md): After a job deleted a whole table, one delete in the next table made `revert` skip every row.
 - [bug-revert-after-untraced-revocation](bug-revert-after-untraced-revocation.md): `revert --yes` restored a grant that had been revoked through an index query, through etcd, or by a 0.3.0 application.
 - [bug-revert-slow-beside-etcd-writers](bug-revert-slow-beside-etcd-writers.md): Open: steady etcd updates of an integer or instant index slow a revert into it.

@@ -147,7 +147,7 @@ final class Leader implements Role {
       progressCount = newProgressCount;
       progressNanos = context.getNowNanos();
     }
-    return context.timeouts().isDiskStalled(context.getNowNanos() - progressNanos)
+    return context.timeouts().isReadHanging(context.getNowNanos() - progressNanos)
         && log.getMembership()
             .hasMajority(id -> id != context.getNodeId() && followers.isHealthy(id));
   }

@@ -110,6 +110,11 @@ final class Timeouts {
     return nowNanos - contactNanos >= getLeaderTimeoutNanos() * 3 / 2;
   }
 
+  /** It far exceeds a slow read, because a resignation evicts the cached entries. */
+  boolean isReadHanging(long readDelayNanos) {
+    return readDelayNanos >= 32 * electionNanos;
+  }
+
   boolean isDiskStalled(long writeDelayNanos) {
     return writeDelayNanos >= 4 * electionNanos;
   }

@@ -147,18 +147,20 @@ class ElectionTest {
 
   @Test
   void leaderResignsIfItsDiskWithholdsEntriesFromAMajority() {
-    Cluster threeVoters = Cluster.createSettled(3, 1);
-    threeVoters.getNode(3).crash();
-    for (int count = 0; count < 1000; count++) {
-      threeVoters.commitCommand();
-    }
-    threeVoters.getNode(1).setSyncMillis(1_000_000);
-    threeVoters.getNode(1).setReadMillis(1_000_000);
-    threeVoters.getNode(3).start();
+    Cluster threeVoters = startLaggingFollower(/* leaderReadMillis= */ 1_000_000);
     long index = threeVoters.getDriver(1).proposeCommand();
-    threeVoters.runFor(5000);
+    threeVoters.runFor(20_000);
 
     assertThat(threeVoters.getDriver(3).getAppliedIndex()).isGreaterThanOrEqualTo(index);
+  }
+
+  @Test
+  void leaderWithSlowReadsStays() {
+    Cluster threeVoters = startLaggingFollower(/* leaderReadMillis= */ 2500);
+    threeVoters.getDriver(1).proposeCommand();
+    threeVoters.runFor(20_000);
+
+    assertThat(threeVoters.getRaft(1).isLeader()).isTrue();
   }
 
   @Test
@@ -168,5 +170,17 @@ class ElectionTest {
     single.getNode(1).powerOff();
     single.getNode(1).start();
     assertThat(single.commitCommand()).isEqualTo(index + 2);
+  }
+
+  private static Cluster startLaggingFollower(long leaderReadMillis) {
+    Cluster threeVoters = Cluster.createSettled(3, 1);
+    threeVoters.getNode(3).crash();
+    for (int count = 0; count < 1000; count++) {
+      threeVoters.commitCommand();
+    }
+    threeVoters.getNode(1).setSyncMillis(1_000_000);
+    threeVoters.getNode(1).setReadMillis(leaderReadMillis);
+    threeVoters.getNode(3).start();
+    return threeVoters;
   }
 }

@@ -2,6 +2,8 @@ package io.revmirror.server.consensus;
 
 import io.revmirror.protocol.Endpoint;
 import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * this node read its configuration, once a dial has reached that peer at its announced endpoint.
  */
 final class PeerEndpoint {
+  /** How long an endpoint that has never answered may be a proxy that will return. */
+  private static final long FIRST_ANSWER_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   private @Nullable Endpoint configured;
 
   /** What the peer announced when it answered at {@code configured}, which may be a proxy. */
@@ -18,6 +23,7 @@ final class PeerEndpoint {
   private @Nullable Endpoint current;
   private @Nullable Endpoint lastDialed;
   private boolean isAlternativeDue;
+  private OptionalLong connectedSinceNanos = OptionalLong.empty();
 
   /** Sets the endpoint from the configuration or the log, or null to stop dialing. */
   void setConfigured(@Nullable Endpoint endpoint) {
@@ -38,12 +44,17 @@ final class PeerEndpoint {
   }
 
   /** Alternates with the announced endpoint while dials fail although the peer is connected. */
-  Endpoint selectForDial(boolean isPeerConnected) {
+  Endpoint selectForDial(boolean isPeerConnected, long nowNanos) {
+    long sinceNanos = connectedSinceNanos.orElse(nowNanos);
+    connectedSinceNanos = isPeerConnected ? OptionalLong.of(sinceNanos) : OptionalLong.empty();
+    boolean mayHaveMoved =
+        isPeerConnected
+            && (announcedAtConfigured != null
+                || nowNanos - sinceNanos >= FIRST_ANSWER_TIMEOUT_NANOS);
     Endpoint alternative =
         Objects.equals(announced, announcedAtConfigured) ? configured : announced;
-    lastDialed =
-        Objects.requireNonNull(isPeerConnected && isAlternativeDue ? alternative : current);
-    isAlternativeDue = isPeerConnected && !isAlternativeDue;
+    lastDialed = Objects.requireNonNull(mayHaveMoved && isAlternativeDue ? alternative : current);
+    isAlternativeDue = mayHaveMoved && !isAlternativeDue;
     return lastDialed;
   }
 

@@ -194,7 +194,7 @@ final class PeerLink {
           PeerConnection.dial(
               context,
               peerId,
-              endpoint.selectForDial(accepted != null),
+              endpoint.selectForDial(accepted != null, context.getNanoTime()),
               dialVersion.isAtLeast(minVersion) ? dialVersion : minVersion,
               listener);
     }

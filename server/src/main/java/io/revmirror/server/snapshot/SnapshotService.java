@@ -102,7 +102,9 @@ public final class SnapshotService {
         Endpoint reporter = connection.getRemoteEndpoint();
         failedPeers.forEach(peer -> loop.execute(() -> peerFailures.addReport(peer, reporter)));
         holds.renewHold(revision);
-        boolean canServe = store.findByRevision(revision) != null && !queue.isStalled();
+        // The leader is the last source, and a download without any starts again.
+        boolean canServe =
+            store.findByRevision(revision) != null && (isLeader || !queue.isStalled());
         connection.send(requestId, new HoldReply(canServe, isLeader));
       }
       case ChunkRequest chunkRequest ->

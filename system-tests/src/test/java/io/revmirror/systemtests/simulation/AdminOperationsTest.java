@@ -12,12 +12,16 @@ import io.revmirror.client.admin.NodeReport;
 import io.revmirror.client.internal.admin.DefaultAdminClient;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.Member;
+import io.revmirror.protocol.snapshot.ChunkRequest;
+import io.revmirror.protocol.snapshot.ManifestRequest;
 import io.revmirror.testkit.ApplicationThread;
 import io.revmirror.testkit.Machine;
 import io.revmirror.testkit.SimulatedProcess;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -251,10 +255,30 @@ class AdminOperationsTest {
 
     Mirror mirror = fleet.configureBuilder(Mirror.builder(), adminProcess).start();
 
-    waitForResult(
-        CompletableFuture.runAsync(
-            () -> mirror.waitUntilReady(Duration.ofMinutes(5)),
-            task -> ApplicationThread.start(adminProcess, task)));
+    waitUntilLoaded(mirror);
+  }
+
+  @Test
+  void downloadOutlastsAPauseOfAllDisks() {
+    fillLogSegments();
+    waitForResult(admin.compact(TIMEOUT));
+    for (int nodeId = 1; nodeId <= 5; nodeId++) {
+      fleet.getNodeMachine(nodeId).getProcess().stallWorkersFor(SECONDS.toNanos(30));
+    }
+    Mirror mirror = fleet.configureBuilder(Mirror.builder(), adminProcess).start();
+    fleet.runInterval(2);
+    List<Message> laterMessages = new ArrayList<>();
+    adminProcess.setSendInterceptor(
+        message -> {
+          laterMessages.add(message);
+          return message;
+        });
+
+    waitUntilLoaded(mirror);
+
+    assertThat(laterMessages)
+        .hasAtLeastOneElementOfType(ChunkRequest.class)
+        .doesNotHaveAnyElementsOfTypes(ManifestRequest.class);
   }
 
   @Test
@@ -444,6 +468,13 @@ class AdminOperationsTest {
       waitForResult(movedAdmin.waitUntilReady(TIMEOUT));
     }
     return movedAdmin;
+  }
+
+  private void waitUntilLoaded(Mirror mirror) {
+    waitForResult(
+        CompletableFuture.runAsync(
+            () -> mirror.waitUntilReady(Duration.ofMinutes(5)),
+            task -> ApplicationThread.start(adminProcess, task)));
   }
 
   private void fillLogSegments() {
