@@ -94,19 +94,16 @@ final class BackupCommand extends AdminCommand {
   }
 
   private void saveContinuously(Path directory) throws IOException {
-    BackupSchedule previous = ContinuousBackup.readSchedule(directory);
-    BackupSchedule schedule =
-        new BackupSchedule(
-            parseDuration("--snapshot-interval", snapshotInterval, previous.snapshotInterval()),
-            parseDuration("--retention", retention, previous.retention()));
+    // Rejects invalid options before the wait for a leader.
+    applyScheduleOptions(BackupSchedule.DEFAULT);
     Invocation options = getInvocation();
     ContinuousBackup backup =
-        ContinuousBackup.start(
+        ContinuousBackup.startWithStoredSchedule(
             options.getEndpoints(),
             options.getTlsConfig(),
             options.getExpectedClusterId(),
             directory,
-            schedule);
+            this::applyScheduleOptions);
     try (backup) {
       ShutdownDelay.beginDelay(getErrorOutput());
       getErrorOutput().println("saving the commits after revision " + backup.getSavedRevision());
@@ -120,6 +117,12 @@ final class BackupCommand extends AdminCommand {
         result,
         "saved up to revision %d in %s, with %d gaps"
             .formatted(result.revision(), directory, result.gaps().size()));
+  }
+
+  private BackupSchedule applyScheduleOptions(BackupSchedule stored) {
+    return new BackupSchedule(
+        parseDuration("--snapshot-interval", snapshotInterval, stored.snapshotInterval()),
+        parseDuration("--retention", retention, stored.retention()));
   }
 
   private static Duration parseDuration(

@@ -67,7 +67,7 @@ public final class BackupDriver {
                 disk,
                 directory,
                 clusterId,
-                BackupSchedule.DEFAULT,
+                _ -> BackupSchedule.DEFAULT,
                 new BackupClock(
                     System::currentTimeMillis, System::nanoTime, _ -> true, () -> true));
         Engine empty = OffHeapEngine.createEmpty(1, 0);

@@ -21,6 +21,8 @@ import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.server.embedded.EmbeddedCluster;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -227,20 +229,9 @@ class ContinuousBackupTest extends BackupFixture {
   void exitCodeAfterSigtermTellsWhetherTheBackupIsIntact(int expectedCode)
       throws IOException, InterruptedException {
     backup.close();
-    List<String> arguments =
-        List.of(
-            "backup",
-            "--continuous",
-            backupDirectory.toString(),
-            CommandRun.formatEndpointsOption(cluster.getEndpoints()));
-    Process process =
-        JavaProcess.createBuilder(List.of(), Main.class.getName(), arguments)
-            .redirectErrorStream(true)
-            .start();
+    Process process = startBackupProcess();
     try {
-      assertThat(
-              process.inputReader().lines().anyMatch(line -> line.startsWith("saving the commits")))
-          .isTrue();
+      waitUntilStarted(process);
       if (expectedCode == 1) {
         cluster.stopNode(1);
         corruptFile("0000000000000000001.snapshot");
@@ -313,6 +304,53 @@ class ContinuousBackupTest extends BackupFixture {
     runOnBackup("revert --yes --from-revision=5 --to-revision=5").waitForJson(0);
     assertThat(readRows()).isEqualTo(Map.of("a", "4"));
     assertThat(ContinuousBackup.readSchedule(backupDirectory)).isEqualTo(schedule);
+  }
+
+  @Test
+  void volumeThatAppearsDuringTheWaitForALeaderKeepsItsSchedule() throws Exception {
+    BackupSchedule schedule = new BackupSchedule(Duration.ofHours(2), Duration.ofDays(90));
+    backup.close();
+    startBackup(schedule);
+    backup.close();
+    Path volume = Files.move(backupDirectory, directory.resolve("volume"));
+    int port = cluster.getEndpoints().getFirst().port();
+    cluster.stopNode(1);
+    Process process = startBackupProcess();
+    try {
+      try (ServerSocket listener = new ServerSocket(port, 50, InetAddress.getLoopbackAddress())) {
+        listener.setSoTimeout((int) TIMEOUT.toMillis());
+        // The command opens its first connection before it starts the backup.
+        try (var _ = listener.accept();
+            var _ = listener.accept()) {
+          Files.move(volume, backupDirectory);
+        }
+      }
+      cluster.startNode(1);
+      waitUntilStarted(process);
+      process.toHandle().destroy();
+      assertThat(process.waitFor()).isZero();
+    } finally {
+      process.destroyForcibly();
+    }
+    assertThat(ContinuousBackup.readSchedule(backupDirectory)).isEqualTo(schedule);
+  }
+
+  private Process startBackupProcess() throws IOException {
+    List<String> arguments =
+        List.of(
+            "backup",
+            "--continuous",
+            backupDirectory.toString(),
+            CommandRun.formatEndpointsOption(cluster.getEndpoints()));
+    return JavaProcess.createBuilder(List.of(), Main.class.getName(), arguments)
+        .redirectErrorStream(true)
+        .start();
+  }
+
+  private static void waitUntilStarted(Process process) {
+    assertThat(
+            process.inputReader().lines().anyMatch(line -> line.startsWith("saving the commits")))
+        .isTrue();
   }
 
   private void waitUntilRevoked(String... names) {

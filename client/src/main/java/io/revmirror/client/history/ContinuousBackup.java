@@ -44,6 +44,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -116,6 +117,23 @@ public final class ContinuousBackup implements AutoCloseable {
       Path directory,
       BackupSchedule schedule)
       throws IOException {
+    return startWithStoredSchedule(
+        endpoints, tlsConfig, expectedClusterId, directory, _ -> schedule);
+  }
+
+  /**
+   * Like {@link #start}, with the schedule that {@code directory} has once it is locked. An earlier
+   * {@link #readSchedule} returns the default if the directory's volume is not mounted yet.
+   *
+   * @param scheduleUpdate maps that schedule to the one of this run. It must be idempotent.
+   */
+  public static ContinuousBackup startWithStoredSchedule(
+      List<Endpoint> endpoints,
+      @Nullable TlsConfig tlsConfig,
+      @Nullable UUID expectedClusterId,
+      Path directory,
+      UnaryOperator<BackupSchedule> scheduleUpdate)
+      throws IOException {
     ZstdLibrary.requireLoaded();
     UUID clusterId = findClusterId(endpoints, tlsConfig, expectedClusterId, directory);
     DefaultAdminClient admin =
@@ -129,7 +147,7 @@ public final class ContinuousBackup implements AutoCloseable {
             survey::verifyLocalClock);
     ArchiveWriter writer;
     try {
-      writer = ArchiveWriter.open(new LocalDisk(), directory, clusterId, schedule, clock);
+      writer = ArchiveWriter.open(new LocalDisk(), directory, clusterId, scheduleUpdate, clock);
     } catch (IOException | RuntimeException e) {
       admin.close();
       throw e;

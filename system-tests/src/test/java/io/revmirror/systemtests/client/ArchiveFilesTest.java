@@ -406,7 +406,7 @@ class ArchiveFilesTest {
             disk,
             directory,
             original.getClusterId(),
-            schedule,
+            _ -> schedule,
             new BackupClock(() -> 0, () -> 0, _ -> true, () -> true))) {
       writer.expireHistory();
       writer.saveCatalog();
@@ -649,7 +649,7 @@ class ArchiveFilesTest {
             () -> 1_000_000 * elapsedMillis,
             _ -> haveMemberClocksAgreed,
             () -> localSkewMillis == 0);
-    return ArchiveWriter.open(disk, directory, CLUSTER_ID, schedule, clock);
+    return ArchiveWriter.open(disk, directory, CLUSTER_ID, _ -> schedule, clock);
   }
 
   private void confirmRevision(ArchiveWriter writer, long revision) {

@@ -27,6 +27,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -119,9 +120,15 @@ public final class ArchiveWriter implements Closeable {
   /**
    * Continues the backup of {@code clusterId}, which needs no free space, or starts one in an empty
    * or absent directory.
+   *
+   * @param scheduleUpdate maps the schedule of the catalog that is continued to that of this run
    */
   public static ArchiveWriter open(
-      Disk disk, Path directory, UUID clusterId, BackupSchedule schedule, BackupClock clock)
+      Disk disk,
+      Path directory,
+      UUID clusterId,
+      UnaryOperator<BackupSchedule> scheduleUpdate,
+      BackupClock clock)
       throws IOException {
     clock.verifyLocalClock();
     disk.createDirectories(directory);
@@ -133,6 +140,7 @@ public final class ArchiveWriter implements Closeable {
     Closeable lock = disk.acquireLock(directory.resolve(LOCK_NAME));
     try {
       if (!CatalogFile.exists(disk, directory)) {
+        BackupSchedule schedule = scheduleUpdate.apply(BackupSchedule.DEFAULT);
         CatalogFile.writeCatalog(
             disk,
             directory,
@@ -145,6 +153,7 @@ public final class ArchiveWriter implements Closeable {
             "%s is a backup of cluster %s, not %s"
                 .formatted(directory, catalog.clusterId(), clusterId));
       }
+      BackupSchedule schedule = scheduleUpdate.apply(catalog.schedule());
       ArchiveWriter writer = new ArchiveWriter(disk, directory, lock, catalog, schedule, clock);
       writer.verifyLastRevision();
       writer.isLastTimeVerified = writer.createReader().isLastTimeVerified();
