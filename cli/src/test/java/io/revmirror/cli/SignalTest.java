@@ -10,6 +10,8 @@ import io.revmirror.cli.cluster.JavaProcess;
 import io.revmirror.cli.cluster.LocalCluster;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
+import io.revmirror.client.history.ContinuousBackup;
+import io.revmirror.client.history.model.BackupSchedule;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.server.disk.DataDirectory;
 import io.revmirror.server.embedded.EmbeddedCluster;
@@ -120,6 +122,31 @@ class SignalTest {
     assertThat(terminateProcess(process)).isZero();
     assertThat(readResult(process).get("revision").asLong()).isPositive();
     assertThat(file).isNotEmptyFile();
+  }
+
+  @Test
+  void interruptedRestoreDeletesItsTemporarySnapshot(@TempDir Path directory) throws Exception {
+    Path archive = directory.resolve("archive");
+    ContinuousBackup.start(cluster.getEndpoints(), null, null, archive, BackupSchedule.DEFAULT)
+        .close();
+    Process process =
+        startJvm(
+            "restore %s --json --node-id=1 --members=1=127.0.0.1:7400 --data-dir=%s --marker-dir=%s"
+                .formatted(archive, directory.resolve("data"), directory.resolve("markers")),
+            "-Djava.io.tmpdir=" + directory);
+    await()
+        .atMost(TIMEOUT)
+        .pollInterval(Duration.ofMillis(1))
+        .untilAsserted(
+            () ->
+                assertThat(directory)
+                    .satisfiesAnyOf(
+                        path ->
+                            assertThat(path).isDirectoryContaining("glob:**/revmirror-restore-*"),
+                        path -> assertThat(path.resolve("data/restored")).exists()));
+
+    terminateProcess(process);
+    assertThat(directory).isDirectoryNotContaining("glob:**/revmirror-restore-*");
   }
 
   @Test

@@ -2,7 +2,9 @@ package io.revmirror.cli.server;
 
 import static java.util.Objects.requireNonNull;
 
+import io.revmirror.cli.cluster.FileTrees;
 import io.revmirror.cli.command.CommandException;
+import io.revmirror.cli.command.ShutdownDelay;
 import io.revmirror.cli.history.StateOptions;
 import io.revmirror.client.history.ArchivedState;
 import io.revmirror.client.history.BackupArchive;
@@ -22,6 +24,7 @@ import io.revmirror.server.NodeConfig;
 import io.revmirror.server.RestoredClusterId;
 import io.revmirror.server.StoreNode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -45,6 +48,7 @@ import picocli.CommandLine.Parameters;
     })
 public final class RestoreCommand extends NodeCommand {
   private static final Pattern ARCHIVED_SNAPSHOT_NAME = Pattern.compile("([0-9]{19})\\.snapshot");
+  private static final int MAX_DELETE_ATTEMPTS = 5;
 
   record Result(
       UUID clusterId,
@@ -114,14 +118,32 @@ public final class RestoreCommand extends NodeCommand {
   }
 
   private void restoreState(NodeConfig config, ArchivedState state) throws IOException {
-    Path temporaryDirectory = Files.createTempDirectory("revmirror-restore-");
+    Path temporaryDirectory = ShutdownDelay.runAtomically(RestoreCommand::createTemporaryDirectory);
     Path snapshotFile = temporaryDirectory.resolve("snapshot");
     try {
       state.saveSnapshot(snapshotFile);
       restoreFile(config, snapshotFile);
     } finally {
-      Files.deleteIfExists(snapshotFile);
-      Files.delete(temporaryDirectory);
+      deleteTemporaryDirectory(temporaryDirectory);
+    }
+  }
+
+  private static Path createTemporaryDirectory() throws IOException {
+    Path directory = Files.createTempDirectory("revmirror-restore-");
+    ShutdownDelay.addCleanupAction(() -> deleteTemporaryDirectory(directory));
+    return directory;
+  }
+
+  /** After a signal, the command's threads may still create, rename or delete the snapshot. */
+  private static void deleteTemporaryDirectory(Path directory) {
+    for (int attempt = 1; Files.exists(directory); attempt++) {
+      try {
+        FileTrees.deleteTree(directory);
+      } catch (UncheckedIOException e) {
+        if (attempt == MAX_DELETE_ATTEMPTS) {
+          throw e;
+        }
+      }
     }
   }
 
