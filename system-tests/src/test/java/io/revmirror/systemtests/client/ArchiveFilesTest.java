@@ -3,6 +3,7 @@ package io.revmirror.systemtests.client;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.history.ArchivedState;
@@ -33,11 +34,15 @@ import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.engine.store.OffHeapEngine;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -46,6 +51,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -516,12 +522,168 @@ class ArchiveFilesTest {
   }
 
   @Test
+  void backupThatIsMovedInAtAnyOperationIsContinued() throws IOException {
+    assertThat(moveBackupAtEachOperation(createBackup().copyImage())).containsOnly(13L);
+  }
+
+  @Test
+  void backupWithOneCatalogThatIsMovedInAtAnyOperationIsContinued() throws IOException {
+    SimulatedDisk source = createBackup();
+    source.delete(DIRECTORY.resolve("catalog.copy"));
+    List<Long> revisions = moveBackupAtEachOperation(source.copyImage());
+    ExpectedFailure.assertFails("102", () -> assertThat(revisions).containsOnly(13L));
+  }
+
+  @Test
+  void backupOfAnotherUserIsNotReplaced() throws IOException {
+    SimulatedDisk disk = createBackupAtRevision100();
+    List<Path> deniedPaths = new ArrayList<>();
+    Disk restrictedDisk =
+        interceptOperations(
+            disk,
+            call -> {
+              if (deniedPaths.stream()
+                  .anyMatch(path -> call.equals("openForReading[" + path + "]"))) {
+                throw new AccessDeniedException(call);
+              }
+            });
+    try (ArchiveWriter writer = openWriter(restrictedDisk)) {
+      SimulatedDisk.Image other = createBackup().copyImage();
+      replaceFiles(disk, other);
+      deniedPaths.addAll(other.files().keySet());
+      assertThatThrownBy(writer::saveCatalog).hasMessageContaining("another backup");
+      List<Path> files = disk.listFiles();
+      assertThatThrownBy(writer::saveCatalog).hasMessageContaining("another backup");
+      assertThat(disk.listFiles()).isEqualTo(files);
+    }
+    openWriter(disk).close();
+    assertThat(loadValue(disk, 13)).isEqualTo(13);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "catalog",
+        "catalog.copy",
+        "0000000000000000002.snapshot",
+        "0000000000000000100.snapshot",
+        "0000000000000000100.segment"
+      })
+  void unknownFileSurvivesAStartWritesAndExpiry(String name) throws IOException {
+    SimulatedDisk disk = createBackup();
+    byte[] content = Keys.fromString("a part of another backup");
+    replaceFile(disk, DIRECTORY.resolve(name), content);
+    try (ArchiveWriter writer = openWriter(disk);
+        Engine engine = OffHeapEngine.createEmpty(100, 0)) {
+      addSnapshot(disk, writer, engine);
+      writer.appendBatch(createBatch(100, 0));
+      writer.saveCatalog();
+      elapsedMillis += BackupSchedule.DEFAULT.retention().toMillis();
+      writer.expireHistory();
+    }
+    assertThat(loadValue(disk, 102)).isEqualTo(102);
+    assertThat(disk.copyImage().files().values()).contains(content);
+  }
+
+  /** Both an interrupted run and a copy of a running backup have more than the catalog lists. */
+  @Test
+  void runThatStartsFromAnEarlierCatalogKeepsTheLaterFiles() throws IOException {
+    SimulatedDisk disk = createBackup();
+    Path catalog = DIRECTORY.resolve("catalog");
+    byte[] earlierCatalog = requireNonNull(disk.copyImage().files().get(catalog));
+    try (ArchiveWriter writer = openWriter(disk)) {
+      writer.appendBatch(createBatch(13, writer.getHistoryHash()));
+      writer.appendBatch(createBatch(15, writer.getHistoryHash()));
+      writer.saveCatalog();
+    }
+    SimulatedDisk.Image later = disk.copyImage();
+    replaceFile(disk, catalog, earlierCatalog);
+    try (ArchiveWriter writer = openWriter(disk)) {
+      writer.appendBatch(createBatch(13, writer.getHistoryHash()));
+      writer.saveCatalog();
+    }
+    assertThat(loadValue(disk, 15)).isEqualTo(15);
+    assertThat(disk.copyImage().files().values()).containsAll(later.files().values());
+  }
+
+  @Test
   void anotherHistoryOrASecondWriterIsRefused() throws IOException {
     SimulatedDisk disk = createBackup();
     try (ArchiveWriter writer = openWriter(disk)) {
       assertThatThrownBy(() -> writer.appendBatch(createBatch(13, 42)))
           .hasMessageContaining("history differs");
       assertThatThrownBy(() -> openWriter(disk)).isInstanceOf(IOException.class);
+    }
+  }
+
+  /** Asserts that every data file is kept, and returns the revisions of the next runs. */
+  private List<Long> moveBackupAtEachOperation(SimulatedDisk.Image other) throws IOException {
+    List<Long> revisions = new ArrayList<>();
+    while (true) {
+      SimulatedDisk disk = createBackupAtRevision100();
+      AtomicLong remainingCount = new AtomicLong(-1);
+      Disk interceptedDisk =
+          interceptOperations(
+              disk,
+              _ -> {
+                if (remainingCount.getAndDecrement() == 0) {
+                  replaceFiles(disk, other);
+                }
+              });
+      try (ArchiveWriter writer = openWriter(interceptedDisk)) {
+        writer.appendBatch(createBatch(100, 0));
+        remainingCount.set(revisions.size());
+        var _ = catchThrowable(writer::saveCatalog);
+        if (remainingCount.get() >= 0) {
+          return revisions;
+        }
+        var _ = catchThrowable(writer::saveCatalog);
+      }
+      try (ArchiveWriter writer = openWriter(disk)) {
+        writer.saveCatalog();
+        revisions.add(writer.getRevision());
+      }
+      assertThat(disk.copyImage().files())
+          .containsAllEntriesOf(other.files().headMap(DIRECTORY.resolve("catalog")));
+    }
+  }
+
+  private SimulatedDisk createBackupAtRevision100() throws IOException {
+    SimulatedDisk disk = new SimulatedDisk(1);
+    try (ArchiveWriter writer = openWriter(disk);
+        Engine engine = OffHeapEngine.createEmpty(100, 0)) {
+      addSnapshot(disk, writer, engine);
+      writer.saveCatalog();
+    }
+    return disk;
+  }
+
+  /** Passes {@code method[arguments]} to {@code interceptor} before each call of {@code disk}. */
+  private static Disk interceptOperations(Disk disk, ThrowingConsumer<String> interceptor) {
+    return (Disk)
+        Proxy.newProxyInstance(
+            Disk.class.getClassLoader(),
+            new Class<?>[] {Disk.class},
+            (_, method, arguments) -> {
+              interceptor.accept(method.getName() + Arrays.toString(arguments));
+              try {
+                return method.invoke(disk, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getTargetException();
+              }
+            });
+  }
+
+  private static void replaceFiles(Disk disk, SimulatedDisk.Image image) throws IOException {
+    for (var entry : image.files().entrySet()) {
+      replaceFile(disk, entry.getKey(), entry.getValue());
+    }
+  }
+
+  private static void replaceFile(Disk disk, Path path, byte[] content) throws IOException {
+    disk.delete(path);
+    try (DiskFile file = disk.openForWriting(path)) {
+      file.write(0, content);
     }
   }
 

@@ -6,6 +6,7 @@ import io.revmirror.client.internal.Failures;
 import io.revmirror.engine.batch.ChangeBatch;
 import io.revmirror.engine.batch.OriginSection;
 import io.revmirror.engine.codec.ByteWriter;
+import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.DiskFile;
 import io.revmirror.engine.disk.SnapshotFileWriter;
@@ -15,6 +16,7 @@ import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.protocol.snapshot.BackupAttachment;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,6 +39,10 @@ import org.slf4j.LoggerFactory;
  * The only writer of a backup directory. Thread-safe. Nothing is visible to readers, or survives a
  * crash, until {@link #saveCatalog}. A method that fails with an {@link IOException} can be called
  * again.
+ *
+ * <p>Another backup's files can appear at any time, and look like those of an interrupted write. So
+ * a run deletes only the listed files that expire, and keeps whatever it cannot prove to be its
+ * own.
  */
 public final class ArchiveWriter implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveWriter.class);
@@ -59,6 +65,12 @@ public final class ArchiveWriter implements Closeable {
   private static final Pattern DATA_FILE_NAME = Pattern.compile("[0-9]{19}\\.(segment|snapshot)");
   private static final Set<String> NAMES_BEFORE_CATALOG =
       Set.of(LOCK_NAME, CatalogFile.TEMPORARY_NAME, "lost+found");
+
+  private enum CatalogState {
+    OWN,
+    FOREIGN,
+    ABSENT_OR_DAMAGED
+  }
 
   private final Disk disk;
   private final Path directory;
@@ -88,6 +100,10 @@ public final class ArchiveWriter implements Closeable {
   private long nextRecheckMillis;
   private boolean isLastTimeVerified;
   private boolean hasWarnedOfSkew;
+  private boolean isDisplaced;
+
+  /** The segment that may end with the bytes of a failed write of this run. */
+  private @Nullable String interruptedSegmentName;
 
   /** The last batch in {@code block}. */
   private @Nullable ChangeBatch lastBatch;
@@ -144,7 +160,12 @@ public final class ArchiveWriter implements Closeable {
         CatalogFile.writeCatalog(
             disk,
             directory,
-            new Catalog(clusterId, schedule, 0, 0, null, 0, List.of(), List.of(), Set.of()));
+            new Catalog(clusterId, schedule, 0, 0, null, 0, List.of(), List.of(), Set.of()),
+            name -> {
+              if (disk.exists(directory.resolve(name))) {
+                throw createForeignBackupFailure(directory);
+              }
+            });
       }
       Catalog catalog = CatalogFile.readCatalog(disk, directory);
       if (!catalog.clusterId().equals(clusterId)) {
@@ -157,12 +178,7 @@ public final class ArchiveWriter implements Closeable {
       ArchiveWriter writer = new ArchiveWriter(disk, directory, lock, catalog, schedule, clock);
       writer.verifyLastRevision();
       writer.isLastTimeVerified = writer.createReader().isLastTimeVerified();
-      writer.deleteUnlistedFiles();
-      for (String name : disk.listNames(directory)) {
-        if (DOWNLOAD_FILE_NAME.matcher(name).matches()) {
-          disk.delete(directory.resolve(name));
-        }
-      }
+      writer.checkUnlistedFiles();
       writer.savedCatalog = writer.createCatalog();
       return writer;
     } catch (IOException | RuntimeException e) {
@@ -248,6 +264,9 @@ public final class ArchiveWriter implements Closeable {
     SnapshotEntry entry;
     try (DiskFile file = disk.openForReading(downloadPath)) {
       entry = new SnapshotEntry(manifest.revision(), timeMillis, file.getSize(), getUptimeMillis());
+    }
+    if (!createCatalog().getFileBytesByName().containsKey(entry.getFileName())) {
+      quarantineFile(entry.getFileName());
     }
     disk.rename(downloadPath, directory.resolve(entry.getFileName()));
     disk.syncDirectory(directory);
@@ -363,7 +382,16 @@ public final class ArchiveWriter implements Closeable {
     writeBlock();
     requireSameBackup();
     Catalog catalog = createCatalog();
-    CatalogFile.writeCatalog(disk, directory, catalog);
+    CatalogFile.writeCatalog(
+        disk,
+        directory,
+        catalog,
+        name -> {
+          requireSameBackup();
+          if (readCatalogState(name) != CatalogState.OWN) {
+            quarantineFile(name);
+          }
+        });
     savedCatalog = catalog;
   }
 
@@ -375,27 +403,61 @@ public final class ArchiveWriter implements Closeable {
   /** Throws if another backup has appeared in the directory, as after a late mount. */
   private void requireSameBackup() throws IOException {
     Object currentKey = disk.getDirectoryKey(directory);
-    if (CatalogFile.exists(disk, directory) && !hasOwnCatalog(currentKey.equals(directoryKey))) {
-      if (currentKey.equals(directoryKey)) {
-        moveToSubdirectory();
-      }
-      throw Failures.fromCode(
-          ErrorCode.PRECONDITION_FAILED,
-          directory
-              + " now holds another backup, as after a late mount; run the backup again to continue that one");
+    if (!isDisplaced && !currentKey.equals(directoryKey)) {
+      adoptDirectory();
+      directoryKey = currentKey;
     }
-    directoryKey = currentKey;
+    if (!isDisplaced && !listCatalogNames(CatalogState.FOREIGN).isEmpty()) {
+      moveToSubdirectory();
+      isDisplaced = true;
+    }
+    if (isDisplaced) {
+      throw createForeignBackupFailure(directory);
+    }
   }
 
-  /** The next run would delete the files that only this writer's catalog lists. */
+  private static RevmirrorException createForeignBackupFailure(Path directory) {
+    return Failures.fromCode(
+        ErrorCode.PRECONDITION_FAILED,
+        directory
+            + " now holds another backup, as after a late mount; run the backup again to continue that one");
+  }
+
+  /** Throws if a directory that is new to this run lists other files than {@code savedCatalog}. */
+  private void adoptDirectory() throws IOException {
+    if (!CatalogFile.exists(disk, directory)) {
+      return;
+    }
+    Catalog stored = CatalogFile.readCatalog(disk, directory);
+    if (!stored.snapshots().equals(savedCatalog.snapshots())
+        || !stored.segments().equals(savedCatalog.segments())) {
+      throw createForeignBackupFailure(directory);
+    }
+    // In a copy of a running backup, one catalog can be later than the other.
+    List<String> foreignNames = listCatalogNames(CatalogState.FOREIGN);
+    if (foreignNames.size() == 1) {
+      quarantineFile(foreignNames.getFirst());
+    }
+  }
+
+  /** Keeps this backup readable, and leaves the directory to the other one. */
   private void moveToSubdirectory() throws IOException {
-    Set<String> foreignNames =
-        CatalogFile.readCatalog(disk, directory).getFileBytesByName().keySet();
-    Path subdirectory = directory.resolve("displaced-" + UUID.randomUUID());
+    Path subdirectory = directory.resolve(generateDisplacedName());
     disk.createDirectories(subdirectory);
-    CatalogFile.writeCatalog(disk, subdirectory, savedCatalog);
-    for (String name : savedCatalog.getFileBytesByName().keySet()) {
-      if (!foreignNames.contains(name) && disk.exists(directory.resolve(name))) {
+    CatalogFile.writeCatalog(disk, subdirectory, savedCatalog, _ -> {});
+    for (String name : listCatalogNames(CatalogState.OWN)) {
+      disk.delete(directory.resolve(name));
+    }
+    Set<String> ownNames = new TreeSet<>(savedCatalog.getFileBytesByName().keySet());
+    try {
+      ownNames.removeAll(CatalogFile.readCatalog(disk, directory).getFileBytesByName().keySet());
+    } catch (IOException | RevmirrorException e) {
+      ownNames.clear();
+      LOGGER.error(
+          "All data files stay in {}, whose catalog is unreadable: {}", directory, e.toString());
+    }
+    for (String name : ownNames) {
+      if (disk.exists(directory.resolve(name))) {
         disk.rename(directory.resolve(name), subdirectory.resolve(name));
       }
     }
@@ -404,21 +466,37 @@ public final class ArchiveWriter implements Closeable {
     LOGGER.error("Another backup has replaced this one, which is now in {}", subdirectory);
   }
 
-  /** The same directory may also have a damaged catalog, or an earlier one that was put back. */
-  private boolean hasOwnCatalog(boolean isSameDirectory) throws IOException {
-    Catalog stored;
+  /** Renames the file {@code name} if it exists, so that its content is not overwritten. */
+  private void quarantineFile(String name) throws IOException {
+    if (disk.exists(directory.resolve(name))) {
+      Path target = directory.resolve(name + "." + generateDisplacedName());
+      disk.rename(directory.resolve(name), target);
+      LOGGER.warn("The file {} is damaged or not part of this backup, and is now {}", name, target);
+    }
+  }
+
+  private static String generateDisplacedName() {
+    return "displaced-" + UUID.randomUUID();
+  }
+
+  private List<String> listCatalogNames(CatalogState state) {
+    return CatalogFile.NAMES.stream().filter(name -> readCatalogState(name) == state).toList();
+  }
+
+  private CatalogState readCatalogState(String name) {
     try {
-      stored = CatalogFile.readCatalog(disk, directory);
-    } catch (IOException | RevmirrorException e) {
-      if (isSameDirectory) {
-        return true;
-      }
-      throw e;
+      return isOwnCatalog(CatalogFile.readCopy(disk, directory.resolve(name)))
+          ? CatalogState.OWN
+          : CatalogState.FOREIGN;
+    } catch (AccessDeniedException _) {
+      return CatalogState.FOREIGN;
+    } catch (IOException | MalformedDataException _) {
+      return CatalogState.ABSENT_OR_DAMAGED;
     }
-    if (!isSameDirectory) {
-      return stored.snapshots().equals(savedCatalog.snapshots())
-          && stored.segments().equals(savedCatalog.segments());
-    }
+  }
+
+  /** Also accepts an earlier catalog that was put back. */
+  private boolean isOwnCatalog(Catalog stored) {
     boolean hasSameOrigin =
         stored.snapshots().isEmpty()
             || !Collections.disjoint(stored.snapshots(), savedCatalog.snapshots())
@@ -484,12 +562,17 @@ public final class ArchiveWriter implements Closeable {
   }
 
   private synchronized void deleteFilesBefore(SnapshotEntry base) throws IOException {
-    snapshots.removeIf(snapshot -> snapshot.revision() < base.revision());
+    requireSameBackup();
     while (segments.size() > 1 && segments.get(1).baseRevision() <= base.revision()) {
-      segments.removeFirst();
+      if (segments.getFirst().fileBytes() > 0) {
+        disk.delete(directory.resolve(segments.getFirst().getFileName()));
+      }
+      corruptFileNames.remove(segments.removeFirst().getFileName());
     }
-    corruptFileNames.retainAll(createCatalog().getFileBytesByName().keySet());
-    deleteUnlistedFiles();
+    while (snapshots.getFirst().revision() < base.revision()) {
+      disk.delete(directory.resolve(snapshots.getFirst().getFileName()));
+      corruptFileNames.remove(snapshots.removeFirst().getFileName());
+    }
   }
 
   private synchronized void recordLoss(String fileName) {
@@ -510,7 +593,9 @@ public final class ArchiveWriter implements Closeable {
       recordLoss(last.getFileName());
       startSegment();
     }
+    preserveUnlistedBytes();
     Segment segment = segments.getLast();
+    interruptedSegmentName = segment.getFileName();
     byte[] bytes = BlockCodec.encodeBlock(block);
     long fileBytes = segment.fileBytes() + bytes.length;
     try (DiskFile file = disk.openForWriting(directory.resolve(segment.getFileName()))) {
@@ -533,6 +618,7 @@ public final class ArchiveWriter implements Closeable {
             fileBytes,
             Math.max(segment.maxTimeMillis(), blockTimesMillis.getMax()),
             Math.min(segment.minTimeMillis(), blockTimesMillis.getMin())));
+    interruptedSegmentName = null;
     block.truncateTo(0);
     lastBatch = null;
     blockTimesMillis = new LongSummaryStatistics();
@@ -541,18 +627,38 @@ public final class ArchiveWriter implements Closeable {
     }
   }
 
+  /** Makes sure that the next block overwrites only bytes that this run has written. */
+  private void preserveUnlistedBytes() throws IOException {
+    Segment last = segments.getLast();
+    if (last.getFileName().equals(interruptedSegmentName)) {
+      return;
+    }
+    if (last.fileBytes() > 0
+        && Catalog.hasLength(disk, directory.resolve(last.getFileName()), last.fileBytes() + 1)) {
+      startSegment();
+    }
+    if (segments.getLast().fileBytes() == 0) {
+      quarantineFile(segments.getLast().getFileName());
+    }
+  }
+
   private void startSegment() {
     Segment last = segments.getLast();
     segments.add(Segment.createEmpty(last.lastRevision(), last.historyHash()));
   }
 
-  private void deleteUnlistedFiles() throws IOException {
+  /** Deletes incomplete downloads, and reports the data files that the catalog does not list. */
+  private void checkUnlistedFiles() throws IOException {
     Set<String> listedNames = createCatalog().getFileBytesByName().keySet();
     List<String> names = disk.listNames(directory);
     requireSameBackup();
     for (String name : names) {
-      if (DATA_FILE_NAME.matcher(name).matches() && !listedNames.contains(name)) {
+      if (DOWNLOAD_FILE_NAME.matcher(name).matches()) {
         disk.delete(directory.resolve(name));
+      } else if (DATA_FILE_NAME.matcher(name).matches() && !listedNames.contains(name)) {
+        LOGGER.warn(
+            "The file {} is from an interrupted write or another backup, and never expires",
+            directory.resolve(name));
       }
     }
   }

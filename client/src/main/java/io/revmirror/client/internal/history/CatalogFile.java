@@ -25,8 +25,15 @@ public final class CatalogFile {
 
   private static final String NAME = "catalog";
   private static final String COPY_NAME = "catalog.copy";
+  static final List<String> NAMES = List.of(NAME, COPY_NAME);
   private static final int MAGIC = 0x52564D43; // "RVMC"
   private static final int FORMAT_VERSION = 2;
+
+  /** Runs directly before a copy is replaced, and may throw to prevent that. */
+  @FunctionalInterface
+  interface ReplacementGuard {
+    void prepareReplacement(String name) throws IOException;
+  }
 
   private CatalogFile() {}
 
@@ -55,15 +62,17 @@ public final class CatalogFile {
     }
   }
 
-  static void writeCatalog(Disk disk, Path directory, Catalog catalog) throws IOException {
+  static void writeCatalog(Disk disk, Path directory, Catalog catalog, ReplacementGuard guard)
+      throws IOException {
     byte[] bytes = encodeCatalog(catalog);
     Path temporaryPath = directory.resolve(TEMPORARY_NAME);
-    for (String name : List.of(NAME, COPY_NAME)) {
+    for (String name : NAMES) {
       try (DiskFile file = disk.openForWriting(temporaryPath)) {
         file.write(0, bytes);
         file.truncate(bytes.length);
         file.sync();
       }
+      guard.prepareReplacement(name);
       disk.rename(temporaryPath, directory.resolve(name));
       disk.syncDirectory(directory);
     }
@@ -88,7 +97,7 @@ public final class CatalogFile {
     return writer.writeBytes(body).writeBytes(Sha256.computeHash(body)).toByteArray();
   }
 
-  private static Catalog readCopy(Disk disk, Path path) throws IOException {
+  static Catalog readCopy(Disk disk, Path path) throws IOException {
     ByteReader reader;
     try (DiskFile file = disk.openForReading(path)) {
       reader = new ByteReader(file.read(0, Math.toIntExact(file.getSize())));
