@@ -233,12 +233,14 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-instant-under-old-leader](bug-instant-under-old-leader.md): During an upgrade from 0.3.0, a row with a `+0200` instant could be neither changed nor deleted.
 - [bug-intermediate-expiry](bug-intermediate-expiry.md): Connections and resumed TLS sessions outlived an expired intermediate certificate.
 - [bug-interrupted-piped-import](bug-interrupted-piped-import.md): An interrupted piped import reported success and saved its truncated last cell.
+- [bug-interrupted-restore-leaves-snapshot](bug-interrupted-restore-leaves-snapshot.md): An interrupted `restore DIR` left its snapshot in the temporary directory.
 - [bug-killed-import-writes-after-deletion](bug-killed-import-writes-after-deletion.md): A killed import wrote grants after their prefix deletion and its barrier had succeeded.
 - [bug-killed-restore](bug-killed-restore.md): A killed `restore` could not be repeated, and a node started on its directory without the data.
 - [bug-large-entry-elections](bug-large-entry-elections.md): Open: a large entry causes elections if it takes longer than the election timeout to reach a majority.
 - [bug-late-admin-requests](bug-late-admin-requests.md): A delayed `identity reinstate` undid a later revocation, and a vouch outlasted the command that sent it.
 - [bug-late-etcd-write](bug-late-etcd-write.md): An etcd write could commit after its timeout, and undo a delete that followed that timeout.
 - [bug-late-mount-destroys-backup](bug-late-mount-destroys-backup.md): A continuous backup that started before its volume was mounted destroyed the backup on that volume.
+- [bug-late-mount-resets-retention](bug-late-mount-resets-retention.md): A continuous backup whose volume was mounted during its start replaced the remembered retention with 7 days, and deleted older history.
 - [bug-late-write-of-busy-connection](bug-late-write-of-busy-connection.md): An etcd write of a client that keeps writing committed after its timeout and undid a later delete.
 - [bug-leader-with-hanging-read](bug-leader-with-hanging-read.md): A leader whose disk hung kept leading while a follower needed entries from that disk, and all commits stopped.
 - [bug-learner-reports-ready](bug-learner-reports-ready.md): A learner's `/readyz` was 200, and a removed follower claimed that the cluster had no leader.
