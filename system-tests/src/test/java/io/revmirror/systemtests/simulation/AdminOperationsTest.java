@@ -263,7 +263,7 @@ class AdminOperationsTest {
     fillLogSegments();
     waitForResult(admin.compact(TIMEOUT));
     for (int nodeId = 1; nodeId <= 5; nodeId++) {
-      fleet.getNodeMachine(nodeId).getProcess().stallWorkersFor(SECONDS.toNanos(30));
+      fleet.getNodeMachine(nodeId).getProcess().stallWorkersFor(SECONDS.toNanos(150));
     }
     Mirror mirror = fleet.configureBuilder(Mirror.builder(), adminProcess).start();
     fleet.runInterval(2);
