@@ -20,5 +20,6 @@ the handshake before the heartbeat, so most pauses of 6 s left each client with 
 
 **Cost.** One quorum read every 2 s for each idle connection, and a dial about every 3 s by each client of a silent node. The wire format is unchanged.
 Once the leader has been silent for about 10 s with no successor, a new commit fails at once with `NO_QUORUM`.
+An idle pinned snapshot of a `StoreClient` gave `VIEW_EXPIRED` 2 s after a partition of 17 s, which it survives in 0.4.0; the probe probably leaves its connection in TCP back-off.
 
 **Tests.** `SilentLinkTest`, `MirrorSyncTest.resumesAfterAllConnectionsBecameHalfOpen`.

@@ -11,5 +11,6 @@ That node cannot tell a proxy from a former host, so it now waits a minute first
 
 A model that checked this found that running Java clients, also of 0.4.0, did not dial a moved node either: the link to its former endpoint kept its node id.
 That link no longer counts once it is down and the cluster advertises another endpoint (`AdminOperationsTest.runningClientFollowsMovedNodes`).
+A third model ran the former host briefly, which made that link count again, so the new endpoint now stays until the link works (`runningClientKeepsAMovedNodeAfterItsFormerHostHasRun`).
 
 **Test.** `AdminOperationsTest.nodeThatHasNotRestartedDownloadsASnapshotFromMovedNodes`. Its first draft wrote no rows, needed no snapshot, and passed without the fix.

@@ -38,3 +38,15 @@ The same command at e6127eae, which adds the record of etcd deletes, renumbering
 | Lookup of 10 records | 3.76, 3.61, 3.51 | 3.91, 3.67, 4.10 |
 
 Lookups took about 8% longer, raw ones too; the cause was not examined. Point reads vary too much to tell.
+
+The same command at ae861874, where each read of a row passes through [`Pin.runAccess`](bug-stack-overflow-pins-memory.md):
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| Raw point read | 0.50, 0.56, 0.55 | 0.49, 0.68, 0.62 |
+| Raw lookup of 10 rows | 2.13, 2.22, 2.29 | 2.54, 2.95, 3.30 |
+| Point read of a record | 0.66, 0.66, 0.69 | 0.72, 0.99, 1.08 |
+| Lookup of 10 records | 3.32, 3.97, 4.19 | 3.83, 4.86, 4.74 |
+| Permission check | 5.61, 5.68, 5.52 | 6.68, 6.30, 9.61 |
+
+The medians are 12 to 50% higher. That fix was not timed alone.

@@ -16,6 +16,7 @@ import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.snapshot.ChunkRequest;
 import io.revmirror.protocol.snapshot.ManifestRequest;
+import io.revmirror.server.StoreNode;
 import io.revmirror.testkit.ApplicationThread;
 import io.revmirror.testkit.Machine;
 import io.revmirror.testkit.SimulatedProcess;
@@ -291,10 +292,25 @@ class AdminOperationsTest {
       fleet.runInterval(10); // The link to the former host becomes silent.
     }
 
+    putRow(client);
+  }
+
+  @Test
+  void runningClientKeepsAMovedNodeAfterItsFormerHostHasRun() throws IOException {
+    StoreClient client = fleet.configureBuilder(StoreClient.builder(), adminProcess).connect();
+    fleet.runInterval(1);
+    Machine formerHost = fleet.getNodeMachine(5);
+    fleet.moveNode(5);
+    fleet.runInterval(10);
     waitForResult(
-        CompletableFuture.runAsync(
-            () -> client.put(new byte[1], new byte[1]),
-            task -> ApplicationThread.start(adminProcess, task)));
+        new DefaultAdminClient(fleet.getEndpoints(), adminProcess).transferLeadership(5, TIMEOUT));
+
+    StoreNode.start(fleet.createConfig(5), formerHost.startProcess());
+    fleet.runInterval(10);
+    formerHost.killProcess();
+    fleet.runInterval(1);
+
+    putRow(client);
   }
 
   @Test
@@ -474,6 +490,13 @@ class AdminOperationsTest {
     waitForResult(
         CompletableFuture.runAsync(
             () -> mirror.waitUntilReady(Duration.ofMinutes(5)),
+            task -> ApplicationThread.start(adminProcess, task)));
+  }
+
+  private void putRow(StoreClient client) {
+    waitForResult(
+        CompletableFuture.runAsync(
+            () -> client.put(new byte[1], new byte[1]),
             task -> ApplicationThread.start(adminProcess, task)));
   }
 

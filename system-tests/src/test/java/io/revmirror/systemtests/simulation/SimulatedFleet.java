@@ -118,7 +118,7 @@ final class SimulatedFleet implements AutoCloseable {
     nodes.put(nodeId, StoreNode.start(config, getNodeMachine(nodeId).startProcess()));
   }
 
-  private NodeConfig createConfig(int nodeId) {
+  NodeConfig createConfig(int nodeId) {
     NodeConfig config = NodeConfig.createDefault(nodeId, endpoints, Path.of("/data"));
     return config.withClientLoopCount(2).withStorage(config.storage().withSegmentBytes(256 << 10));
   }

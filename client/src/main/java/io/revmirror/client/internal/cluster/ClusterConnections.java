@@ -555,13 +555,15 @@ public final class ClusterConnections {
                         && !hasMoved(member, link)));
   }
 
-  /** Returns whether {@code link} is down, and its node last advertised another endpoint. */
-  private static boolean hasMoved(Member member, NodeLink link) {
+  /** Returns whether {@code link} is down, and its node is known to have another endpoint. */
+  private boolean hasMoved(Member member, NodeLink link) {
     return link.getClusterId() == null
-        && link.getTopology().members().stream()
-            .anyMatch(
-                former ->
-                    former.id() == member.id() && !former.endpoint().equals(member.endpoint()));
+        && (discoveredLinks.containsKey(member.endpoint())
+            || link.getTopology().members().stream()
+                .anyMatch(
+                    former ->
+                        former.id() == member.id()
+                            && !former.endpoint().equals(member.endpoint())));
   }
 
   private NodeLink createLink(Endpoint endpoint) {
