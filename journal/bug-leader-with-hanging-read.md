@@ -8,4 +8,6 @@ A model testing the nodes found it with three voters, also in 0.4.0.
 
 **Failed attempt.** 6fe41aec waited four timeouts. A model that checked it delayed each read by 2.5 s, and the leader resigned and won again in a loop (`leaderWithSlowReadsStays`).
 
+**Open.** Reads of over 14 s still cause that loop if a follower's disk hangs too (the expected failure `leaderStaysIfNoOtherDiskCanWin`). Not counting that follower was not tried.
+
 **Test.** `ElectionTest.leaderResignsIfItsDiskWithholdsEntriesFromAMajority`.

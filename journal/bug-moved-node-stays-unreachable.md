@@ -13,4 +13,6 @@ A model that checked this found that running Java clients, also of 0.4.0, did no
 That link no longer counts once it is down and the cluster advertises another endpoint (`AdminOperationsTest.runningClientFollowsMovedNodes`).
 A third model ran the former host briefly, which made that link count again, so the new endpoint now stays until the link works (`runningClientKeepsAMovedNodeAfterItsFormerHostHasRun`).
 
+**Open.** That minute also delays a real move (the expected failure `restartedNodeFollowsAPeerThatMovedWhileItWasDown`).
+
 **Test.** `AdminOperationsTest.nodeThatHasNotRestartedDownloadsASnapshotFromMovedNodes`. Its first draft wrote no rows, needed no snapshot, and passed without the fix.

@@ -164,6 +164,19 @@ class ElectionTest {
   }
 
   @Test
+  void leaderStaysIfNoOtherDiskCanWin() {
+    Cluster threeVoters = startLaggingFollower(/* leaderReadMillis= */ 16_000);
+    threeVoters.getNode(2).setSyncMillis(1_000_000);
+    threeVoters.getDriver(1).proposeCommand();
+    threeVoters.runFor(20_000);
+
+    // An expected failure. This module does not depend on the one that has ExpectedFailure.
+    assertThatThrownBy(
+            () -> assertThat(threeVoters.getRaft(1).isLeader()).as("node 1 leads").isTrue())
+        .hasMessageContaining("node 1 leads");
+  }
+
+  @Test
   void singleNodeSurvivesAPowerLoss() {
     Cluster single = Cluster.createSettled(1, 1);
     long index = single.commitCommand();

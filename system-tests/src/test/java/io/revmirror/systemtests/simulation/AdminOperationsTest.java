@@ -10,6 +10,7 @@ import io.revmirror.client.StoreClient;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.admin.NodeReport;
 import io.revmirror.client.internal.admin.DefaultAdminClient;
+import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.Message;
@@ -311,6 +312,26 @@ class AdminOperationsTest {
     fleet.runInterval(1);
 
     putRow(client);
+  }
+
+  @Test
+  void restartedNodeFollowsAPeerThatMovedWhileItWasDown() throws IOException {
+    for (int nodeId = 1; nodeId <= 5; nodeId++) {
+      fleet.getNodeMachine(nodeId).killProcess();
+    }
+    for (int nodeId = 1; nodeId <= 4; nodeId++) {
+      fleet.startNode(nodeId);
+    }
+    fleet.moveNode(5);
+    AdminClient movedAdmin = new DefaultAdminClient(fleet.getEndpoints(), adminProcess);
+    waitForResult(movedAdmin.waitUntilReady(TIMEOUT));
+
+    boolean isReached =
+        waitForResult(admin.waitUntilReady(TIMEOUT).handle((_, error) -> error == null));
+
+    ExpectedFailure.assertFails(
+        "node 5 is advertised", () -> assertThat(isReached).as("node 5 is advertised").isTrue());
+    waitForResult(admin.waitUntilReady(Duration.ofMinutes(1)));
   }
 
   @Test

@@ -7,15 +7,22 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.client.Client;
+import io.revmirror.client.RejectedException;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.UnavailableException;
+import io.revmirror.client.admin.AdminClient;
+import io.revmirror.client.internal.admin.DefaultAdminClient;
+import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.disk.SimulatedDisk;
 import io.revmirror.protocol.ErrorCode;
+import io.revmirror.protocol.snapshot.SnapshotRequest;
 import io.revmirror.server.quota.Quotas;
 import io.revmirror.testkit.ApplicationThread;
 import io.revmirror.testkit.Machine;
 import io.revmirror.testkit.SimulatedProcess;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -98,6 +105,88 @@ class OverdueCheckpointTest {
     assertThat(deleteRows(KEYS)).isEmpty();
   }
 
+  @Test
+  void bulkDeleteThatFitsInTheLastFreeSpaceSucceeds() {
+    limitFreeSpaceOfLargeLog(6 << 20);
+
+    Optional<ErrorCode> refusal = retryBulkDelete();
+
+    ExpectedFailure.assertFails("OVERLOADED", () -> assertThat(refusal).isEmpty());
+  }
+
+  @Test
+  void logThatADownloadWillReplaceDoesNotRefuseGrowingWrites() throws IOException {
+    int nodeId = fleet.getFollowerIds().getLast();
+    fleet.getNodeMachine(nodeId).killProcess();
+    assertThat(retryBulkDelete()).isEmpty();
+    assertThat(runWrites(() -> KEYS.forEach(_ -> client.put(KEYS.getFirst(), createRandomValue()))))
+        .isEmpty();
+    assertThat(runWrites(this::compactHistory)).isEmpty();
+    for (int otherId : IntStream.rangeClosed(1, 3).filter(id -> id != nodeId).toArray()) {
+      SimulatedDisk disk = fleet.getNodeMachine(otherId).getDisk();
+      assertThat(
+              fleet.scheduler.runUntil(() -> disk.getUsedBytes() < 1 << 20, SECONDS.toNanos(120)))
+          .isTrue();
+    }
+    fleet.startNode(nodeId, _ -> quotas);
+    CompletableFuture<Void> downloadStart = new CompletableFuture<>();
+    SimulatedProcess process = fleet.getNodeMachine(nodeId).getProcess();
+    process.setSendInterceptor(
+        message -> {
+          if (message instanceof SnapshotRequest) {
+            process.setPoolPaused("storage-background", true);
+            downloadStart.complete(null);
+          }
+          return message;
+        });
+    assertThat(fleet.scheduler.runUntil(downloadStart::isDone, SECONDS.toNanos(60))).isTrue();
+
+    Optional<ErrorCode> refusal =
+        runWrites(() -> KEYS.forEach(key -> client.put(key, new byte[1])));
+
+    ExpectedFailure.assertFails("QUOTA_EXCEEDED", () -> assertThat(refusal).isEmpty());
+  }
+
+  private void compactHistory() {
+    try (AdminClient admin = new DefaultAdminClient(fleet.getEndpoints(), clientProcess)) {
+      admin.compact(Duration.ofSeconds(60)).join();
+    }
+  }
+
+  /** Adds 50 MB of rows, so that no checkpoint fits in the follower's {@code freeBytes}. */
+  private void limitFreeSpaceOfLargeLog(int freeBytes) {
+    quotas = Quotas.UNLIMITED;
+    assertThat(retryBulkDelete()).isEmpty();
+    byte[] value = new byte[250_000];
+    assertThat(runWrites(() -> KEYS.forEach(key -> client.put(key, new byte[1])))).isEmpty();
+    for (int index = 0; index < 200; index++) {
+      byte[] key = ("large/" + index).getBytes(UTF_8);
+      fleet.scheduler.getRandom().nextBytes(value);
+      assertThat(runWrites(() -> client.put(key, value.clone()))).isEmpty();
+    }
+    long capacityBytes = followerDisk.getUsedBytes() + freeBytes;
+    followerDisk.setCapacityBytes(capacityBytes);
+    quotas = new Quotas(UNLIMITED_BYTES, capacityBytes / 5 * 2, capacityBytes / 5 * 2);
+    followerProcess.setPoolPaused("checkpoint-writer", false);
+    // A refused insert shows that the leader has the follower's report.
+    Runnable insert = () -> client.put(Arrays.copyOf(createRandomValue(), 16), createRandomValue());
+    for (int attempt = 0; attempt < 60 && runWrites(insert).isEmpty(); attempt++) {
+      fleet.runInterval(1);
+    }
+    assertThat(deleteRows(KEYS)).contains(ErrorCode.OVERLOADED);
+  }
+
+  /** Deletes {@link #KEYS} with retries for two minutes, and returns the last refusal, if any. */
+  private Optional<ErrorCode> retryBulkDelete() {
+    long deadlineNanos = clientProcess.nanoTime() + SECONDS.toNanos(120);
+    Optional<ErrorCode> refusal = deleteRows(KEYS);
+    while (refusal.isPresent() && clientProcess.nanoTime() - deadlineNanos < 0) {
+      fleet.runInterval(1);
+      refusal = deleteRows(KEYS);
+    }
+    return refusal;
+  }
+
   private byte[] createRandomValue() {
     byte[] value = new byte[10_000];
     fleet.scheduler.getRandom().nextBytes(value);
@@ -108,7 +197,7 @@ class OverdueCheckpointTest {
     return runWrites(() -> client.write(transaction -> keys.forEach(transaction::delete)));
   }
 
-  /** Returns the code of a retryable refusal, or empty if {@code writes} succeeds. */
+  /** Returns the code of a refusal, or empty if {@code writes} succeeds. */
   private Optional<ErrorCode> runWrites(Runnable writes) {
     CompletableFuture<Optional<ErrorCode>> result = new CompletableFuture<>();
     ApplicationThread.start(
@@ -117,7 +206,7 @@ class OverdueCheckpointTest {
           try {
             writes.run();
             result.complete(Optional.empty());
-          } catch (UnavailableException e) {
+          } catch (UnavailableException | RejectedException e) {
             result.complete(Optional.of(e.getCode()));
           }
         });
