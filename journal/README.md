@@ -211,6 +211,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-foreign-half-of-endpoints](bug-foreign-half-of-endpoints.md): A client used a foreign cluster if half of its endpoints were foreign and the others were down.
 - [bug-format-with-restored-id](bug-format-with-restored-id.md): `format` accepted the id of a restored cluster, which could then start empty.
 - [bug-former-hosts-form-a-cluster](bug-former-hosts-form-a-cluster.md): Open: former hosts can form a second cluster after half of the voters moved at once, as can rolled-back disks with an old `members`.
+- [bug-former-hosts-supersede-current-disks](bug-former-hosts-supersede-current-disks.md): Open: running former hosts can make intact current disks count as damaged, and the cluster then has no leader.
 - [bug-full-disk-after-restart](bug-full-disk-after-restart.md): Nodes that exited with a full disk stayed full after a restart
 - [bug-full-session-table-blocks-resolution](bug-full-session-table-blocks-resolution.md): An id without an outcome could not be resolved while the session table or its session was full.
 - [bug-guard-matches-abandoned-write](bug-guard-matches-abandoned-write.md): After a `vouch`, a guard on a lost commit's mod revision matched an abandoned write of the same key and revision.
@@ -281,7 +282,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-renewal-of-copied-certificate](bug-renewal-of-copied-certificate.md): `certs renew` wrote an admin key into the directory of a reader that held a copy of the admin's public certificate.
 - [bug-renumbering-before-admission](bug-renumbering-before-admission.md): An expired commit, or one of a revoked identity, renumbered the row of its guard.
 - [bug-renumbering-exceeds-commit-limit](bug-renumbering-exceeds-commit-limit.md): With `max-commit-bytes` at 8 MiB, a renumbering could exceed the limit on every retry.
-- [bug-repeated-increments-too-large](bug-repeated-increments-too-large.md): A transaction with 800 increments of one 11 KB row failed with `COMMIT_TOO_LARGE`.
+- [bug-repeated-increments-too-large](bug-repeated-increments-too-large.md): Open: a transaction with 1,100 increments of one 15 KB row fails with `COMMIT_TOO_LARGE`.
 - [bug-resolve-inside-body](bug-resolve-inside-body.md): `resolveCommit` and `waitForPropagation` worked inside a transaction body.
 - [bug-restore-confirms-omitted-revision](bug-restore-confirms-omitted-revision.md): After a restore, a barrier or minimum revision confirmed a commit that the backup lacked.
 - [bug-restore-forgets-ambiguous-revisions](bug-restore-forgets-ambiguous-revisions.md): After a `vouch` and a `restore`, a guard on a lost commit's revision matched the abandoned write again.
@@ -337,7 +338,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-typed-nondeterministic-decoding](bug-typed-nondeterministic-decoding.md): Open: a valid merge is refused if two decodings of its row differ.
 - [bug-typed-put-reads-back-initial-value](bug-typed-put-reads-back-initial-value.md): A typed put of false, null or an empty list read back as the field's initial value, if the mapper omitted it.
 - [bug-typed-row-missed-by-query](bug-typed-row-missed-by-query.md): A typed row decoded to a value whose query missed it, so a revocation by index left the row.
-- [bug-typed-sibling-hides-member](bug-typed-sibling-hides-member.md): A typed read accepted an array element without its indexed computed member if another element stored that name, so a query missed the row.
+- [bug-typed-sibling-hides-member](bug-typed-sibling-hides-member.md): Open: a typed read accepts an element without its indexed computed member beside some duplicate or outdated elements, so a query misses the row.
 - [bug-typed-unchecked-members](bug-typed-unchecked-members.md): A typed read returned a value that its query missed, and a merge dropped a change, for members that the index check did not see.
 - [bug-typed-varying-members](bug-typed-varying-members.md): Open: the typed checks misjudged varying members, and still accept wrong cases that they cannot tell from valid ones.
 - [bug-typed-wide-comparison](bug-typed-wide-comparison.md): A wider comparison of unwritten members dropped a password change and refused valid merges.

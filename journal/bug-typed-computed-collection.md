@@ -17,3 +17,8 @@ and `writesAClassThatTheMapperCannotDecode`.
 |---|---|---|
 | A class other than a record with such a getter is saved, and its reads fail | The getter may be a view of a private field, which would read as empty if the member were skipped. Refusing the put would break programs of 0.4.0 that read the row with another class. | `refusesAPutWhoseUnmodifiableCollectionWouldNotDecode` |
 | A getter returns another member's list, so a read has each element twice | The mapper itself decodes it so. Skipping the member would lose the elements of a row that has them only under the getter's name. | `readsAComponentThatAGetterOfAnotherNameReturns` |
+| A record's computed map contains its lists, so a read has each element twice | Jackson updates the map's values in place. No exception occurs, so the filter is not used. | `readsTheListsThatAComputedMapContains` |
+| A record's computed map contains records, and reads fail with `No fallback setter/field` | The update in place fails with another exception than `UnsupportedOperationException`. | `readsARecordWithAComputedMapOfRecords` |
+
+**Untried fix** for the two map cases, which a model testing typed tables found, also in 0.4.0. Apply `Jackson2RecordGetterFilter` to a record's maps in the first decoding,
+not only after an exception. A row that has a component's entries only under the getter's name must then be refused or decoded as before.

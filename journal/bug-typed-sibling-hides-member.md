@@ -1,4 +1,4 @@
-# A typed read accepted an array element without its indexed computed member if another element stored that name, so a query missed the row.
+# Open: a typed read accepts an element without its indexed computed member beside some duplicate or outdated elements, so a query misses the row.
 
 **Found** by a model testing typed reads. In `[{"type":"domain","domain":"y"},{"type":"email","email":"b@x"}]` the second element computes the domain `x`,
 and a query for `x` found nothing. 0.4.0 refuses that read.
@@ -17,3 +17,15 @@ when a constructor converts every value in which they differ.
 
 **Tests** in `ApplicationCodeTest`: `refusesAnAbsentComputedMemberThatAnotherElementStores`, `refusesAChangedComponentThatAnotherElementComputes` and
 `readsAnOutdatedComputedMemberBesideAnyValidElements`. Expected failure: `refusesAnAbsentComputedMemberBesideAnOutdatedOneWithOnlyConvertedValues`.
+
+## Open: a duplicate element of a set
+
+**Found** by a model testing typed reads, also in 0.4.0. A `Set` whose elements convert `email` to lower case reads
+`[{"email":"C@Z","domain":"z"},{"email":"C@Z","domain":"z"},{"email":"A@X"}]`, and a query for the domain `x` finds nothing.
+
+**Cause**, from the code. `ComputedMembers.hasExcessResults` counts both stored duplicates, while the set keeps one. The converted values keep `ObjectGroup.splitByValues` from separating the elements.
+
+**Untried fix.** If there are more stored than decoded objects, repeat the count with the distinct objects of both sides. Elements that are equal only after the conversion
+would also need each stored element without the member to be decoded alone.
+
+**Test.** `ApplicationCodeTest.refusesAnAbsentComputedMemberBesideADuplicateElementOfASet` is an expected failure.

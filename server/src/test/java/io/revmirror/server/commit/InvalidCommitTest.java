@@ -2,6 +2,7 @@ package io.revmirror.server.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.model.FieldType;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.IndexField;
@@ -13,6 +14,7 @@ import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.commit.Committed;
 import io.revmirror.protocol.commit.Guard;
 import io.revmirror.protocol.commit.Write;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -58,11 +60,28 @@ class InvalidCommitTest {
         .beginTransaction()
         .putRow("row", "{'text':'" + "v".repeat(12_000) + "'}")
         .expectCommit();
-    TestTransaction transaction = session.beginTransaction();
-    for (int index = 0; index < 800; index++) {
-      transaction.addWrite(new Write.Increment(Keys.fromString("row"), "/n" + index, 1));
+    assertThat(createIncrements("row", 800).call()).isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void limitOnReplacedRowsCountsOnlyTheStoredValueOfAnIncrementedRow() {
+    session
+        .beginTransaction()
+        .putRow("stored", "{'text':'" + "v".repeat(15_000) + "'}")
+        .expectCommit();
+    for (var reply :
+        List.of(createIncrements("stored", 1100).call(), createIncrements("absent", 2500).call())) {
+      ExpectedFailure.assertFails(
+          "replaces or reads", () -> assertThat(reply).isInstanceOf(Committed.class));
     }
-    assertThat(transaction.call()).isInstanceOf(Committed.class);
+  }
+
+  private TestTransaction createIncrements(String key, int fieldCount) {
+    TestTransaction transaction = session.beginTransaction();
+    for (int index = 0; index < fieldCount; index++) {
+      transaction.addWrite(new Write.Increment(Keys.fromString(key), "/n" + index, 1));
+    }
+    return transaction;
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.revmirror.client.StoreClient;
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.internal.admin.DefaultAdminClient;
 import io.revmirror.engine.ExpectedFailure;
@@ -12,7 +13,9 @@ import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.server.NodeConfig;
 import io.revmirror.server.StoreNode;
+import io.revmirror.testkit.ApplicationThread;
 import io.revmirror.testkit.Machine;
+import io.revmirror.testkit.SimulatedProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,13 +23,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/**
- * Known issues of elections. In each, the nodes have the same disks, configuration and messages as
- * in another run that needs the opposite result.
- */
+/** Elections beside former hosts, rolled-back disks and learners. Most are known issues. */
 class ElectionLimitsTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final long PARTITION_NANOS = SECONDS.toNanos(600);
@@ -62,6 +64,42 @@ class ElectionLimitsTest {
     ExpectedFailure.assertFails(
         "former hosts that do not lead",
         () -> assertThat(fleet.getFollowerIds()).as("former hosts that do not lead").hasSize(3));
+  }
+
+  @Test
+  void currentHostsElectALeaderAfterFormerHostsConnectedDuringTheirRestart() throws IOException {
+    AdminClient admin = startFleet(3);
+    Map<Integer, Machine> formerHosts = new TreeMap<>();
+    Map<Integer, Endpoint> formerEndpoints = new TreeMap<>();
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      formerHosts.put(nodeId, fleet.getNodeMachine(nodeId));
+      formerEndpoints.put(nodeId, fleet.getEndpoints().get(nodeId - 1));
+      fleet.moveNode(nodeId);
+      admin = connectAdmin("admin" + nodeId);
+      fleet.scheduler.runUntilDone(admin.waitUntilReady(TIMEOUT));
+    }
+    fleet.scheduler.runUntilDone(admin.transferLeadership(1, TIMEOUT));
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      startNode(nodeId, new TreeMap<>(formerEndpoints), formerHosts.get(nodeId));
+      // The configuration of each former host has the moves that preceded its own.
+      formerEndpoints.put(nodeId, fleet.getEndpoints().get(nodeId - 1));
+    }
+    // The former hosts must redial between the kills and the resignation of the leader.
+    fleet.scheduler.runForMillis(3000);
+    assertThat(fleet.getFollowerIds()).containsExactly(2, 3);
+
+    fleet.getNodeMachine(2).killProcess();
+    fleet.getNodeMachine(3).killProcess();
+    fleet.runInterval(13);
+    fleet.startNode(2);
+    fleet.startNode(3);
+    fleet.runInterval(5);
+    formerHosts.values().forEach(Machine::killProcess);
+    fleet.runInterval(20);
+
+    ExpectedFailure.assertFails(
+        "current hosts that do not lead",
+        () -> assertThat(fleet.getFollowerIds()).as("current hosts that do not lead").hasSize(2));
   }
 
   @Test
@@ -106,15 +144,38 @@ class ElectionLimitsTest {
   }
 
   @Test
+  void twoOfThreeVotersElectALeaderWhileTwoRunningLearnersHaveLongerLogs() throws IOException {
+    AdminClient admin = startFleetWithTwoLearners();
+    SimulatedProcess process = new Machine("app", fleet.scheduler, fleet.network).startProcess();
+    Executor executor = task -> ApplicationThread.start(process, task);
+    StoreClient client =
+        fleet.scheduler.runUntilDone(
+            CompletableFuture.supplyAsync(
+                () -> fleet.configureBuilder(StoreClient.builder(), process).connect(), executor));
+    fleet.scheduler.runUntilDone(
+        CompletableFuture.runAsync(() -> client.put(new byte[1], new byte[1]), executor));
+    List<SimulatedDisk> learnerDisks =
+        List.of(fleet.getNodeMachine(4).getDisk(), fleet.getNodeMachine(5).getDisk());
+    List<Long> previousBytes = learnerDisks.stream().map(SimulatedDisk::getUsedBytes).toList();
+    partitionLeaderFromVoters();
+    // An identity's revocation would be a membership entry, as in the next test.
+    CompletableFuture<?> write =
+        CompletableFuture.runAsync(() -> client.put(new byte[1], new byte[300_000]), executor);
+    fleet.scheduler.runForMillis(100);
+    assertThat(write).isNotDone();
+    assertThat(learnerDisks)
+        .zipSatisfy(
+            previousBytes, (disk, bytes) -> assertThat(disk.getUsedBytes()).isGreaterThan(bytes));
+    fleet.getNodeMachine(3).killProcess();
+    fleet.runInterval(10);
+
+    assertThat(fleet.scheduler.runUntilDone(admin.getStatus()).findLeader()).isPresent();
+  }
+
+  @Test
   void twoOfThreeVotersElectALeaderWhileTwoLearnersHaveALaterMembership() throws IOException {
-    AdminClient admin = startFleet(3);
-    addLearners(admin, List.of(4, 5));
-    fleet.scheduler.runUntilDone(admin.transferLeadership(3, TIMEOUT));
-    fleet.runInterval(1);
-    fleet.network.blockLinks(
-        List.of(fleet.getNodeMachine(3)),
-        List.of(fleet.getNodeMachine(1), fleet.getNodeMachine(2)),
-        PARTITION_NANOS);
+    AdminClient admin = startFleetWithTwoLearners();
+    partitionLeaderFromVoters();
     fleet.getNodeMachine(4).losePower();
     fleet.startNode(4); // The leader appends its admission.
     fleet.runInterval(1);
@@ -129,6 +190,21 @@ class ElectionLimitsTest {
     fleet.scheduler.runUntilDone(admin.waitForLeader(TIMEOUT));
   }
 
+  private AdminClient startFleetWithTwoLearners() throws IOException {
+    AdminClient admin = startFleet(3);
+    addLearners(admin, List.of(4, 5));
+    fleet.scheduler.runUntilDone(admin.transferLeadership(3, TIMEOUT));
+    fleet.runInterval(1);
+    return admin;
+  }
+
+  private void partitionLeaderFromVoters() {
+    fleet.network.blockLinks(
+        List.of(fleet.getNodeMachine(3)),
+        List.of(fleet.getNodeMachine(1), fleet.getNodeMachine(2)),
+        PARTITION_NANOS);
+  }
+
   private void addLearners(AdminClient admin, List<Integer> nodeIds) throws IOException {
     for (int nodeId : nodeIds) {
       Endpoint endpoint = fleet.addEmptyNode(nodeId);
@@ -140,7 +216,11 @@ class ElectionLimitsTest {
 
   private AdminClient startFleet(int nodeCount) throws IOException {
     fleet = new SimulatedFleet(1, nodeCount, 0, MILLISECONDS.toNanos(2));
-    Machine machine = new Machine("admin", fleet.scheduler, fleet.network);
+    return connectAdmin("admin");
+  }
+
+  private AdminClient connectAdmin(String host) {
+    Machine machine = new Machine(host, fleet.scheduler, fleet.network);
     return new DefaultAdminClient(fleet.getEndpoints(), machine.startProcess());
   }
 

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -210,6 +211,18 @@ class ApplicationCodeTest {
   }
 
   @Test
+  void refusesAnAbsentComputedMemberBesideADuplicateElementOfASet() throws IOException {
+    String sibling = "{'type':'email','email':'C@Z','domain':'z'},";
+    String prefix = "{'rules':[" + sibling + "{'type':'email','email':'A@X'";
+    assertRefusedIfIndexed(
+        RuleSet.class, prefix + "}]}", prefix + ",'domain':'x'}]}", "/rules/domain");
+
+    String stored = prefix.replace(sibling, sibling.repeat(2)) + "}]}";
+    Throwable failure = catchThrowable(() -> decodeRow(RuleSet.class, stored, "/rules/domain"));
+    ExpectedFailure.assertFails("not to be null", () -> assertThat(failure).isNotNull());
+  }
+
+  @Test
   void refusesAChangedComponentThatAnotherElementComputes() throws IOException {
     String prefix = "{'rules':[{'type':'email','email':'b@x','domain':'x'},{'type':'domain'";
     for (String suffix : List.of("}]}", ",'domain':'Y'}]}")) {
@@ -324,6 +337,36 @@ class ApplicationCodeTest {
     JsonCodec<Post> codec = TestCodecs.createCodec(JacksonVersion.JACKSON_2, Post.class);
     Post post = TestCodecs.readRow(codec, "{'items':['a'],'tags':['a']}");
     ExpectedFailure.assertFails("but was: 2", () -> assertThat(post.items()).hasSize(1));
+  }
+
+  @Test
+  void readsTheListsThatAComputedMapContains() throws IOException {
+    record ViewerTeam(List<String> members) {
+      public Map<String, List<String>> getMembersByRole() {
+        return Map.of("viewer", members);
+      }
+    }
+    String stored = encodeRow(null, new ViewerTeam(List.of("ann")), () -> IndexCatalog.EMPTY);
+    JsonCodec<ViewerTeam> codec =
+        TestCodecs.createCodec(JacksonVersion.JACKSON_2, ViewerTeam.class);
+    ViewerTeam team = TestCodecs.readRow(codec, stored);
+    ExpectedFailure.assertFails("but was: 2", () -> assertThat(team.members()).hasSize(1));
+  }
+
+  @Test
+  void readsARecordWithAComputedMapOfRecords() throws IOException {
+    record NamedGrant(String name, int level) {}
+    record Policy(List<NamedGrant> grants) {
+      public Map<String, NamedGrant> getGrantsByName() {
+        return grants.stream().collect(Collectors.toMap(NamedGrant::name, grant -> grant));
+      }
+    }
+    Policy policy = new Policy(List.of(new NamedGrant("a", 1)));
+    String stored = encodeRow(null, policy, () -> IndexCatalog.EMPTY);
+    JsonCodec<Policy> codec = TestCodecs.createCodec(JacksonVersion.JACKSON_2, Policy.class);
+    Throwable failure =
+        catchThrowable(() -> assertThat(TestCodecs.readRow(codec, stored)).isEqualTo(policy));
+    ExpectedFailure.assertFails("No fallback setter", () -> assertThat(failure).isNull());
   }
 
   static final class AuditEntry {
