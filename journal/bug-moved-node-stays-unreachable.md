@@ -14,5 +14,6 @@ That link no longer counts once it is down and the cluster advertises another en
 A third model ran the former host briefly, which made that link count again, so the new endpoint now stays until the link works (`runningClientKeepsAMovedNodeAfterItsFormerHostHasRun`).
 
 **Open.** That minute also delays a real move (the expected failure `restartedNodeFollowsAPeerThatMovedWhileItWasDown`).
+A former host that already announced the new endpoint looks like a proxy too (the expected failure `nodesFollowAMoveThatTheFormerHostHadAnnounced`).
 
 **Test.** `AdminOperationsTest.nodeThatHasNotRestartedDownloadsASnapshotFromMovedNodes`. Its first draft wrote no rows, needed no snapshot, and passed without the fix.

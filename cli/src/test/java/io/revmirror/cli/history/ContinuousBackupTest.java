@@ -17,6 +17,7 @@ import io.revmirror.client.history.model.BackupSchedule;
 import io.revmirror.client.history.model.HistoryGap;
 import io.revmirror.client.internal.history.CatalogFile;
 import io.revmirror.client.internal.history.ClockSurvey;
+import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.server.embedded.EmbeddedCluster;
@@ -163,6 +164,31 @@ class ContinuousBackupTest extends BackupFixture {
               assertThat(status.at("/backups/0/revision").asLong()).isEqualTo(revision);
               assertThat(status.at("/backups/0/lag_revisions").asLong(-1)).isZero();
             });
+  }
+
+  @Test
+  void unlistedSnapshotBesideACatalogRestoresItsOwnRows() throws IOException {
+    commitWrites("", "a=1");
+    waitUntilSaved();
+    backup.close();
+    cluster.close();
+    cluster = EmbeddedCluster.start(directory.resolve("other"), 1);
+    runCommand("put a unlisted").waitForJson(0);
+    Path snapshot = backupDirectory.resolve("0000000000000000002.snapshot");
+    runCommand("backup", snapshot).waitForJson(0);
+    cluster.close();
+
+    Path restored = directory.resolve("restored");
+    runCommand(
+            "restore --node-id=1 --members=1=127.0.0.1:7400",
+            snapshot,
+            "--data-dir=" + restored.resolve("node-1/data"),
+            "--marker-dir=" + restored.resolve("markers"))
+        .waitForJson(0);
+    cluster = EmbeddedCluster.start(restored, 1);
+    String rows = runCommand("export").waitForOutput();
+
+    ExpectedFailure.assertFails("unlisted", () -> assertThat(rows).contains("unlisted"));
   }
 
   @Test

@@ -535,6 +535,32 @@ class ArchiveFilesTest {
   }
 
   @Test
+  void unreadableEarlierCatalogCostsNoSavedRevision() throws IOException {
+    SimulatedDisk disk = createBackup();
+    SimulatedDisk.Image earlier = disk.copyImage();
+    Path catalog = DIRECTORY.resolve("catalog");
+    List<String> deniedCalls = new ArrayList<>();
+    Disk restrictedDisk =
+        interceptOperations(
+            disk,
+            call -> {
+              if (deniedCalls.contains(call)) {
+                throw new AccessDeniedException(call);
+              }
+            });
+    try (ArchiveWriter writer = openWriter(restrictedDisk)) {
+      writer.appendBatch(createBatch(13, writer.getHistoryHash()));
+      writer.saveCatalog();
+      deniedCalls.add("openForReading[" + catalog + "]");
+      assertThatThrownBy(() -> restoreFile(disk, writer, catalog, earlier))
+          .hasMessageContaining("another backup");
+    }
+    long revision = ArchiveReader.open(disk, DIRECTORY).catalog().getLastRevision();
+
+    ExpectedFailure.assertFails("13L", () -> assertThat(revision).isEqualTo(15));
+  }
+
+  @Test
   void backupOfAnotherUserIsNotReplaced() throws IOException {
     SimulatedDisk disk = createBackupAtRevision100();
     List<Path> deniedPaths = new ArrayList<>();

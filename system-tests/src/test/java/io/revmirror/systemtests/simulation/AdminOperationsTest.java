@@ -17,14 +17,18 @@ import io.revmirror.protocol.Message;
 import io.revmirror.protocol.cluster.Member;
 import io.revmirror.protocol.snapshot.ChunkRequest;
 import io.revmirror.protocol.snapshot.ManifestRequest;
+import io.revmirror.server.NodeConfig;
 import io.revmirror.server.StoreNode;
 import io.revmirror.testkit.ApplicationThread;
 import io.revmirror.testkit.Machine;
 import io.revmirror.testkit.SimulatedProcess;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -332,6 +336,28 @@ class AdminOperationsTest {
     ExpectedFailure.assertFails(
         "node 5 is advertised", () -> assertThat(isReached).as("node 5 is advertised").isTrue());
     waitForResult(admin.waitUntilReady(Duration.ofMinutes(1)));
+  }
+
+  @Test
+  void nodesFollowAMoveThatTheFormerHostHadAnnounced() throws IOException {
+    Machine formerHost = fleet.getNodeMachine(5);
+    formerHost.killProcess();
+    NodeConfig config = fleet.createConfig(5);
+    Map<Integer, Endpoint> members = new TreeMap<>(config.members());
+    members.put(5, new Endpoint("moved5", Endpoint.DEFAULT_PORT));
+    StoreNode.start(
+        NodeConfig.createDefault(5, members, Path.of("/data"))
+            .withListenEndpoint(config.listenEndpoint()),
+        formerHost.startProcess());
+    fleet.runInterval(2);
+    fleet.moveNode(5);
+    fleet.runInterval(70);
+
+    boolean isReached =
+        waitForResult(admin.waitUntilReady(TIMEOUT).handle((_, error) -> error == null));
+
+    ExpectedFailure.assertFails(
+        "node 5 is advertised", () -> assertThat(isReached).as("node 5 is advertised").isTrue());
   }
 
   @Test
