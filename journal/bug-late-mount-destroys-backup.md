@@ -28,3 +28,5 @@ That model also lost a later copy of the same backup, which shares a snapshot to
 **Tests.** `ArchiveFilesTest.backupThatReplacesTheDirectoryIsNotChanged`, `catalogOfAnotherBackupInTheSameDirectoryIsNotReplaced`, `laterCatalogOfTheSameBackupIsNotReplaced`,
 `backupThatIsMovedInAtAnyOperationIsContinued`, `backupOfAnotherUserIsNotReplaced`, `unknownFileSurvivesAStartWritesAndExpiry`, `runThatStartsFromAnEarlierCatalogKeepsTheLaterFiles`,
 the control `earlierCatalogOfTheSameBackupIsReplaced`, and the expected failure `backupWithOneCatalogThatIsMovedInAtAnyOperationIsContinued`.
+
+**Cost.** Each block reads both catalogs. With 40,000 segments, catching up on 150 MB took 4.0 s instead of 0.8 s in one run.

@@ -72,13 +72,7 @@ class OverdueCheckpointTest {
     assertThat(deleteRows(KEYS)).contains(ErrorCode.OVERLOADED);
 
     followerProcess.setPoolPaused("checkpoint-writer", false);
-    // The paused checkpoint began among the puts, so only the second one releases their log.
-    fleet.scheduler.runUntil(
-        () ->
-            followerDisk.listFiles().stream()
-                .anyMatch(file -> file.toString().matches(".*/checkpoint-0*2")),
-        SECONDS.toNanos(2));
-    fleet.runInterval(1);
+    fleet.runInterval(2);
     assertThat(deleteRows(KEYS)).isEmpty();
   }
 
