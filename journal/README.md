@@ -262,6 +262,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-old-node-blocks-following-a-restore](bug-old-node-blocks-following-a-restore.md): Open: while an old node answers, a running client does not follow a restore on other addresses, or one that started beside the old leader.
 - [bug-one-invalid-node-certificate](bug-one-invalid-node-certificate.md): One node with an expired certificate made every administrative command fail, `identity revoke` and `backup` included.
 - [bug-other-rows-split-shared-cooldown](bug-other-rows-split-shared-cooldown.md): Open: frequent writes to other rows let slow range readers exceed their quarter of a hot key.
+- [bug-overdue-checkpoint-waits-for-gap](bug-overdue-checkpoint-waits-for-gap.md): An overdue checkpoint waited for the minimum gap after the previous one
 - [bug-overlapping-backups](bug-overlapping-backups.md): `backup FILE` reported success for a file that could not be restored, if a second backup to FILE overlapped.
 - [bug-overlapping-indexes-cause-elections](bug-overlapping-indexes-cause-elections.md): Creating hundreds of indexes with nested prefixes and long pointers caused repeated elections.
 - [bug-page-counts-retain-start-keys](bug-page-counts-retain-start-keys.md): Descending etcd ranges with long start keys exhausted a node's heap.

@@ -423,9 +423,11 @@ public final class NodeStorage {
   }
 
   private void requestCheckpointIfDue() {
+    // Deletes wait for an overdue checkpoint, also if the previous one has just ended.
+    long minGapNanos = retention.isCheckpointOverdue() ? 0 : MIN_CHECKPOINT_GAP_NANOS;
     if (needsCheckpointAfterDownload || retention.isPostponedCheckpointDue()) {
       listener.onCheckpointNeeded();
-    } else if (checkpointWriter.isIdleFor(MIN_CHECKPOINT_GAP_NANOS)) {
+    } else if (checkpointWriter.isIdleFor(minGapNanos)) {
       retention.requestCheckpointIfDue(listener::onCheckpointNeeded);
     }
   }

@@ -1,5 +1,6 @@
 package io.revmirror.server.storage;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.revmirror.protocol.snapshot.HoldRequest;
@@ -87,6 +88,21 @@ class DiskFailureTest extends StorageTestBase {
     boolean isWaiting = node.storage.checkOverdueCheckpoint();
     node.environment.setPoolPaused("checkpoint-writer", false);
     assertThat(isWaiting).as("isWaiting").isTrue();
+  }
+
+  @Test
+  void overdueCheckpointFollowsAnOutdatedOneWithinOneRetentionInterval() throws IOException {
+    TestNode node = startNode(3);
+    node.environment.setPoolPaused("checkpoint-writer", true);
+    var outdatedCheckpoint = node.startCheckpoint(false);
+    node.commitThrough(100);
+    node.storage.setDiskQuota(16_384, 24_576);
+    node.environment.setPoolPaused("checkpoint-writer", false);
+    scheduler.runUntilDone(outdatedCheckpoint);
+    assertThat(node.storage.checkOverdueCheckpoint()).isTrue();
+
+    assertThat(scheduler.runUntil(() -> !node.storage.checkOverdueCheckpoint(), SECONDS.toNanos(1)))
+        .isTrue();
   }
 
   @Test
