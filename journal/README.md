@@ -335,12 +335,12 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-two-common-names](bug-two-common-names.md): A certificate with the subject `CN=alice,CN=Users,...` got the name `Users`, so revoking `alice` had no effect.
 - [bug-typed-absent-computed-member](bug-typed-absent-computed-member.md): Under `NON_NULL`, a typed read accepted a row that lacked an indexed computed member, so a query missed it.
 - [bug-typed-checks-refused-valid-use](bug-typed-checks-refused-valid-use.md): The stricter typed checks refused reads and writes that were correct in 0.4.0.
-- [bug-typed-computed-collection](bug-typed-computed-collection.md): Open: under Jackson 2, some classes with a computed collection do not read back what a typed put saved.
+- [bug-typed-computed-collection](bug-typed-computed-collection.md): Open: some classes whose collection has only a getter do not read back what a typed put saved.
 - [bug-typed-ignored-field](bug-typed-ignored-field.md): Open: a merge drops a change of an unwritten member that its comparison does not encode.
 - [bug-typed-nondeterministic-decoding](bug-typed-nondeterministic-decoding.md): Open: a valid merge is refused if two decodings of its row differ.
 - [bug-typed-put-reads-back-initial-value](bug-typed-put-reads-back-initial-value.md): A typed put of false, null or an empty list read back as the field's initial value, if the mapper omitted it.
 - [bug-typed-row-missed-by-query](bug-typed-row-missed-by-query.md): A typed row decoded to a value whose query missed it, so a revocation by index left the row.
-- [bug-typed-sibling-hides-member](bug-typed-sibling-hides-member.md): Open: a typed read accepts an element without its indexed computed member beside some duplicate or outdated elements, so a query misses the row.
+- [bug-typed-sibling-hides-member](bug-typed-sibling-hides-member.md): A typed read accepted an element without its indexed computed member beside other elements, so a query missed the row.
 - [bug-typed-unchecked-members](bug-typed-unchecked-members.md): A typed read returned a value that its query missed, and a merge dropped a change, for members that the index check did not see.
 - [bug-typed-varying-members](bug-typed-varying-members.md): Open: the typed checks misjudged varying members, and still accept wrong cases that they cannot tell from valid ones.
 - [bug-typed-wide-comparison](bug-typed-wide-comparison.md): A wider comparison of unwritten members dropped a password change and refused valid merges.

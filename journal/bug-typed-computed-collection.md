@@ -1,24 +1,36 @@
-# Open: under Jackson 2, some classes with a computed collection do not read back what a typed put saved.
+# Open: some classes whose collection has only a getter do not read back what a typed put saved.
 
-**Found** by a model testing typed tables, also in 0.4.0. A record with a getter that returns `List.of(...)` was saved, and every typed read failed. That case is fixed.
+**Found** by models testing typed tables, also in 0.4.0. These cases are fixed:
 
-**Cause.** Jackson 2 adds a stored collection or map to the result of its getter if there is no setter (`USE_GETTERS_AS_SETTERS`). The check of a put
-passes a row that the mapper cannot decode.
+| The getter returns | A read under Jackson 2 |
+|---|---|
+| Another member's list, or a map of such lists | Had each element twice, and restored an element that another writer had removed from the list |
+| A computed unmodifiable collection | Failed with `UnsupportedOperationException` |
+| A computed map of records | Failed with `No fallback setter/field` |
 
-**Fix.** After an `UnsupportedOperationException`, the row is decoded again without such members of records (`Jackson2RecordGetterFilter`).
-Rows that were already stored become readable, and rows that decoded before are unaffected.
+**Cause.** Jackson 2 adds a stored collection or map to the result of its getter if there is no setter (`USE_GETTERS_AS_SETTERS`), and updates a map's values in place.
+The check of a put passes a row that the mapper cannot decode.
 
-**Cost.** Each read of such a row takes an exception and a second decoding.
+**Fix.** `Jackson2SetterlessProperty` skips a stored value or map entry whose target is identical to a value of another stored member, and a stored value that equals the
+encoding of the getter's result. Everything else goes to Jackson in the stored order, so a list that only its getter reaches keeps its elements, as does a row that has them
+only under the getter's name. A getter that fails or returns null is called again at the end of its object. The [manual](../docs/typed-tables.md#collections-with-only-a-getter) lists the rules.
 
-**Tests** in `ApplicationCodeTest`: `readsAndMergesARecordWithAComputedUnmodifiableCollection`, `refusesARowWhoseUnmodifiableCollectionMayHoldState`
-and `writesAClassThatTheMapperCannotDecode`.
+**Cost.** An object with such a getter is buffered. A checked read of three nested ones took 3.7 µs instead of 1.5, and the time is quadratic in their depth: 60 ms at 495 levels.
+Each table builds its own deserializers instead of sharing the mapper's.
+
+| Other approach | Why it was not kept |
+|---|---|
+| Decode again without a record's getters after an `UnsupportedOperationException` | It was the first fix. Duplication throws nothing. |
+| Always skip these getters, in records or in classes whose fields all are members | The getter may reach a private list of a nested object, or a component that a custom creator omits. |
+| Skip whenever another stored member has the same list | That member's setter may discard its argument, and the list then read as empty. |
+| Clear the result first | An outdated computed value would replace the member from which it derives. |
+| Replay a plain `TokenBuffer` | Custom deserializers saw an array index that was too high by one. It also reports every float as `BIG_DECIMAL`. |
+
+**Tests.** `SetterlessPropertyTest`, and in `ApplicationCodeTest` `readsAComponentThatAGetterOfAnotherNameReturns`, `readsTheListsThatAComputedMapContains`,
+`readsARecordWithAComputedMapOfRecords`, `readsAndMergesARecordWithAComputedUnmodifiableCollection` and `refusesARowWhoseUnmodifiableCollectionMayHoldState`.
 
 | Open case | Why it stays | Expected failure |
 |---|---|---|
-| A class other than a record with such a getter is saved, and its reads fail | The getter may be a view of a private field, which would read as empty if the member were skipped. Refusing the put would break programs of 0.4.0 that read the row with another class. | `refusesAPutWhoseUnmodifiableCollectionWouldNotDecode` |
-| A getter returns another member's list, so a read has each element twice | The mapper itself decodes it so. Skipping the member would lose the elements of a row that has them only under the getter's name. | `readsAComponentThatAGetterOfAnotherNameReturns` |
-| A record's computed map contains its lists, so a read has each element twice | Jackson updates the map's values in place. No exception occurs, so the filter is not used. | `readsTheListsThatAComputedMapContains` |
-| A record's computed map contains records, and reads fail with `No fallback setter/field` | The update in place fails with another exception than `UnsupportedOperationException`. | `readsARecordWithAComputedMapOfRecords` |
-
-**Untried fix** for the two map cases, which a model testing typed tables found, also in 0.4.0. Apply `Jackson2RecordGetterFilter` to a record's maps in the first decoding,
-not only after an exception. A row that has a component's entries only under the getter's name must then be refused or decoded as before.
+| An unmodifiable view of a private list is saved, and its reads fail | Nothing can decode the list. Refusing the put would break programs of 0.4.0 that read the row with another class. | `refusesAPutWhoseUnmodifiableCollectionWouldNotDecode` |
+| The result already has other elements than the stored ones, and a read has both | Initial elements should be replaced, and those of a view or copy of another member should be kept. The two look alike. | `replacesTheInitialElementsOfAGetter` |
+| A Jackson 3 mapper enables `USE_GETTERS_AS_SETTERS`, and a class other than a record has each element twice | Not tried: it needs a second copy of the four Jackson 2 classes, for a feature that is off by default. | `skipsAComputedCollectionIfJackson3UsesGettersAsSetters` |

@@ -4,9 +4,14 @@ import io.revmirror.client.internal.codec.ClassDescription.Property;
 import io.revmirror.client.internal.codec.JsonTree.ArrayTree;
 import io.revmirror.client.internal.codec.JsonTree.ObjectTree;
 import io.revmirror.client.internal.codec.JsonTree.Scalar;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Finds the members that a getter computes. Their value may depend on the time of the call. */
@@ -33,9 +38,11 @@ final class ComputedMembers {
    * each object whose getter returns neither null nor an empty array.
    *
    * @param known the encoding of the value that {@code stored} decodes to, with its source classes
+   * @param roundTrip returns such an encoding for a part of {@code stored}
    */
   static boolean hasStoredResult(
-      ClassCatalog catalog, JsonTree stored, JsonTree known, String pointer) {
+      ClassCatalog catalog, JsonTree stored, JsonTree known, String pointer, RoundTrip roundTrip) {
+    List<String> path = new ArrayList<>();
     List<JsonTree> storedObjects = streamObjects(stored).toList();
     List<JsonTree> knownObjects = streamObjects(known).toList();
     boolean hasComputedMember = false;
@@ -43,7 +50,10 @@ final class ComputedMembers {
       List<JsonTree> otherObjects =
           knownObjects.stream().filter(object -> !isComputed(catalog, object, name)).toList();
       if (otherObjects.size() < knownObjects.size()) {
-        if (hasAbsentResult(catalog, new ObjectGroup(storedObjects, knownObjects), name)) {
+        ObjectProbe probe = new ObjectProbe(stored, List.copyOf(path), roundTrip);
+        ObjectGroup objects = new ObjectGroup(storedObjects, knownObjects);
+        if (hasAbsentResult(catalog, objects, name)
+            || probeAbsentResult(catalog, objects, name, probe)) {
           return false;
         }
         hasComputedMember = true;
@@ -51,6 +61,7 @@ final class ComputedMembers {
       List<JsonTree> knownMembers = collectMemberObjects(otherObjects, name);
       // A segment without a member is an array index, which streamObjects has already passed.
       if (!knownMembers.isEmpty() || !name.chars().allMatch(Character::isDigit)) {
+        path.add(name);
         knownObjects = knownMembers;
         storedObjects = collectMemberObjects(storedObjects, name);
       }
@@ -91,6 +102,54 @@ final class ComputedMembers {
   }
 
   /**
+   * Returns whether the stored objects without member {@code name}, decoded without the others,
+   * compute one of the known results. Counts miss that beside duplicate or outdated objects.
+   */
+  private static boolean probeAbsentResult(
+      ClassCatalog catalog, ObjectGroup objects, String name, ObjectProbe probe) {
+    Set<JsonTree> knownEncodings =
+        objects.known().stream()
+            .map(ComputedMembers::removeEmptyMembers)
+            .collect(Collectors.toSet());
+    List<JsonTree> candidates =
+        objects.stored().stream()
+            .filter(object -> !object.members().containsKey(name))
+            .filter(object -> !knownEncodings.contains(removeEmptyMembers(object)))
+            .toList();
+    if (candidates.isEmpty()) {
+      return false;
+    }
+    Set<JsonTree> results = new HashSet<>(collectResults(catalog, objects.known(), name));
+    try {
+      results.retainAll(collectResults(catalog, probe.reencodeObjects(candidates), name));
+    } catch (IOException | RuntimeException _) {
+      // The class rejects the partial row, and a dropped object makes the counts unreliable.
+      return objects.stored().size() > objects.known().size();
+    }
+    try {
+      // The class may add objects of its own to any row.
+      return !results.isEmpty()
+          && !collectResults(catalog, probe.reencodeObjects(List.of()), name).containsAll(results);
+    } catch (IOException | RuntimeException _) {
+      return true;
+    }
+  }
+
+  private static JsonTree removeEmptyMembers(JsonTree object) {
+    Map<String, JsonTree> members = new LinkedHashMap<>(object.members());
+    members.keySet().removeIf(name -> isEmptyMember(object, name));
+    return new ObjectTree(members);
+  }
+
+  private static Set<JsonTree> collectResults(
+      ClassCatalog catalog, List<JsonTree> knownObjects, String name) {
+    return knownObjects.stream()
+        .filter(object -> isComputed(catalog, object, name) && !isEmptyMember(object, name))
+        .map(object -> object.getMember(name))
+        .collect(Collectors.toSet());
+  }
+
+  /**
    * Returns whether more known than stored objects have member {@code name}. It may be absent once
    * for each null or empty array that a getter returns and that the stored objects lack.
    */
@@ -126,5 +185,44 @@ final class ComputedMembers {
       case ArrayTree _ -> tree.elements().stream().flatMap(ComputedMembers::streamObjects);
       case Scalar _ -> Stream.empty();
     };
+  }
+
+  /** Decodes {@code row} with only some of the objects that it stores at {@code path}. */
+  private record ObjectProbe(JsonTree row, List<String> path, RoundTrip roundTrip) {
+    List<JsonTree> reencodeObjects(List<JsonTree> retainedObjects) throws IOException {
+      Set<JsonTree> retained = Set.copyOf(retainedObjects);
+      return collectObjects(roundTrip.reencodeTree(retainElements(row, path, retained)), path);
+    }
+
+    /** Removes the array elements along {@code path} that lead to no {@code retained} object. */
+    private static JsonTree retainElements(
+        JsonTree tree, List<String> path, Set<JsonTree> retained) {
+      if (tree instanceof ArrayTree) {
+        return new ArrayTree(
+            tree.elements().stream()
+                .filter(
+                    element ->
+                        element instanceof Scalar
+                            || collectObjects(element, path).stream().anyMatch(retained::contains))
+                .map(element -> retainElements(element, path, retained))
+                .toList());
+      }
+      if (tree instanceof Scalar || path.isEmpty()) {
+        return tree;
+      }
+      Map<String, JsonTree> members = new LinkedHashMap<>(tree.members());
+      members.computeIfPresent(
+          path.getFirst(),
+          (_, member) -> retainElements(member, path.subList(1, path.size()), retained));
+      return new ObjectTree(members);
+    }
+
+    private static List<JsonTree> collectObjects(JsonTree tree, List<String> path) {
+      List<JsonTree> objects = streamObjects(tree).toList();
+      for (String name : path) {
+        objects = collectMemberObjects(objects, name);
+      }
+      return objects;
+    }
   }
 }

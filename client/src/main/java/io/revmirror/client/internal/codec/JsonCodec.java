@@ -120,7 +120,11 @@ public final class JsonCodec<T> implements ValueCodec<T> {
           pointer -> {
             JsonTree known = encoder.describeValue(value);
             return ComputedMembers.hasStoredResult(
-                    catalog, JsonText.parseTree(bytes), known, pointer)
+                    catalog,
+                    JsonText.parseTree(bytes),
+                    known,
+                    pointer,
+                    tree -> encoder.describeValue(decode(JsonText.writeTree(tree))))
                 ? ComputedMembers.removeResults(catalog, known)
                 : null;
           });

@@ -206,8 +206,8 @@ class ApplicationCodeTest {
   void refusesAnAbsentComputedMemberBesideAnOutdatedOneWithOnlyConvertedValues() {
     String stored =
         "{'rules':[{'type':'email','email':'A','domain':'y'},{'type':'email','email':'B@X'}]}";
-    Throwable failure = catchThrowable(() -> decodeRow(RuleList.class, stored, "/rules/domain"));
-    ExpectedFailure.assertFails("not to be null", () -> assertThat(failure).isNotNull());
+    assertThatThrownBy(() -> decodeRow(RuleList.class, stored, "/rules/domain"))
+        .hasMessageStartingWith("member /rules/domain ");
   }
 
   @Test
@@ -218,8 +218,54 @@ class ApplicationCodeTest {
         RuleSet.class, prefix + "}]}", prefix + ",'domain':'x'}]}", "/rules/domain");
 
     String stored = prefix.replace(sibling, sibling.repeat(2)) + "}]}";
-    Throwable failure = catchThrowable(() -> decodeRow(RuleSet.class, stored, "/rules/domain"));
+    assertThatThrownBy(() -> decodeRow(RuleSet.class, stored, "/rules/domain"))
+        .hasMessageStartingWith("member /rules/domain ");
+  }
+
+  record Validated(Set<Rule> rules) {
+    Validated {
+      if (rules.size() < 2) {
+        throw new IllegalArgumentException("rules needs 2 elements");
+      }
+    }
+  }
+
+  @Test
+  void refusesAnAbsentComputedMemberBesideAnOutdatedOneThatTheClassRequires() {
+    String stored =
+        "{'rules':[{'type':'email','email':'A','domain':'y'},{'type':'email','email':'B@X'}]}";
+    Throwable failure = catchThrowable(() -> decodeRow(Validated.class, stored, "/rules/domain"));
     ExpectedFailure.assertFails("not to be null", () -> assertThat(failure).isNotNull());
+  }
+
+  @Test
+  void readsAnOutdatedComputedMemberBesideAnElementThatTheClassAdds() throws IOException {
+    record Defaulted(Set<Rule> rules) {
+      Defaulted {
+        rules.add(new EmailRule("root@x", null));
+      }
+    }
+    String stored =
+        "{'rules':[{'type':'email','email':'root@x','domain':'old'},"
+            + "{'type':'email','email':'a','x':1}]}";
+    assertThat(decodeRow(Defaulted.class, stored, "/rules/domain").rules()).hasSize(2);
+  }
+
+  @Test
+  void refusesAnAbsentComputedMemberBesideElementsThatDecodeEqually() throws IOException {
+    record Nested(List<RuleSet> sets) {}
+    String prefix =
+        "{'rules':[{'type':'email','email':'C@Z','domain':'z'},"
+            + "{'type':'email','email':'c@Z','domain':'z','x':1},{'type':'email','email':'A@X'";
+    String absent = prefix + "}]}";
+    String outdated = prefix + ",'domain':'old'}]}";
+    assertRefusedIfIndexed(RuleSet.class, absent, outdated, "/rules/domain");
+    assertRefusedIfIndexed(Validated.class, absent, outdated, "/rules/domain");
+    assertRefusedIfIndexed(
+        Nested.class,
+        "{'sets':[" + outdated + "," + absent + "]}",
+        "{'sets':[" + outdated + "," + absent.replace("A@X", "A") + "]}",
+        "/sets/rules/domain");
   }
 
   @Test
@@ -336,7 +382,7 @@ class ApplicationCodeTest {
     }
     JsonCodec<Post> codec = TestCodecs.createCodec(JacksonVersion.JACKSON_2, Post.class);
     Post post = TestCodecs.readRow(codec, "{'items':['a'],'tags':['a']}");
-    ExpectedFailure.assertFails("but was: 2", () -> assertThat(post.items()).hasSize(1));
+    assertThat(post.items()).hasSize(1);
   }
 
   @Test
@@ -350,7 +396,7 @@ class ApplicationCodeTest {
     JsonCodec<ViewerTeam> codec =
         TestCodecs.createCodec(JacksonVersion.JACKSON_2, ViewerTeam.class);
     ViewerTeam team = TestCodecs.readRow(codec, stored);
-    ExpectedFailure.assertFails("but was: 2", () -> assertThat(team.members()).hasSize(1));
+    assertThat(team.members()).hasSize(1);
   }
 
   @Test
@@ -364,9 +410,7 @@ class ApplicationCodeTest {
     Policy policy = new Policy(List.of(new NamedGrant("a", 1)));
     String stored = encodeRow(null, policy, () -> IndexCatalog.EMPTY);
     JsonCodec<Policy> codec = TestCodecs.createCodec(JacksonVersion.JACKSON_2, Policy.class);
-    Throwable failure =
-        catchThrowable(() -> assertThat(TestCodecs.readRow(codec, stored)).isEqualTo(policy));
-    ExpectedFailure.assertFails("No fallback setter", () -> assertThat(failure).isNull());
+    assertThat(TestCodecs.readRow(codec, stored)).isEqualTo(policy);
   }
 
   static final class AuditEntry {

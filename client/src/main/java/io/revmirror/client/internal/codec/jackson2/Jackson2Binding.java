@@ -44,7 +44,6 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
   private final ObjectReader reader;
   private final ObjectWriter writer;
   private final Map<MemberScope, ObjectWriter> widerWriters = new ConcurrentHashMap<>();
-  private @Nullable ObjectReader filteringReader;
 
   /** Binds {@code type} with the default mapper. */
   public Jackson2Binding(Class<T> type) {
@@ -55,10 +54,12 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
   public Jackson2Binding(Class<T> type, Object objectMapper) {
     mapper = (ObjectMapper) objectMapper;
     reader =
-        mapper
-            .readerFor(type)
-            .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-            .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+        Jackson2SetterlessModifier.createReader(
+            mapper,
+            mapper
+                .readerFor(type)
+                .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+                .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS));
     writer = mapper.writer();
   }
 
@@ -74,22 +75,7 @@ public final class Jackson2Binding<T> implements JsonBinding<T> {
 
   @Override
   public @Nullable T readValue(byte[] json) throws IOException {
-    try {
-      return reader.readValue(json);
-    } catch (IOException e) {
-      // Jackson adds a stored collection to its getter's result, which may be unmodifiable.
-      if (e.getCause() instanceof UnsupportedOperationException) {
-        return getFilteringReader().readValue(json);
-      }
-      throw e;
-    }
-  }
-
-  private synchronized ObjectReader getFilteringReader() {
-    if (filteringReader == null) {
-      filteringReader = Jackson2RecordGetterFilter.createReader(mapper, reader);
-    }
-    return filteringReader;
+    return reader.readValue(json);
   }
 
   @Override
