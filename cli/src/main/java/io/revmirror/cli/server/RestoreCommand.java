@@ -8,7 +8,9 @@ import io.revmirror.cli.command.ShutdownDelay;
 import io.revmirror.cli.history.StateOptions;
 import io.revmirror.client.history.ArchivedState;
 import io.revmirror.client.history.BackupArchive;
+import io.revmirror.client.internal.history.Catalog;
 import io.revmirror.client.internal.history.CatalogFile;
+import io.revmirror.engine.codec.MalformedDataException;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.engine.disk.SnapshotFile;
@@ -90,7 +92,7 @@ public final class RestoreCommand extends NodeCommand {
     stateOptions.requireUnset();
     Path directory = requireNonNull(backupPath.toAbsolutePath().getParent());
     Matcher name = ARCHIVED_SNAPSHOT_NAME.matcher(String.valueOf(backupPath.getFileName()));
-    if (name.matches() && CatalogFile.exists(new LocalDisk(), directory)) {
+    if (name.matches() && isListedSnapshot(directory, name.group(1))) {
       requireClockAfterArchive(directory);
       // The catalog has the revocations that followed the snapshot.
       try (ArchivedState state =
@@ -99,6 +101,44 @@ public final class RestoreCommand extends NodeCommand {
       }
     } else {
       restoreFile(config, backupPath);
+    }
+  }
+
+  /**
+   * Returns whether a catalog in {@code directory} lists {@code backupPath}. It throws for any
+   * other snapshot of the catalog's cluster, because either of the two may have the later
+   * revocations.
+   */
+  private boolean isListedSnapshot(Path directory, String revisionInName) throws IOException {
+    Disk disk = new LocalDisk();
+    if (!CatalogFile.exists(disk, directory)) {
+      return false;
+    }
+    Catalog catalog = CatalogFile.readCatalog(disk, directory);
+    long revision = Long.parseLong(revisionInName);
+    boolean isNameListed =
+        catalog.snapshots().stream().anyMatch(entry -> entry.revision() == revision);
+    SnapshotManifest manifest;
+    try {
+      manifest = readManifest(disk, backupPath);
+    } catch (IOException | MalformedDataException _) {
+      return isNameListed; // An earlier snapshot and the segments substitute for a listed one.
+    }
+    if (!manifest.clusterId().equals(catalog.clusterId())) {
+      return false;
+    }
+    if (!isNameListed || manifest.revision() != revision) {
+      throw new CommandException(
+          ErrorCode.PRECONDITION_FAILED,
+          "%s is a snapshot of revision %d that the catalog beside it does not list; restore the directory with --revision, or copy the file out of it to restore the file's own rows and revoked identities"
+              .formatted(backupPath, manifest.revision()));
+    }
+    return true;
+  }
+
+  private static SnapshotManifest readManifest(Disk disk, Path backupFile) throws IOException {
+    try (SnapshotFile file = SnapshotFile.open(disk, backupFile)) {
+      return file.getManifest();
     }
   }
 
@@ -171,10 +211,7 @@ public final class RestoreCommand extends NodeCommand {
 
   private void restoreFile(NodeConfig config, Path backupFile) throws IOException {
     Disk disk = new LocalDisk();
-    SnapshotManifest backup;
-    try (SnapshotFile file = SnapshotFile.open(disk, backupFile)) {
-      backup = file.getManifest();
-    }
+    SnapshotManifest backup = readManifest(disk, backupFile);
     RevokedIdentities revocations = BackupAttachment.decode(backup).revocations();
     if (revocations != null) {
       requireUnrevokedNode(revocations.names());

@@ -17,7 +17,6 @@ import io.revmirror.client.history.model.BackupSchedule;
 import io.revmirror.client.history.model.HistoryGap;
 import io.revmirror.client.internal.history.CatalogFile;
 import io.revmirror.client.internal.history.ClockSurvey;
-import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.protocol.cluster.RevokedIdentities;
 import io.revmirror.server.embedded.EmbeddedCluster;
@@ -30,6 +29,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -166,29 +166,49 @@ class ContinuousBackupTest extends BackupFixture {
             });
   }
 
-  @Test
-  void unlistedSnapshotBesideACatalogRestoresItsOwnRows() throws IOException {
+  /** The catalog lists a snapshot of revision 1, and ends at revision 2. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void unlistedSnapshotBesideACatalogRestoresItsOwnRows(int revisionInName) throws IOException {
     commitWrites("", "a=1");
     waitUntilSaved();
     backup.close();
     cluster.close();
     cluster = EmbeddedCluster.start(directory.resolve("other"), 1);
     runCommand("put a unlisted").waitForJson(0);
-    Path snapshot = backupDirectory.resolve("0000000000000000002.snapshot");
-    runCommand("backup", snapshot).waitForJson(0);
-    cluster.close();
+    Path snapshot = writeSnapshot(revisionInName);
 
-    Path restored = directory.resolve("restored");
-    runCommand(
-            "restore --node-id=1 --members=1=127.0.0.1:7400",
-            snapshot,
-            "--data-dir=" + restored.resolve("node-1/data"),
-            "--marker-dir=" + restored.resolve("markers"))
-        .waitForJson(0);
-    cluster = EmbeddedCluster.start(restored, 1);
-    String rows = runCommand("export").waitForOutput();
+    assertThat(restoreAndExport(snapshot)).contains("unlisted");
+  }
 
-    ExpectedFailure.assertFails("unlisted", () -> assertThat(rows).contains("unlisted"));
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void unlistedSnapshotOfTheSameClusterIsRefused(int revisionInName) throws IOException {
+    commitWrites("", "a=1");
+    commitWrites("", "a=2");
+    waitUntilSaved();
+    backup.close();
+
+    assertThat(runRestore(writeSnapshot(revisionInName)).waitForJson(1).get("message").asText())
+        .contains("revision 3", "does not list");
+    assertThat(directory.resolve("restored")).doesNotExist();
+  }
+
+  @Test
+  void catalogSubstitutesOnlyForAListedSnapshot() throws IOException {
+    backup.close();
+    startBackup(new BackupSchedule(Duration.ofSeconds(1), Duration.ofDays(1)));
+    commitWrites("", "a=listed");
+    await().atMost(TIMEOUT).until(() -> Files.exists(getSnapshotPath(2)));
+    backup.close();
+    startBackup(BackupSchedule.DEFAULT);
+    commitWrites("", "a=later");
+    waitUntilSaved();
+    backup.close();
+    Files.writeString(getSnapshotPath(2), "damaged");
+
+    runRestore(getSnapshotPath(3)).waitForJson(1);
+    assertThat(restoreAndExport(getSnapshotPath(2))).contains("listed");
   }
 
   @Test
@@ -359,6 +379,32 @@ class ContinuousBackupTest extends BackupFixture {
       process.destroyForcibly();
     }
     assertThat(ContinuousBackup.readSchedule(backupDirectory)).isEqualTo(schedule);
+  }
+
+  private Path getSnapshotPath(int revision) {
+    return backupDirectory.resolve(String.format(Locale.ROOT, "%019d.snapshot", revision));
+  }
+
+  private Path writeSnapshot(int revisionInName) throws IOException {
+    Path snapshot = getSnapshotPath(revisionInName);
+    Files.deleteIfExists(snapshot);
+    runCommand("backup", snapshot).waitForJson(0);
+    return snapshot;
+  }
+
+  private CommandRun runRestore(Path snapshot) {
+    return runCommand(
+        "restore --node-id=1 --members=1=127.0.0.1:7400",
+        snapshot,
+        "--data-dir=" + directory.resolve("restored/node-1/data"),
+        "--marker-dir=" + directory.resolve("restored/markers"));
+  }
+
+  private String restoreAndExport(Path snapshot) throws IOException {
+    cluster.close();
+    runRestore(snapshot).waitForJson(0);
+    cluster = EmbeddedCluster.start(directory.resolve("restored"), 1);
+    return runCommand("export").waitForOutput();
   }
 
   private Process startBackupProcess() throws IOException {
