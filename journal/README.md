@@ -236,6 +236,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-intermediate-expiry](bug-intermediate-expiry.md): Connections and resumed TLS sessions outlived an expired intermediate certificate.
 - [bug-interrupted-piped-import](bug-interrupted-piped-import.md): An interrupted piped import reported success and saved its truncated last cell.
 - [bug-interrupted-restore-leaves-snapshot](bug-interrupted-restore-leaves-snapshot.md): An interrupted `restore DIR` left its snapshot in the temporary directory.
+- [bug-killed-backup-leaves-file](bug-killed-backup-leaves-file.md): Open: a killed continuous backup can leave a file that never expires.
 - [bug-killed-import-writes-after-deletion](bug-killed-import-writes-after-deletion.md): A killed import wrote grants after their prefix deletion and its barrier had succeeded.
 - [bug-killed-restore](bug-killed-restore.md): A killed `restore` could not be repeated, and a node started on its directory without the data.
 - [bug-large-entry-elections](bug-large-entry-elections.md): Open: a large entry causes elections if it takes longer than the election timeout to reach a majority.
@@ -288,7 +289,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-restore-confirms-omitted-revision](bug-restore-confirms-omitted-revision.md): After a restore, a barrier or minimum revision confirmed a commit that the backup lacked.
 - [bug-restore-forgets-ambiguous-revisions](bug-restore-forgets-ambiguous-revisions.md): After a `vouch` and a `restore`, a guard on a lost commit's revision matched the abandoned write again.
 - [bug-restore-of-revoked-node](bug-restore-of-revoked-node.md): A restored cluster never started if a founding node had a revoked name, and `ready` named a false cause.
-- [bug-restore-of-unlisted-snapshot](bug-restore-of-unlisted-snapshot.md): Open: `restore` of a snapshot that the catalog beside it does not list restores other rows.
+- [bug-restore-of-unlisted-snapshot](bug-restore-of-unlisted-snapshot.md): `restore` of a snapshot that the catalog beside it did not list restored other rows.
 - [bug-resumed-watches-exhaust-heap](bug-resumed-watches-exhaust-heap.md): Watches and subscribers that resumed from the log each held their own copy of it, and exhausted the heap of one node after another.
 - [bug-reverse-scan-retry-storm](bug-reverse-scan-retry-storm.md): Transactions that read with `reverse().limit(1)` and appended caused a retry storm.
 - [bug-revert-after-empty-etcd-delete](bug-revert-after-empty-etcd-delete.md): `revert --yes` restored a grant whose revocation through the etcd API had found no row.
@@ -345,7 +346,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-typed-varying-members](bug-typed-varying-members.md): Open: the typed checks misjudged varying members, and still accept wrong cases that they cannot tell from valid ones.
 - [bug-typed-wide-comparison](bug-typed-wide-comparison.md): A wider comparison of unwritten members dropped a password change and refused valid merges.
 - [bug-uncommitted-id-expires-early](bug-uncommitted-id-expires-early.md): Open: an uncommitted id can resolve to `OUTCOME_EXPIRED` although its history is retained, if its session is older than the log.
-- [bug-unreadable-catalog-displaces-backup](bug-unreadable-catalog-displaces-backup.md): Open: an unreadable earlier catalog makes a running backup move its current one away.
+- [bug-unreadable-catalog-displaces-backup](bug-unreadable-catalog-displaces-backup.md): An unreadable earlier catalog made a running backup move its current one away.
 - [bug-untrue-command-results](bug-untrue-command-results.md): Some commands printed untrue messages or exit codes.
 - [bug-upgrade-reinstates-identity](bug-upgrade-reinstates-identity.md): The upgrade reinstated a revoked certificate that has several common names.
 - [bug-verify-through-alias](bug-verify-through-alias.md): `verify` succeeded for an unreachable member whose endpoint led to another node.

@@ -15,6 +15,7 @@ import io.revmirror.client.internal.history.ArchiveReader;
 import io.revmirror.client.internal.history.ArchiveWriter;
 import io.revmirror.client.internal.history.BackupClock;
 import io.revmirror.client.internal.history.BatchStream;
+import io.revmirror.client.internal.history.Catalog;
 import io.revmirror.client.internal.history.SnapshotEntry;
 import io.revmirror.client.internal.history.TimeBounds;
 import io.revmirror.engine.Engine;
@@ -33,6 +34,7 @@ import io.revmirror.engine.disk.SnapshotFileWriter;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
 import io.revmirror.engine.store.OffHeapEngine;
+import io.revmirror.protocol.cluster.RevokedIdentities;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -49,6 +51,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.ThrowingConsumer;
@@ -534,30 +537,75 @@ class ArchiveFilesTest {
     ExpectedFailure.assertFails("102", () -> assertThat(revisions).containsOnly(13L));
   }
 
-  @Test
-  void unreadableEarlierCatalogCostsNoSavedRevision() throws IOException {
-    SimulatedDisk disk = createBackup();
-    SimulatedDisk.Image earlier = disk.copyImage();
-    Path catalog = DIRECTORY.resolve("catalog");
-    List<String> deniedCalls = new ArrayList<>();
-    Disk restrictedDisk =
-        interceptOperations(
-            disk,
-            call -> {
-              if (deniedCalls.contains(call)) {
-                throw new AccessDeniedException(call);
-              }
-            });
-    try (ArchiveWriter writer = openWriter(restrictedDisk)) {
-      writer.appendBatch(createBatch(13, writer.getHistoryHash()));
-      writer.saveCatalog();
-      deniedCalls.add("openForReading[" + catalog + "]");
-      assertThatThrownBy(() -> restoreFile(disk, writer, catalog, earlier))
-          .hasMessageContaining("another backup");
-    }
-    long revision = ArchiveReader.open(disk, DIRECTORY).catalog().getLastRevision();
+  @ParameterizedTest
+  @ValueSource(strings = {"catalog", "catalog.copy", "catalog catalog.copy"})
+  void unreadableEarlierCatalogCostsNoSavedRevision(String names, @TempDir Path root)
+      throws IOException {
+    SimulatedDisk.Image earlier = createBackup().copyImage();
+    Disk disk = createLocalDisk(root, earlier);
+    for (long revision = 15; revision <= 19; revision += 2) {
+      saveBatchAndInsertUnreadableFiles(disk, earlier, names.split(" "));
 
-    ExpectedFailure.assertFails("13L", () -> assertThat(revision).isEqualTo(15));
+      assertThat(ArchiveReader.open(disk, DIRECTORY).catalog().getLastRevision())
+          .isEqualTo(revision);
+      assertThat(loadValue(disk, revision)).isEqualTo(revision);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"catalog", "catalog catalog.copy"})
+  void unreadableCatalogOfExpiredFilesCostsNoSavedRevision(String names, @TempDir Path root)
+      throws IOException {
+    SimulatedDisk.Image earlier = createBackup().copyImage();
+    Disk disk = createLocalDisk(root, earlier);
+    try (ArchiveWriter writer = openWriter(disk);
+        Engine engine = OffHeapEngine.createEmpty(100, 0)) {
+      addSnapshot(disk, writer, engine);
+      writer.saveCatalog();
+      elapsedMillis += BackupSchedule.DEFAULT.retention().toMillis();
+      writer.expireHistory();
+      writer.saveCatalog();
+    }
+    saveBatchAndInsertUnreadableFiles(disk, earlier, names.split(" "));
+    assertThat(loadValue(disk, 102)).isEqualTo(102);
+    try (ArchiveWriter writer = openWriter(disk)) {
+      writer.appendBatch(createBatch(102, writer.getHistoryHash()));
+      writer.saveCatalog();
+    }
+    assertThat(loadValue(disk, 104)).isEqualTo(104);
+  }
+
+  @Test
+  void displacedCatalogHidesNoLaterRevocationOrExpiry(@TempDir Path root) throws IOException {
+    SimulatedDisk.Image earlier = createBackup().copyImage();
+    Disk disk = createLocalDisk(root, earlier);
+    saveBatchAndInsertUnreadableFiles(disk, earlier, "catalog");
+    RevokedIdentities revocations = new RevokedIdentities(List.of("job"));
+    BackupSchedule schedule = new BackupSchedule(Duration.ofSeconds(1), Duration.ofSeconds(1));
+    try (ArchiveWriter writer = openWriter(disk, schedule)) {
+      writer.recordRevocations(revocations);
+      writer.expireHistory();
+      writer.saveCatalog();
+    }
+    Catalog catalog = ArchiveReader.open(disk, DIRECTORY).catalog();
+    assertThat(catalog.revocations()).isEqualTo(revocations);
+    assertThat(catalog.getFirstRevision()).isEqualTo(7);
+    assertThat(catalog.getLastRevision()).isEqualTo(15);
+  }
+
+  @Test
+  void displacedCatalogHidesNoLaterCopyOfTheSameBackup(@TempDir Path root) throws IOException {
+    SimulatedDisk later = createBackup();
+    try (ArchiveWriter writer = openWriter(later)) {
+      writer.appendBatch(createBatch(13, writer.getHistoryHash()));
+      writer.appendBatch(createBatch(15, writer.getHistoryHash()));
+      writer.saveCatalog();
+    }
+    SimulatedDisk.Image earlier = createBackup().copyImage();
+    Disk disk = createLocalDisk(root, earlier);
+    saveBatchAndInsertUnreadableFiles(
+        disk, later.copyImage(), "catalog", "0000000000000000007.segment");
+    assertThat(loadValue(disk, 17)).isEqualTo(17);
   }
 
   @Test
@@ -633,6 +681,27 @@ class ArchiveFilesTest {
   }
 
   @Test
+  void snapshotOfAKilledRunExpires() throws IOException {
+    SimulatedDisk disk = createBackup();
+    try (ArchiveWriter writer = openWriter(disk);
+        Engine engine = OffHeapEngine.createEmpty(100, 0)) {
+      addSnapshot(disk, writer, engine);
+    }
+    try (ArchiveWriter writer = openWriter(disk);
+        Engine engine = OffHeapEngine.createEmpty(200, 0)) {
+      addSnapshot(disk, writer, engine);
+      writer.saveCatalog();
+      elapsedMillis += BackupSchedule.DEFAULT.retention().toMillis();
+      writer.expireHistory();
+    }
+    List<String> names = disk.listNames(DIRECTORY);
+
+    assertThat(names).doesNotContain("0000000000000000007.snapshot");
+    ExpectedFailure.assertFails(
+        "100.snapshot", () -> assertThat(names).noneMatch(name -> name.contains("100.snapshot")));
+  }
+
+  @Test
   void anotherHistoryOrASecondWriterIsRefused() throws IOException {
     SimulatedDisk disk = createBackup();
     try (ArchiveWriter writer = openWriter(disk)) {
@@ -640,6 +709,32 @@ class ArchiveFilesTest {
           .hasMessageContaining("history differs");
       assertThatThrownBy(() -> openWriter(disk)).isInstanceOf(IOException.class);
     }
+  }
+
+  /** Runs a backup that exits because it cannot read the files {@code names} of {@code source}. */
+  private void saveBatchAndInsertUnreadableFiles(
+      Disk disk, SimulatedDisk.Image source, String... names) throws IOException {
+    List<String> deniedCalls = new ArrayList<>();
+    Disk restrictedDisk =
+        interceptOperations(
+            disk,
+            call -> {
+              if (deniedCalls.contains(call)) {
+                throw new AccessDeniedException(call);
+              }
+            });
+    try (ArchiveWriter writer = openWriter(restrictedDisk)) {
+      elapsedMillis += 2000;
+      writer.appendBatch(createBatch(writer.getRevision(), writer.getHistoryHash()));
+      writer.saveCatalog();
+      for (String name : names) {
+        Path path = DIRECTORY.resolve(name);
+        replaceFile(disk, path, requireNonNull(source.files().get(path)));
+        deniedCalls.add("openForReading[" + path + "]");
+      }
+      assertThatThrownBy(writer::saveCatalog).hasMessageContaining("another backup");
+    }
+    assertThatThrownBy(() -> openWriter(restrictedDisk)).isInstanceOf(AccessDeniedException.class);
   }
 
   /** Asserts that every data file is kept, and returns the revisions of the next runs. */
@@ -686,6 +781,20 @@ class ArchiveFilesTest {
 
   /** Passes {@code method[arguments]} to {@code interceptor} before each call of {@code disk}. */
   private static Disk interceptOperations(Disk disk, ThrowingConsumer<String> interceptor) {
+    return createProxyDisk(disk, interceptor, UnaryOperator.identity());
+  }
+
+  /**
+   * Returns a disk with {@code image} below {@code root}. A simulated one lists no subdirectory.
+   */
+  private static Disk createLocalDisk(Path root, SimulatedDisk.Image image) throws IOException {
+    writeFiles(Path.of(root + DIRECTORY.toString()), image);
+    return createProxyDisk(
+        new LocalDisk(), _ -> {}, argument -> Path.of(root + argument.toString()));
+  }
+
+  private static Disk createProxyDisk(
+      Disk disk, ThrowingConsumer<String> interceptor, UnaryOperator<Object> argumentMapper) {
     return (Disk)
         Proxy.newProxyInstance(
             Disk.class.getClassLoader(),
@@ -693,7 +802,7 @@ class ArchiveFilesTest {
             (_, method, arguments) -> {
               interceptor.accept(method.getName() + Arrays.toString(arguments));
               try {
-                return method.invoke(disk, arguments);
+                return method.invoke(disk, Arrays.stream(arguments).map(argumentMapper).toArray());
               } catch (InvocationTargetException e) {
                 throw e.getTargetException();
               }

@@ -21,7 +21,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
@@ -433,10 +432,15 @@ public final class ArchiveWriter implements Closeable {
         || !stored.segments().equals(savedCatalog.segments())) {
       throw createForeignBackupFailure(directory);
     }
-    // In a copy of a running backup, one catalog can be later than the other.
+    // In a copy of a running backup, one catalog can be later than the other. A displaced catalog
+    // can supersede both.
     List<String> foreignNames = listCatalogNames(CatalogState.FOREIGN);
-    if (foreignNames.size() == 1) {
-      quarantineFile(foreignNames.getFirst());
+    if (foreignNames.size() == 1
+        || stored.supersedesCatalog(
+            CatalogFile.readFirstIntactCopy(disk, directory), disk, directory)) {
+      for (String name : foreignNames) {
+        quarantineFile(name);
+      }
     }
   }
 
@@ -454,7 +458,9 @@ public final class ArchiveWriter implements Closeable {
     } catch (IOException | RevmirrorException e) {
       ownNames.clear();
       LOGGER.error(
-          "All data files stay in {}, whose catalog is unreadable: {}", directory, e.toString());
+          "All data files stay in {}, whose catalog is unreadable: {}. Make it readable; if it is an earlier catalog of this backup, the next run continues from the displaced one.",
+          directory,
+          e.toString());
     }
     for (String name : ownNames) {
       if (disk.exists(directory.resolve(name))) {
@@ -476,7 +482,7 @@ public final class ArchiveWriter implements Closeable {
   }
 
   private static String generateDisplacedName() {
-    return "displaced-" + UUID.randomUUID();
+    return CatalogFile.DISPLACED_PREFIX + UUID.randomUUID();
   }
 
   private List<String> listCatalogNames(CatalogState state) {
@@ -501,17 +507,7 @@ public final class ArchiveWriter implements Closeable {
         stored.snapshots().isEmpty()
             || !Collections.disjoint(stored.snapshots(), savedCatalog.snapshots())
             || !Collections.disjoint(stored.snapshots(), snapshots);
-    return hasSameOrigin && stored.segments().stream().allMatch(this::isExpiredOrContained);
-  }
-
-  /** A segment that is neither belongs to a copy of this backup that another run has continued. */
-  private boolean isExpiredOrContained(Segment stored) {
-    int index =
-        Collections.binarySearch(segments, stored, Comparator.comparingLong(Segment::baseRevision));
-    return index == -1
-        || (index >= 0
-            && segments.get(index).lastRevision() >= stored.lastRevision()
-            && segments.get(index).fileBytes() >= stored.fileBytes());
+    return hasSameOrigin && stored.areSegmentsCoveredBy(segments);
   }
 
   private synchronized Catalog createCatalog() {

@@ -12,6 +12,7 @@ import io.revmirror.protocol.cluster.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -157,6 +158,46 @@ public record Catalog(
   public boolean mayHaveLostRevision(long revision, long currentTerm) {
     long confirmedTerm = findContiguousEnd(revision) == getLastRevision() ? term : 0;
     return currentTerm / Topology.TERMS_PER_VOUCH > confirmedTerm / Topology.TERMS_PER_VOUCH;
+  }
+
+  /**
+   * Returns whether this is a strictly later catalog of the same backup as {@code other}. They
+   * share a snapshot, unless all those of {@code other} have expired from {@code directory}.
+   */
+  boolean supersedesCatalog(Catalog other, Disk disk, Path directory) throws IOException {
+    if (snapshots.isEmpty()
+        || !clusterId.equals(other.clusterId)
+        || !other.areSegmentsCoveredBy(segments)) {
+      return false;
+    }
+    if (Collections.disjoint(snapshots, other.snapshots)) {
+      for (SnapshotEntry snapshot : other.snapshots) {
+        if (disk.exists(directory.resolve(snapshot.getFileName()))) {
+          return false;
+        }
+      }
+    }
+    return other.segments.isEmpty()
+        || uptimeMillis > other.uptimeMillis
+        || getLastRevision() > other.getLastRevision();
+  }
+
+  /**
+   * Returns whether each segment precedes all {@code laterSegments}, as after its expiry, or is a
+   * part of one. A segment that is neither belongs to a copy that another run has continued.
+   */
+  boolean areSegmentsCoveredBy(List<Segment> laterSegments) {
+    return segments.stream().allMatch(segment -> isExpiredOrContained(segment, laterSegments));
+  }
+
+  private static boolean isExpiredOrContained(Segment segment, List<Segment> laterSegments) {
+    int index =
+        Collections.binarySearch(
+            laterSegments, segment, Comparator.comparingLong(Segment::baseRevision));
+    return index == -1
+        || (index >= 0
+            && laterSegments.get(index).lastRevision() >= segment.lastRevision()
+            && laterSegments.get(index).fileBytes() >= segment.fileBytes());
   }
 
   private boolean isIntact(SnapshotEntry snapshot) {

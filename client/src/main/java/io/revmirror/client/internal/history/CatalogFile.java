@@ -1,5 +1,6 @@
 package io.revmirror.client.internal.history;
 
+import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.history.model.BackupSchedule;
 import io.revmirror.client.internal.Failures;
 import io.revmirror.engine.codec.ByteReader;
@@ -11,10 +12,13 @@ import io.revmirror.engine.disk.DiskFile;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.protocol.cluster.RevokedIdentities;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -22,6 +26,7 @@ import java.util.UUID;
 /** Stores a {@link Catalog}. Every revision needs it, so there are two copies. */
 public final class CatalogFile {
   static final String TEMPORARY_NAME = "catalog.tmp";
+  static final String DISPLACED_PREFIX = "displaced-";
 
   private static final String NAME = "catalog";
   private static final String COPY_NAME = "catalog.copy";
@@ -41,8 +46,44 @@ public final class CatalogFile {
     return disk.exists(directory.resolve(NAME)) || disk.exists(directory.resolve(COPY_NAME));
   }
 
-  /** Returns the catalog, without checking the files that it lists. */
+  /**
+   * Returns the catalog, without checking the files that it lists. A writer displaces its catalog
+   * for one that it cannot read, so a displaced catalog prevails over an earlier one of its backup.
+   */
   public static Catalog readCatalog(Disk disk, Path directory) throws IOException {
+    Catalog catalog = readFirstIntactCopy(disk, directory);
+    for (Catalog displaced : readDisplacedCatalogs(disk, directory)) {
+      if (displaced.supersedesCatalog(catalog, disk, directory)) {
+        catalog = displaced;
+      }
+    }
+    return catalog;
+  }
+
+  /** Returns the readable displaced catalogs whose data files all stayed, oldest first. */
+  private static List<Catalog> readDisplacedCatalogs(Disk disk, Path directory) throws IOException {
+    List<String> names;
+    try {
+      names = disk.listNames(directory);
+    } catch (AccessDeniedException _) {
+      return List.of(); // Reading the listed files needs only the search permission.
+    }
+    List<Catalog> catalogs = new ArrayList<>();
+    for (String name : names) {
+      try {
+        if (name.startsWith(DISPLACED_PREFIX)
+            && NAMES.containsAll(disk.listNames(directory.resolve(name)))) {
+          catalogs.add(readFirstIntactCopy(disk, directory.resolve(name)));
+        }
+      } catch (IOException | RevmirrorException _) {
+        // The remains of another backup must not make this one unreadable.
+      }
+    }
+    catalogs.sort(Comparator.comparingLong(Catalog::uptimeMillis));
+    return catalogs;
+  }
+
+  static Catalog readFirstIntactCopy(Disk disk, Path directory) throws IOException {
     if (!exists(disk, directory)) {
       throw Failures.fromCode(
           ErrorCode.INVALID_REQUEST,
@@ -53,7 +94,10 @@ public final class CatalogFile {
     } catch (IOException | MalformedDataException e) {
       try {
         return readCopy(disk, directory.resolve(COPY_NAME));
-      } catch (IOException | MalformedDataException _) {
+      } catch (IOException | MalformedDataException copyFailure) {
+        if (e instanceof NoSuchFileException && copyFailure instanceof AccessDeniedException) {
+          throw copyFailure;
+        }
         if (e instanceof IOException) {
           throw e;
         }
