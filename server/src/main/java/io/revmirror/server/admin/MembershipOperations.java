@@ -188,10 +188,25 @@ final class MembershipOperations {
     if (targetId == nodeId) {
       return new Success();
     }
+    if (raft.isHealthy(targetId) && !canReachMajority(targetId)) {
+      return new Failure(
+          ErrorCode.NOT_READY,
+          "node " + targetId + " reports no working links to a majority of verified voters");
+    }
     if (raft.isAcceptingProposals()) {
       raft.transferLeadership(targetId);
     }
     return new Failure(ErrorCode.NOT_READY, "node " + targetId + " has not been elected yet");
+  }
+
+  /** A transfer skips the pre-vote, so a target that cannot win would still depose this leader. */
+  private boolean canReachMajority(int targetId) {
+    return raft.getMembership()
+        .hasMajority(
+            id ->
+                id == targetId
+                    || id == nodeId
+                    || (raft.isHealthy(id) && driver.hasPeerLink(targetId, id)));
   }
 
   /** Delays a refusal for a missing link, because a node reports a new link with a delay. */
