@@ -211,7 +211,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-foreign-half-of-endpoints](bug-foreign-half-of-endpoints.md): A client used a foreign cluster if half of its endpoints were foreign and the others were down.
 - [bug-format-with-restored-id](bug-format-with-restored-id.md): `format` accepted the id of a restored cluster, which could then start empty.
 - [bug-former-hosts-form-a-cluster](bug-former-hosts-form-a-cluster.md): Open: former hosts can form a second cluster after half of the voters moved at once, as can rolled-back disks with an old `members`.
-- [bug-former-hosts-supersede-current-disks](bug-former-hosts-supersede-current-disks.md): Open: running former hosts can make intact current disks count as damaged, and the cluster then has no leader.
+- [bug-former-hosts-supersede-current-disks](bug-former-hosts-supersede-current-disks.md): Running former hosts made intact current disks count as damaged, and the cluster then had no leader.
 - [bug-full-disk-after-restart](bug-full-disk-after-restart.md): Nodes that exited with a full disk stayed full after a restart
 - [bug-full-session-table-blocks-resolution](bug-full-session-table-blocks-resolution.md): An id without an outcome could not be resolved while the session table or its session was full.
 - [bug-guard-matches-abandoned-write](bug-guard-matches-abandoned-write.md): After a `vouch`, a guard on a lost commit's mod revision matched an abandoned write of the same key and revision.
@@ -331,6 +331,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-stream-revoked-backup-retries](bug-stream-revoked-backup-retries.md): A revoked continuous backup kept retrying while a removed node was running.
 - [bug-timed-out-id-expires](bug-timed-out-id-expires.md): An id that `orTimeout` reported as unknown resolved to `OUTCOME_EXPIRED` within minutes instead of 24 hours.
 - [bug-transaction-start-error-loses-id](bug-transaction-start-error-loses-id.md): If the start of a bulk commit threw an `OutOfMemoryError`, `getUnresolvedTransactionIds()` omitted a commit that could still be saved.
+- [bug-transfer-to-partitioned-voter](bug-transfer-to-partitioned-voter.md): `transfer-leadership` to a voter that reached no majority left the cluster without a leader until its timeout.
 - [bug-tsv-export-has-commas](bug-tsv-export-has-commas.md): `export x.tsv` wrote commas.
 - [bug-tutorial-revocation-at-quota](bug-tutorial-revocation-at-quota.md): The tutorial's `revokeUser` failed at a quota.
 - [bug-two-common-names](bug-two-common-names.md): A certificate with the subject `CN=alice,CN=Users,...` got the name `Users`, so revoking `alice` had no effect.

@@ -1,13 +1,22 @@
-# Open: running former hosts can make intact current disks count as damaged, and the cluster then has no leader.
+# Running former hosts made intact current disks count as damaged, and the cluster then had no leader.
 
 **Found** by a model testing the nodes, also in 0.4.0. Three nodes moved in turn with copied disks, all former hosts ran again, and two current nodes were down for 13 s.
 Writes failed with `NO_QUORUM`, also after the former hosts had stopped. No write or stale read was accepted.
 
-**Cause**, from logs and code. The former hosts connect, and `FollowerProgress.startIncarnation` appends their admissions before the leader resigns. Those cannot commit, but
-`PeerLinks.sendHeartbeat` reports their incarnations, so `checkLineage` supersedes both current disks. `PeerLink.tryEstablish` also refuses the current hosts.
-The run exceeds the [assumption](../docs/consensus.md#assumptions) that counts a running former host as a lost disk.
+**Cause.** The former hosts connected, and the leader appended their admissions before it resigned. Those could not commit, but
+`PeerLinks.sendHeartbeat` reported their incarnations, so `checkLineage` superseded both current disks. `PeerLink.tryEstablish` also refused the current hosts.
 
-**Untried fix.** Append an admission only after a verified majority has answered a round that began after the new incarnation's first response. A leader without a majority
-then appends none. A majority that fails between that round and the commit still leaves the entry. Check it in `raft/model/rejoin.pml` first.
+**Fix.** The leader appends an admission only after a verified majority has answered a round that began after the incarnation's first response.
+A node with an uncommitted admission is not part of that majority, so the voters with one leader's uncommitted admissions stay a minority, even if the majority fails
+right after the round. An admission takes up to one heartbeat interval and a round trip longer. No format changed.
 
-**Test.** `ElectionLimitsTest.currentHostsElectALeaderAfterFormerHostsConnectedDuringTheirRestart` is an expected failure.
+**Safety.** The rejoin rule needs the entry to be appended after the leader saw the incarnation, and committed without it. Both still hold. Until the append, the leader counts
+neither incarnation, and every log is as if the response had been delayed. `raft/model/rejoin.pml` already lets the leader append at any later time, so the models did not change.
+
+**Limit.** If the current hosts fail one after the other, each former host is admitted by a working majority. That equals a move back, and the current disks are then really old.
+
+**Tests.** `ElectionLimitsTest.currentHostsElectALeaderAfterFormerHostsConnectedDuringTheirRestart` and `LineageTest.leaderWithoutAVerifiedMajorityNamesNoIncarnation` fail without the fix.
+On real processes, 0.4.0 had no leader after the first such restart, and the fix recovered from six of six.
+
+Two tests relied on an admission by a leader without a majority. `RejoinTest.catchingUpWithADeposedLeaderVerifiesNothingEvenAfterARestart` now requires that there is none, and
+`uncommittedBarrierVerifiesNothingEvenAfterARestart` covers the uncommitted one. The expected failure with two learners now uses an identity's revocation.

@@ -17,6 +17,10 @@ import io.revmirror.raft.model.Membership;
  * <p>The barrier is a membership that names the incarnation, and only the named one counts. Every
  * later leader has that entry, so a former host of the node id helps neither to elect nor to
  * commit.
+ *
+ * <p>Even an uncommitted barrier supersedes the other disks of that node id. So it waits until a
+ * verified majority has answered a round that began after the leader saw the incarnation. The
+ * voters with this leader's uncommitted barriers then stay a minority.
  */
 final class FollowerProgress {
   private final RaftContext context;
@@ -32,7 +36,11 @@ final class FollowerProgress {
   private long contactNanos;
   private long quorumContactNanos;
   private long admissionIndex = Long.MAX_VALUE;
+  private boolean isBarrierPending;
   private boolean coldStartVoter;
+
+  /** The time of the last response that reported a completed sync, or no unsynced entry. */
+  private long syncProgressNanos;
 
   /** The leader's round at the last change of {@link #incarnation} or {@link #verified}. */
   private long changeRound;
@@ -59,6 +67,10 @@ final class FollowerProgress {
       changeRound = leader.getRound();
     }
     connected = true;
+    if (response.durableIndex() > matchIndex
+        || response.durableIndex() == response.receivedIndex()) {
+      syncProgressNanos = context.getNowNanos();
+    }
     matchIndex = Math.max(matchIndex, response.durableIndex());
     if (response.round() >= round) {
       round = response.round();
@@ -79,11 +91,14 @@ final class FollowerProgress {
     round = 0;
     coldStartVoter = !responded && leader.hasColdStartVote(id, incarnation);
     responded = true;
-    if (response.verified() || incarnation == Membership.NO_INCARNATION) {
-      admissionIndex = Long.MAX_VALUE;
-    } else if (coldStartVoter) {
-      admissionIndex = leader.getTermStartIndex();
-    } else {
+    boolean needsAdmission = !response.verified() && incarnation != Membership.NO_INCARNATION;
+    admissionIndex = needsAdmission && coldStartVoter ? leader.getTermStartIndex() : Long.MAX_VALUE;
+    isBarrierPending = needsAdmission && !coldStartVoter;
+  }
+
+  void appendBarrierIfDue(Leader leader) {
+    if (isBarrierPending && leader.getConfirmedRound() > changeRound) {
+      isBarrierPending = false;
       admissionIndex =
           leader.appendMembership(context.getMembership().withIncarnation(id, incarnation));
     }
@@ -116,6 +131,10 @@ final class FollowerProgress {
   /** Returns the time of the last response from an incarnation that needs no barrier. */
   long getQuorumContactNanos() {
     return quorumContactNanos;
+  }
+
+  boolean isSyncHanging() {
+    return context.timeouts().isSyncHanging(context.getNowNanos() - syncProgressNanos);
   }
 
   RaftStatus.FollowerStatus getStatus() {

@@ -42,6 +42,12 @@ final class FollowerSet {
     }
   }
 
+  void appendDueBarriers(Leader leader) {
+    for (FollowerProgress progress : progressById.values()) {
+      progress.appendBarrierIfDue(leader);
+    }
+  }
+
   void sendRequests(long round) {
     for (FollowerProgress progress : progressById.values()) {
       progress.sendRequests(round);
@@ -73,6 +79,12 @@ final class FollowerSet {
     FollowerProgress progress = progressById.get(id);
     return id == context.getNodeId()
         || (progress != null && progress.getStatus().verified() && progress.getStatus().active());
+  }
+
+  /** Returns whether {@code id} is a healthy follower whose disk can still record a vote. */
+  boolean canFollowerVote(int id) {
+    FollowerProgress progress = progressById.get(id);
+    return progress != null && isHealthy(id) && !progress.isSyncHanging();
   }
 
   List<RaftStatus.FollowerStatus> getStatuses() {

@@ -80,6 +80,11 @@ final class Leader implements Role {
     return round;
   }
 
+  /** Returns the last round that a verified majority has answered. */
+  long getConfirmedRound() {
+    return followers.getMajorityValue(round, FollowerProgress::getQuorumRound);
+  }
+
   private boolean hasCommittedInTerm() {
     return log.getCommitIndex() >= termStartIndex;
   }
@@ -128,6 +133,7 @@ final class Leader implements Role {
     advanceCommitIndex();
     recordCommittedRemoval();
     recordIdentityNames();
+    followers.appendDueBarriers(this);
     confirmReads();
     if (context.timeouts().hasHeartbeatIntervalElapsed(roundStartNanos)) {
       startRound();
@@ -138,7 +144,7 @@ final class Leader implements Role {
     return this;
   }
 
-  /** Returns whether neither reads nor commits progress, and the followers are a majority. */
+  /** Returns whether neither reads nor commits progress, and the followers can elect a leader. */
   private boolean isBlockedByLogRead() {
     long newProgressCount = log.getCompletedReadCount() + log.getCommitIndex();
     if (newProgressCount != progressCount
@@ -148,8 +154,7 @@ final class Leader implements Role {
       progressNanos = context.getNowNanos();
     }
     return context.timeouts().isReadHanging(context.getNowNanos() - progressNanos)
-        && log.getMembership()
-            .hasMajority(id -> id != context.getNodeId() && followers.isHealthy(id));
+        && log.getMembership().hasMajority(followers::canFollowerVote);
   }
 
   private Role resign() {

@@ -115,6 +115,11 @@ final class Timeouts {
     return readDelayNanos >= 32 * electionNanos;
   }
 
+  /** Uses half the timeout of a read, so it holds first if both began to hang together. */
+  boolean isSyncHanging(long syncDelayNanos) {
+    return isReadHanging(2 * syncDelayNanos);
+  }
+
   boolean isDiskStalled(long writeDelayNanos) {
     return writeDelayNanos >= 4 * electionNanos;
   }

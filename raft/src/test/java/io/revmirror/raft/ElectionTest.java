@@ -170,10 +170,35 @@ class ElectionTest {
     threeVoters.getDriver(1).proposeCommand();
     threeVoters.runFor(20_000);
 
-    // An expected failure. This module does not depend on the one that has ExpectedFailure.
-    assertThatThrownBy(
-            () -> assertThat(threeVoters.getRaft(1).isLeader()).as("node 1 leads").isTrue())
-        .hasMessageContaining("node 1 leads");
+    assertThat(threeVoters.getRaft(1).isLeader()).isTrue();
+  }
+
+  @Test
+  void leaderWithVerySlowReadsCommitsInItsTermWhileAFollowersSyncHangs() {
+    Cluster threeVoters = startLaggingFollower(/* leaderReadMillis= */ 16_000);
+    threeVoters.getNode(1).setSyncMillis(1);
+    threeVoters.getNode(2).setSyncMillis(100_000_000);
+    long term = threeVoters.getRaft(1).getTerm();
+    long index = threeVoters.getDriver(1).proposeCommand();
+    threeVoters.runFor(100_000);
+    threeVoters.getNode(1).setReadMillis(0);
+    threeVoters.runFor(20_000);
+
+    assertThat(threeVoters.getRaft(1).getTerm()).isEqualTo(term);
+    assertThat(threeVoters.getDriver(3).getAppliedIndex()).isGreaterThanOrEqualTo(index);
+  }
+
+  @Test
+  void leaderWithAHangingReadResignsAlthoughAFollowerSyncsSlowly() {
+    Cluster threeVoters = startLaggingFollower(/* leaderReadMillis= */ 1_000_000);
+    threeVoters.getNode(2).setSyncMillis(3000);
+    for (int count = 0; count < 20 && threeVoters.getRaft(1).isLeader(); count++) {
+      threeVoters.getDriver(1).proposeCommand();
+      threeVoters.runFor(1000);
+    }
+
+    assertThat(threeVoters.getRaft(1).isLeader()).isFalse();
+    assertThat(threeVoters.commitCommand()).isPositive();
   }
 
   @Test

@@ -60,6 +60,20 @@ class LineageTest {
   }
 
   @Test
+  void leaderWithoutAVerifiedMajorityNamesNoIncarnation() {
+    long incarnation = cluster.getRaft(3).getIncarnation();
+    cluster.getNode(2).crash();
+    rebootNode(cluster.getNode(3));
+    cluster.runFor(400);
+    assertThat(cluster.getRaft(1).getMembership().getIncarnation(3)).isEqualTo(incarnation);
+
+    long term = cluster.getRaft(1).getTerm();
+    cluster.getNode(2).start();
+    cluster.runUntil(() -> cluster.getRaft(3).isVerified());
+    assertThat(cluster.getRaft(3).getTerm()).isEqualTo(term);
+  }
+
+  @Test
   void rebootLoopKeepsTheLoggedIncarnationInTheLineage() {
     cluster.getNode(1).powerOff();
     for (int count = 0; count < 100; count++) {

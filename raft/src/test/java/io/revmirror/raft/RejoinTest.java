@@ -89,8 +89,26 @@ class RejoinTest {
     node.start();
     long staleIndex = cluster.getDriver(1).proposeCommand();
     cluster.runFor(300);
-    assertThat(node.getRaft().getDurableIndex()).isGreaterThan(staleIndex);
-    assertThat(cluster.getDriver(1).getAppliedIndex()).isLessThan(staleIndex);
+    assertThat(node.getRaft().getDurableIndex()).isEqualTo(staleIndex);
+    assertLeaderLogVerifiesNothing(staleIndex);
+  }
+
+  @Test
+  void uncommittedBarrierVerifiesNothingEvenAfterARestart() {
+    cluster.getNode(2).setSyncMillis(1_000_000);
+    node.replaceDisk(new DiskImage());
+    cluster.runFor(5);
+    node.start();
+    long index = cluster.getDriver(1).proposeCommand();
+    cluster.runFor(300);
+    assertThat(node.getRaft().getDurableIndex()).isGreaterThan(index);
+    assertLeaderLogVerifiesNothing(index);
+  }
+
+  private void assertLeaderLogVerifiesNothing(long uncommittedIndex) {
+    assertThat(node.getRaft().getDurableIndex())
+        .isEqualTo(cluster.getRaft(1).getLastPosition().index());
+    assertThat(cluster.getDriver(1).getAppliedIndex()).isLessThan(uncommittedIndex);
     assertThat(node.getRaft().isVerified()).isFalse();
     node.crash();
     node.start();

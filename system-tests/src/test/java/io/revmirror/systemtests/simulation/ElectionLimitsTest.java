@@ -27,6 +27,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Elections beside former hosts, rolled-back disks and learners. Most are known issues. */
 class ElectionLimitsTest {
@@ -66,8 +68,10 @@ class ElectionLimitsTest {
         () -> assertThat(fleet.getFollowerIds()).as("former hosts that do not lead").hasSize(3));
   }
 
-  @Test
-  void currentHostsElectALeaderAfterFormerHostsConnectedDuringTheirRestart() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void currentHostsElectALeaderAfterFormerHostsConnectedDuringTheirRestart(boolean reboots)
+      throws IOException {
     AdminClient admin = startFleet(3);
     Map<Integer, Machine> formerHosts = new TreeMap<>();
     Map<Integer, Endpoint> formerEndpoints = new TreeMap<>();
@@ -91,15 +95,40 @@ class ElectionLimitsTest {
     fleet.getNodeMachine(2).killProcess();
     fleet.getNodeMachine(3).killProcess();
     fleet.runInterval(13);
+    if (reboots) {
+      fleet.getNodeMachine(2).losePower();
+      fleet.getNodeMachine(3).losePower();
+    }
     fleet.startNode(2);
     fleet.startNode(3);
     fleet.runInterval(5);
     formerHosts.values().forEach(Machine::killProcess);
     fleet.runInterval(20);
 
-    ExpectedFailure.assertFails(
-        "current hosts that do not lead",
-        () -> assertThat(fleet.getFollowerIds()).as("current hosts that do not lead").hasSize(2));
+    assertThat(fleet.getFollowerIds()).as("current hosts that do not lead").hasSize(2);
+  }
+
+  @Test
+  void transferToAVoterThatReachesNoMajorityStartsNoElection() throws IOException {
+    AdminClient admin = startFleet(5);
+    fleet.scheduler.runUntilDone(admin.transferLeadership(1, TIMEOUT));
+    fleet.network.blockLinks(
+        List.of(fleet.getNodeMachine(2)),
+        List.of(fleet.getNodeMachine(3), fleet.getNodeMachine(4), fleet.getNodeMachine(5)),
+        SECONDS.toNanos(20));
+    fleet.runInterval(5);
+
+    CompletableFuture<Integer> transfer = admin.transferLeadership(2, TIMEOUT);
+    int leaderlessMillis = 0;
+    for (int elapsedMillis = 0; elapsedMillis < 10_000; elapsedMillis += 10) {
+      fleet.scheduler.runForMillis(10);
+      leaderlessMillis += fleet.getFollowerIds().size() == 5 ? 10 : 0;
+    }
+
+    assertThat(leaderlessMillis).as("milliseconds without a leader").isZero();
+    assertThat(fleet.scheduler.runUntilDone(transfer))
+        .as("leader after the partition")
+        .isEqualTo(2);
   }
 
   @Test
@@ -173,11 +202,24 @@ class ElectionLimitsTest {
   }
 
   @Test
-  void twoOfThreeVotersElectALeaderWhileTwoLearnersHaveALaterMembership() throws IOException {
+  void twoOfThreeVotersElectALeaderAfterALearnerRebootedBesideAPartitionedLeader()
+      throws IOException {
     AdminClient admin = startFleetWithTwoLearners();
     partitionLeaderFromVoters();
     fleet.getNodeMachine(4).losePower();
-    fleet.startNode(4); // The leader appends its admission.
+    fleet.startNode(4);
+    fleet.runInterval(1);
+    fleet.getNodeMachine(3).killProcess();
+    fleet.runInterval(10);
+
+    assertThat(fleet.scheduler.runUntilDone(admin.getStatus()).findLeader()).isPresent();
+  }
+
+  @Test
+  void twoOfThreeVotersElectALeaderWhileTwoLearnersHaveALaterMembership() throws IOException {
+    AdminClient admin = startFleetWithTwoLearners();
+    partitionLeaderFromVoters();
+    var _ = admin.revokeIdentity("app", Duration.ofSeconds(1));
     fleet.runInterval(1);
     fleet.getNodeMachine(3).killProcess();
     fleet.runInterval(10);
