@@ -246,6 +246,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-late-mount-resets-retention](bug-late-mount-resets-retention.md): A continuous backup whose volume was mounted during its start replaced the remembered retention with 7 days, and deleted older history.
 - [bug-late-write-of-busy-connection](bug-late-write-of-busy-connection.md): An etcd write of a client that keeps writing committed after its timeout and undid a later delete.
 - [bug-leader-with-hanging-read](bug-leader-with-hanging-read.md): A leader whose disk hung kept leading while a follower needed entries from that disk, and all commits stopped.
+- [bug-lineage-overflow](bug-lineage-overflow.md): Open: 64 starts without a leader can make an intact disk count as damaged.
 - [bug-learner-reports-ready](bug-learner-reports-ready.md): A learner's `/readyz` was 200, and a removed follower claimed that the cluster had no leader.
 - [bug-list-indexes-not-validated](bug-list-indexes-not-validated.md): A transaction that listed the indexes, or caught a query's failure, committed although the indexes had changed.
 - [bug-listed-indexes-share-arrays](bug-listed-indexes-share-arrays.md): `listIndexes()` on a mirror returned the arrays of the mirror's own catalog.

@@ -141,6 +141,22 @@ Those 50,000 seeds of both simulations then passed.
 Ten faults were planted in this change and in [the sync notices](peer-acknowledgements.md). Scenarios caught nine, and the default
 simulation seeds four. The tenth, a leader that misses that a follower is recovering again, has a scenario now.
 
+### Independent check of the narrowed fault budget
+
+A model that had written neither c29c592c nor 7790f72e checked them. **Verdict: the narrowing is justified, and hides no violation of the promise about a minority of old disks.**
+The former budget let the product's own `isVerified` decide when a disk was no longer old. A suspended process that finishes an admission from before its move still has an old disk,
+and cannot know that. It is not ready, because that takes a read that a majority confirms.
+
+| Check | Result |
+|---|---|
+| Seeds 7969, 47218 and 4306843 at the parents of those commits | All three fail again. |
+| The same, with only a resumed process counted as lost until it has completed a new read, which is the documented readiness | All three pass, so the harness's global knowledge is not needed. |
+| 20,000 seeds of random faults from 9000000, on 0.5.0 with the former budget | No safety invariant fails. In 9004023 and 9009549, a damaged majority elects no leader; both pass under the readiness rule. |
+| The same seeds under the readiness rule | Only 9003382 fails, as under the other budgets: [another bug](bug-lineage-overflow.md). |
+
+Two reservations. "No invariant changed" is inexact: `DurableCommits` counts a lost node as having every entry, so it became weaker for such a host. And the simulation
+runs one process of a node id at a time, so only scenarios such as those of `ElectionLimitsTest` cover a former host beside the current one.
+
 ## Two vouches from one disk
 
 A vouched term was the minute on the leader's clock times 10^9. Two vouches for the same old disk in one minute elected two leaders in one term.

@@ -1,6 +1,7 @@
 package io.revmirror.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.revmirror.raft.message.AppendRequest;
 import io.revmirror.raft.model.DiskState;
@@ -84,6 +85,26 @@ class LineageTest {
     cluster.waitForConvergence();
 
     assertThat(cluster.getNodes()).map(LineageTest::getDiskState).containsOnly(DiskState.VERIFIED);
+  }
+
+  @Test
+  void rebootLoopAfterAnInterruptedColdStartSupersedesNoDisk() {
+    cluster.getNetwork().dropPackets(packet -> packet.message() instanceof AppendRequest);
+    cluster.getNodes().forEach(LineageTest::rebootNode);
+    cluster.runUntil(() -> cluster.getRaft(1).isLeader());
+    cluster.runFor(20);
+    cluster.getNode(1).powerOff();
+    for (int count = 0; count < 64; count++) {
+      cluster.getNodes().subList(1, 3).forEach(LineageTest::rebootNode);
+      cluster.runFor(30);
+    }
+    cluster.getNetwork().clearFilters();
+    cluster.getNode(1).start();
+    cluster.runFor(10_000);
+
+    // An expected failure. This module does not depend on the one that has ExpectedFailure.
+    assertThatThrownBy(() -> assertThat(cluster.findLeader()).as("the leader").isPresent())
+        .hasMessageContaining("the leader");
   }
 
   @Test
