@@ -5,9 +5,12 @@
 
 **Cause.** The check used `listIndexes()`, which omits every index that the identity may not read.
 
-**Fix.** `CatalogReply` also gives a writer the key prefix and JSON Pointers of each hidden index that covers one of its prefixes. The index
-stays unlisted and unreadable. Listing it would break `index list` of earlier clients, which counts the entries of each listed index.
+**First fix, replaced.** fbb34276 gave a writer the key prefix and all JSON Pointers of each hidden index over its prefixes. That disclosed more than 0.4.0.
+Listing the index would also break `index list` of earlier clients, which counts the entries of each listed index.
 
-**Cost.** One more field on connections of 0.5.0. Earlier clients do not receive it.
+**Fix.** The import sends each new member name in a `CatalogRequest`. The reply has the writer's own prefixes, and the pointers only as far as those
+names reach. A put tells a writer as much, also in 0.4.0: the rejection of a value of the wrong type names the index and the pointer.
 
-**Tests.** `AccessControlTest.importChecksNamesAgainstAnIndexWiderThanItsPrefix` and `hiddenIndexRevealsOnlyItsPointersAndOnlyToItsWriters`.
+**Cost.** Two more fields on connections of 0.5.0, and under a hidden index a read for each row with a new name.
+
+**Tests.** `AccessControlTest.importChecksNamesAgainstAnIndexWiderThanItsPrefix`, `importChecksNestedNamesThatAppearInLaterRows` and `hiddenIndexConfirmsOnlyNamesThatItsWriterSends`.

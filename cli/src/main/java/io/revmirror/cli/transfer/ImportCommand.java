@@ -120,7 +120,8 @@ final class ImportCommand extends Subcommand {
   private void importRows(Reader input) {
     IndexedNameCheck nameCheck =
         new IndexedNameCheck(
-            allowsSimilarNames ? List.of() : IndexedPointers.readPointers(getClient()));
+            names ->
+                allowsSimilarNames ? List.of() : IndexedPointers.readPointers(getClient(), names));
     BulkWriter writer = getClient().openBulkWriter(reason.createOptions());
     ShutdownDelay.beginDelay(getErrorOutput());
     ImportJob job = new ImportJob(writer, firstLine);
@@ -131,7 +132,11 @@ final class ImportCommand extends Subcommand {
             input,
             job::advanceToLine,
             (lineNumber, row) -> {
-              nameCheck.checkRow(row);
+              try {
+                nameCheck.checkRow(row);
+              } catch (RevmirrorException e) {
+                throw createLineError(e.getCode(), lineNumber, describeCause(e));
+              }
               job.addRow(lineNumber, row);
               if (timer.isReportDue()) {
                 getErrorOutput().println(job.describeProgress());

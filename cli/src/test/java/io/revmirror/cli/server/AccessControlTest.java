@@ -1,5 +1,6 @@
 package io.revmirror.cli.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -262,20 +263,59 @@ class AccessControlTest {
   }
 
   @Test
-  void hiddenIndexRevealsOnlyItsPointersAndOnlyToItsWriters() throws Exception {
+  void importChecksNestedNamesThatAppearInLaterRows() throws Exception {
+    TlsConfig writerTls = issueCertificate("nested-importer", Role.WRITER, "teams/eu/");
+    Path file =
+        Files.writeString(
+            directory.resolve("teams.jsonl"),
+            """
+            {"key":"1","ID":"a","name":"x"}
+            {"key":"2","members":[{"role":"b"}]}
+            {"key":"3","members":[{"ID":"c"}]}
+            """);
+    try (StoreClient admin = connectClient(adminTls)) {
+      for (IndexSpec index :
+          List.of(
+              IndexSpec.of("by_member", "teams/", IndexField.ofJson("/members/0/id")),
+              IndexSpec.of("by_team_name", "teams/", IndexField.ofJson("/name")),
+              IndexSpec.of("by_eu_team_name", "teams/eu/", IndexField.ofJson("/Name")))) {
+        admin.createIndex(index);
+        admin.waitForIndex(index.name(), TIMEOUT);
+      }
+
+      assertThat(
+              CommandRun.start(
+                      cluster.getEndpoints(),
+                      "import",
+                      file,
+                      "--key-field=key",
+                      "--prefix=teams/eu/",
+                      "--tls-dir=" + writerTls.certificateFile().getParent())
+                  .waitForError())
+          .contains("line 3: 'ID' would not be indexed", "2 rows saved");
+    }
+  }
+
+  @Test
+  void hiddenIndexConfirmsOnlyNamesThatItsWriterSends() throws Exception {
     try (StoreClient admin = connectClient(adminTls);
         StoreClient writer = connectClient(issueCertificate("eu-writer", Role.WRITER, "cars/eu/"));
         StoreClient reader =
             connectClient(issueCertificate("eu-reader", Role.READER, "cars/eu/"))) {
       admin.createIndex(IndexSpec.of("by_plate", "cars/", IndexField.ofJson("/plate")));
       admin.createIndex(IndexSpec.of("by_state", "cars/us/", IndexField.ofJson("/state")));
+      admin.createIndex(IndexSpec.of("by_driver", "cars/", IndexField.ofJson("/drivers/0/Id")));
+      admin.waitForIndex("by_driver", TIMEOUT);
       admin.waitForIndex("by_plate", TIMEOUT);
       admin.waitForIndex("by_state", TIMEOUT);
 
-      assertThat(IndexedPointers.readPointers(writer))
+      assertThat(IndexedPointers.readPointers(writer, List.of("state", "id")))
+          .map(indexed -> new String(indexed.keyPrefix(), UTF_8) + ":" + indexed.pointer())
+          .containsExactly("cars/eu/:");
+      assertThat(IndexedPointers.readPointers(writer, List.of("plate", "drivers")))
           .map(IndexedPointer::pointer)
-          .containsExactly("/plate");
-      assertThat(IndexedPointers.readPointers(reader)).isEmpty();
+          .containsExactly("/drivers", "/plate");
+      assertThat(IndexedPointers.readPointers(reader, List.of("plate"))).isEmpty();
       assertThat(writer.read(View::listIndexes).value()).isEmpty();
     }
   }

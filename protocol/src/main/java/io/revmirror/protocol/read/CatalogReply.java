@@ -10,7 +10,8 @@ import java.util.List;
  * The index definitions at the revision of the view.
  *
  * @param catalog the indexes that the identity may read
- * @param hiddenIndexPointers the pointers of the other indexes that cover keys which it may write
+ * @param hiddenIndexPointers for each key prefix that it may write, the pointers of the other
+ *     indexes that cover it, truncated to the request's {@code memberNames}, possibly to ""
  */
 public record CatalogReply(
     long revision, IndexCatalog catalog, List<IndexedPointer> hiddenIndexPointers)

@@ -32,6 +32,7 @@ import io.revmirror.protocol.stream.FetchRequest;
 import io.revmirror.protocol.stream.StreamDemand;
 import io.revmirror.protocol.stream.Subscribe;
 import io.revmirror.protocol.trace.TraceRequest;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -69,11 +70,16 @@ final class AccessPolicy {
     return identity.canReadRange(KeyRange.ofPrefix(index.spec().keyPrefix()));
   }
 
-  /** Returns whether {@code identity} may write rows of {@code index}, but not read the index. */
-  static boolean writesToHiddenIndex(Identity identity, IndexDefinition index) {
-    return identity.hasRole(Role.WRITER)
-        && !canReadIndex(identity, index)
-        && identity.keyPrefixes().stream().map(Keys::fromString).anyMatch(index.spec()::coversKey);
+  /**
+   * Returns the key prefixes under which {@code identity} writes to an index that it cannot read.
+   */
+  static List<byte[]> listPrefixesUnderHiddenIndex(Identity identity, IndexDefinition index) {
+    return identity.hasRole(Role.WRITER) && !canReadIndex(identity, index)
+        ? identity.keyPrefixes().stream()
+            .map(Keys::fromString)
+            .filter(index.spec()::coversKey)
+            .toList()
+        : List.of();
   }
 
   /** Returns the denial, or null if the request is allowed. */

@@ -25,7 +25,11 @@ import io.revmirror.protocol.read.ViewRequest;
 import io.revmirror.protocol.security.Identity;
 import io.revmirror.server.validation.RequestSizes;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /** Executes reads on a view, within the key prefixes of one identity. */
@@ -76,11 +80,11 @@ final class ViewReader {
               () ->
                   new CountReply(
                       view.getRevision(), countRange(view, count.space(), count.range())));
-      case CatalogRequest _ ->
+      case CatalogRequest catalog ->
           new CatalogReply(
               view.getRevision(),
               getReadableCatalog(view.getCatalog()),
-              listHiddenIndexPointers(view.getCatalog()));
+              listHiddenIndexPointers(view.getCatalog(), new HashSet<>(catalog.memberNames())));
     };
   }
 
@@ -125,11 +129,21 @@ final class ViewReader {
         catalog.nextIndexId());
   }
 
-  private List<IndexedPointer> listHiddenIndexPointers(IndexCatalog catalog) {
-    return catalog.definitions().stream()
-        .filter(index -> AccessPolicy.writesToHiddenIndex(identity, index))
-        .flatMap(IndexedPointer::streamPointers)
-        .toList();
+  /** Discloses neither the number of hidden indexes, their key prefixes nor other member names. */
+  private List<IndexedPointer> listHiddenIndexPointers(
+      IndexCatalog catalog, Set<String> memberNames) {
+    Set<IndexedPointer> pointers =
+        new TreeSet<>(
+            Comparator.comparing(IndexedPointer::keyPrefix, Keys.ORDER)
+                .thenComparing(IndexedPointer::pointer));
+    for (IndexDefinition index : catalog.definitions()) {
+      for (byte[] keyPrefix : AccessPolicy.listPrefixesUnderHiddenIndex(identity, index)) {
+        IndexedPointer.streamPointers(index)
+            .map(indexed -> new IndexedPointer(keyPrefix, indexed.truncateToNames(memberNames)))
+            .forEach(pointers::add);
+      }
+    }
+    return List.copyOf(pointers);
   }
 
   private static long countRange(EngineView view, int space, KeyRange range) {

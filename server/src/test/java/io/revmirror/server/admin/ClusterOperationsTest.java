@@ -194,7 +194,7 @@ class ClusterOperationsTest {
       assertThat(
               Stream.<Message>of(
                       new Probe(0, "", 0, 0),
-                      new CatalogRequest(1),
+                      new CatalogRequest(1, List.of()),
                       new Subscribe(1, 0, Subscribe.Mode.REPLICA))
                   .map(client::getErrorCode))
           .containsOnly(ErrorCode.NOT_READY);

@@ -9,13 +9,15 @@ import java.util.stream.Stream;
 public final class IndexedPointers {
   private IndexedPointers() {}
 
-  public static List<IndexedPointer> readPointers(Client client) {
+  /** The pointers of hidden indexes are truncated to the normalized {@code memberNames}. */
+  public static List<IndexedPointer> readPointers(Client client, List<String> memberNames) {
     return client
         .read(
             view ->
                 Stream.concat(
-                        view.listIndexes().stream().flatMap(IndexedPointer::streamPointers),
-                        ((DefaultView) view).getSource().listHiddenIndexPointers().stream())
+                        ((DefaultView) view)
+                            .getSource().listHiddenIndexPointers(memberNames).stream(),
+                        view.listIndexes().stream().flatMap(IndexedPointer::streamPointers))
                     .toList())
         .value();
   }

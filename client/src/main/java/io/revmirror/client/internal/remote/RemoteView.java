@@ -57,7 +57,7 @@ final class RemoteView implements SourceView {
 
   private long cachedBytes;
   private @Nullable RpcConnection connection;
-  private @Nullable CatalogReply catalogReply;
+  private @Nullable IndexCatalog catalog;
   private long revision;
   private long openedNanos;
   private boolean isClosed;
@@ -86,12 +86,13 @@ final class RemoteView implements SourceView {
 
   @Override
   public IndexCatalog getCatalog() {
-    return fetchCatalog().catalog();
+    requireOpen();
+    return catalog == null ? fetchCatalog(List.of()).catalog() : catalog;
   }
 
   @Override
-  public List<IndexedPointer> listHiddenIndexPointers() {
-    return fetchCatalog().hiddenIndexPointers();
+  public List<IndexedPointer> listHiddenIndexPointers(List<String> memberNames) {
+    return fetchCatalog(memberNames).hiddenIndexPointers();
   }
 
   @Override
@@ -199,13 +200,12 @@ final class RemoteView implements SourceView {
     return openedNanos;
   }
 
-  private CatalogReply fetchCatalog() {
-    requireOpen();
-    if (catalogReply == null) {
-      catalogReply =
-          sendRequest(new CatalogRequest(viewId), CatalogReply.class, CatalogReply::revision);
-    }
-    return catalogReply;
+  private CatalogReply fetchCatalog(List<String> memberNames) {
+    CatalogReply reply =
+        sendRequest(
+            new CatalogRequest(viewId, memberNames), CatalogReply.class, CatalogReply::revision);
+    catalog = reply.catalog();
+    return reply;
   }
 
   private <R extends Message> R sendRequest(
