@@ -56,10 +56,13 @@ public interface Transaction extends View {
     increment(table.toRawKey(key), pointer, delta);
   }
 
-  /** Rejects the commit unless the row at a raw key has {@code modRevision} before it. */
+  /**
+   * Rejects the commit unless the row at a raw key has {@code modRevision} before it. An absent row
+   * has 0, so a {@code modRevision} of 0 equals {@link #requireAbsent(byte[])}.
+   */
   void requireModRevision(byte[] key, long modRevision);
 
-  /** Rejects the commit unless the row has {@code modRevision} before it. */
+  /** Rejects the commit unless the row has {@code modRevision} before it. An absent row has 0. */
   default void requireModRevision(Table<?> table, String key, long modRevision) {
     requireModRevision(table.toRawKey(key), modRevision);
   }
