@@ -214,6 +214,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-former-hosts-supersede-current-disks](bug-former-hosts-supersede-current-disks.md): Running former hosts made intact current disks count as damaged, and the cluster then had no leader.
 - [bug-full-disk-after-restart](bug-full-disk-after-restart.md): Nodes that exited with a full disk stayed full after a restart
 - [bug-full-session-table-blocks-resolution](bug-full-session-table-blocks-resolution.md): An id without an outcome could not be resolved while the session table or its session was full.
+- [bug-get-changes-shares-arrays](bug-get-changes-shares-arrays.md): Repeated calls of `CommitEvent.getChanges` returned the same byte arrays.
 - [bug-guard-matches-abandoned-write](bug-guard-matches-abandoned-write.md): After a `vouch`, a guard on a lost commit's mod revision matched an abandoned write of the same key and revision.
 - [bug-guard-on-revision-zero](bug-guard-on-revision-zero.md): `requireModRevision(key, 0)` passes for an absent row, which is intended.
 - [bug-half-open-link-bypasses-vouch-fence](bug-half-open-link-bypasses-vouch-fence.md): A mirror that had read a commit which a `vouch` lost continued on the kept history, if one of its connections was half-open.

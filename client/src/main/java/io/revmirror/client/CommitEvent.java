@@ -20,7 +20,7 @@ public abstract class CommitEvent {
   public abstract Optional<CommitOrigin> getOrigin();
 
   /**
-   * Returns the changes to rows of {@code table}; {@link Table#RAW} gives all changes.
+   * Returns copies of the changes to rows of {@code table}; {@link Table#RAW} gives all changes.
    *
    * @throws RejectedException if {@code table} cannot decode one of the rows. The listener then
    *     gets {@link ChangeListener#onReload}, even if it catches the exception.

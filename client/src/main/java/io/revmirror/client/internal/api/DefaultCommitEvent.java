@@ -4,6 +4,7 @@ import io.revmirror.client.CommitEvent;
 import io.revmirror.client.Row;
 import io.revmirror.client.RowChange;
 import io.revmirror.client.Table;
+import io.revmirror.client.internal.read.RowSource;
 import io.revmirror.engine.batch.ChangeCursor;
 import io.revmirror.engine.batch.ChangeType;
 import io.revmirror.engine.model.CommitOrigin;
@@ -65,7 +66,7 @@ final class DefaultCommitEvent extends CommitEvent {
             change ->
                 new RowChange<>(
                     table,
-                    change.key(),
+                    change.key().clone(),
                     Optional.ofNullable(change.row()).map(row -> decodeRow(table, row))))
         .toList();
   }
@@ -80,7 +81,7 @@ final class DefaultCommitEvent extends CommitEvent {
 
   private <T> Row<T> decodeRow(Table<T> table, StoredRow row) {
     try {
-      return DefaultTable.from(table).decodeRow(row, () -> catalog);
+      return DefaultTable.from(table).decodeRow(RowSource.copyRow(row), () -> catalog);
     } catch (RuntimeException e) {
       hasDecodeFailure = true;
       throw e;

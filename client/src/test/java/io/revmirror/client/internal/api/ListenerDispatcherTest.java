@@ -72,6 +72,23 @@ class ListenerDispatcherTest implements ChangeListener {
   }
 
   @Test
+  void eachCallOfGetChangesReturnsCopies() {
+    List<CommitEvent> commits = new ArrayList<>();
+    commitAction = commits::add;
+    addCommits(1, new byte[] {2});
+    tasks.remove().run();
+    var first = commits.getFirst().getChanges(Table.RAW).getFirst();
+    first.rawKey()[0] = 0;
+    first.row().orElseThrow().rawKey()[0] = 0;
+    first.row().orElseThrow().value()[0] = 0;
+
+    var second = commits.getFirst().getChanges(Table.RAW).getFirst();
+    assertThat(second.rawKey()).containsExactly(1);
+    assertThat(second.row().orElseThrow().rawKey()).containsExactly(1);
+    assertThat(second.row().orElseThrow().value()).containsExactly(2);
+  }
+
+  @Test
   void droppedTaskIsSubmittedAgain() {
     addCommits(2, new byte[1]);
     tasks.clear();
