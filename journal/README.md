@@ -208,6 +208,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-failed-index-loses-instant-type](bug-failed-index-loses-instant-type.md): A failed index was listed with strings instead of its instant fields.
 - [bug-flight-recording-after-signal](bug-flight-recording-after-signal.md): A flight recording of `-XX:StartFlightRecording` was empty after SIGTERM.
 - [bug-floor-after-failed-wait](bug-floor-after-failed-wait.md): Not reproduced: a saved commit might skip the revision floor and keep its window slot if the wait for its mirror failed.
+- [bug-for-each-collects-rows](bug-for-each-collects-rows.md): After a write in the same transaction, `forEach` collected all rows on the heap.
 - [bug-foreign-half-of-endpoints](bug-foreign-half-of-endpoints.md): A client used a foreign cluster if half of its endpoints were foreign and the others were down.
 - [bug-format-with-restored-id](bug-format-with-restored-id.md): `format` accepted the id of a restored cluster, which could then start empty.
 - [bug-former-hosts-form-a-cluster](bug-former-hosts-form-a-cluster.md): Open: former hosts can form a second cluster after half of the voters moved at once, as can rolled-back disks with an old `members`.

@@ -63,7 +63,8 @@ public interface View {
 
   /**
    * Passes the rows that match {@code query} to {@code action} without collecting them. They are
-   * those at the start of the call, whatever {@code action} writes.
+   * those at the start of the call, whatever {@code action} writes. A transaction retains only
+   * their keys.
    */
   <T> void forEach(Query<T> query, Consumer<Row<T>> action);
 

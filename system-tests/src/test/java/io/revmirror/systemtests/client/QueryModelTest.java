@@ -29,6 +29,7 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -108,6 +109,102 @@ class QueryModelTest {
       assertThat(IntStream.range(0, 150).filter(seed -> checkConflict(client, model, seed)).count())
           .as("conflicts")
           .isBetween(20L, 130L);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void forEachPassesTheRowsOfItsStartWhileItsActionWritesAndQueries(
+      ClientKind kind, @TempDir Path directory) throws IOException {
+    try (ClientFixture fixture = new ClientFixture(directory, 1)) {
+      fixture.createIndex(SPEC);
+      // Increments of the rank stay deferred until a query of this index returns their rows.
+      fixture.createIndex(IndexSpec.of("by_tag", "items/", IndexField.ofJson("/tags")));
+      Client client = fixture.connectClient(kind);
+      Map<String, Item> model = new TreeMap<>();
+      Random random = new Random(0);
+      for (int round = 0; round < 100; round++) {
+        String description = "round " + round;
+        client.write(transaction -> checkForEach(transaction, model, random, description));
+      }
+    }
+  }
+
+  private static void checkForEach(
+      Transaction transaction, Map<String, Item> model, Random random, String description) {
+    for (int writeCount = random.nextInt(6); writeCount > 0; writeCount--) {
+      writeRandomRow(transaction, model, random);
+    }
+    boolean usesIndex = random.nextBoolean();
+    boolean reverse = random.nextBoolean();
+    int limit = random.nextInt(1, 30);
+    Query<Item> ascending = usesIndex ? ITEMS.getIndex("by_tag").select("a") : ITEMS.selectAll();
+    Query<Item> query = (reverse ? ascending.reverse() : ascending).limit(limit);
+    Supplier<List<Map.Entry<String, Item>>> modelQuery =
+        () ->
+            (reverse ? new TreeMap<>(model).descendingMap() : new TreeMap<>(model))
+                .entrySet().stream()
+                    .filter(entry -> !usesIndex || entry.getValue().tags().contains("a"))
+                    .limit(limit)
+                    .toList();
+    var expected = modelQuery.get();
+    List<Map.Entry<String, Item>> actual = new ArrayList<>();
+    transaction.forEach(
+        query,
+        row -> {
+          actual.add(Map.entry(row.key(), row.value()));
+          Arrays.fill(row.rawKey(), (byte) 0);
+          writeRandomRow(transaction, model, random);
+          if (random.nextBoolean()) {
+            assertThat(transaction.find(query))
+                .as(description)
+                .map(nested -> Map.entry(nested.key(), nested.value()))
+                .isEqualTo(modelQuery.get());
+          }
+        });
+    assertThat(actual).as(description).isEqualTo(expected);
+    checkRandomQuery(transaction, model, random, description);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void forEachValidatesTheRowsThatItsActionOverwrites(ClientKind kind, @TempDir Path directory)
+      throws IOException {
+    try (ClientFixture fixture = new ClientFixture(directory, 1)) {
+      Client client = fixture.connectClient(kind);
+      // Above 32 rows, the read set holds ranges instead of keys.
+      client.write(
+          transaction ->
+              IntStream.range(0, 40)
+                  .forEach(
+                      index ->
+                          transaction.put(
+                              ClientFixture.DEVICES,
+                              "d" + index,
+                              new ClientFixture.Device("acme", 0))));
+      AtomicBoolean isFirstAttempt = new AtomicBoolean(true);
+
+      var result =
+          client.write(
+              transaction -> {
+                transaction.put(TEXT, "other", "");
+                transaction.forEach(
+                    ClientFixture.BY_OWNER.select("acme"),
+                    row -> {
+                      transaction.delete(row.rawKey());
+                      assertThat(transaction.findKeys(ClientFixture.BY_OWNER, "acme"))
+                          .doesNotContain(row.key());
+                    });
+                if (isFirstAttempt.getAndSet(false)) {
+                  CompletableFuture.runAsync(
+                          () ->
+                              client.put(
+                                  ClientFixture.DEVICES, "d7", new ClientFixture.Device("acme", 0)))
+                      .join();
+                }
+              });
+
+      assertThat(result.attemptCount()).isEqualTo(2);
     }
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.revmirror.client.internal.Failures;
 import io.revmirror.client.internal.read.RowSource;
+import io.revmirror.engine.IndexMemberVisitor;
 import io.revmirror.engine.extract.IndexKeyExtractor;
 import io.revmirror.engine.extract.InvalidValueException;
 import io.revmirror.engine.extract.JsonIncrement;
@@ -15,8 +16,6 @@ import io.revmirror.engine.model.StoredRow;
 import io.revmirror.protocol.commit.Write;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -43,8 +42,6 @@ final class SpaceOverlay {
     }
   }
 
-  private static final int MAX_FIRST_PAGE_SIZE = 256;
-
   private final int space;
   private final KeyRange coveredKeys;
   private final Function<StoredRow, List<byte[]>> indexKeyExtractor;
@@ -59,7 +56,7 @@ final class SpaceOverlay {
   private final Map<byte[], List<Member>> addedMembersByKey = new TreeMap<>(Keys.ORDER);
 
   /** Scanned ranges in which every member of {@code base} belongs to a written row. */
-  private final RangeUnion hiddenRanges = new RangeUnion();
+  private RangeUnion hiddenRanges = new RangeUnion();
 
   // Every position that a write has added to the space or removed from it.
   private final PositionCounter additions = new PositionCounter();
@@ -98,19 +95,6 @@ final class SpaceOverlay {
     }
   }
 
-  static List<Member> collectMembers(
-      RowSource source, int space, KeyRange range, boolean reverse, long limit, boolean keysOnly) {
-    List<Member> members = new ArrayList<>();
-    source.scanMembers(
-        space,
-        range,
-        reverse,
-        limit,
-        keysOnly,
-        (indexKey, row) -> members.add(new Member(indexKey, row)));
-    return members;
-  }
-
   /** Applies the increments that may decide which members {@code range} has. */
   void applyRelevantIncrements(KeyRange range) {
     if (space == Keys.ROW_SPACE) {
@@ -126,37 +110,47 @@ final class SpaceOverlay {
     }
   }
 
-  /** Unless {@code keysOnly} is set, the returned rows include their other increments too. */
-  List<Member> findMembers(KeyRange range, boolean reverse, long limit, boolean keysOnly) {
-    List<Member> members = mergeMembers(range, reverse, limit, keysOnly);
-    int logSize = writtenRows.getLogSize();
-    for (Member member : members) {
-      if (!keysOnly && writtenRows.hasDeferredIncrement(member.row().key())) {
-        incrementApplier.accept(KeyRange.ofKey(member.row().key()));
-      }
+  /**
+   * Visits the members as of this call, whatever {@code visitor} writes. Unless {@code keysOnly} is
+   * set, their rows include their other increments too.
+   */
+  void scanMembers(
+      KeyRange range, boolean reverse, long limit, boolean keysOnly, IndexMemberVisitor visitor) {
+    if (!keysOnly && space != Keys.ROW_SPACE && writtenRows.hasDeferredIncrement(coveredKeys)) {
+      // With values, because a remote view then caches the rows that the increments read.
+      mergeMembers(
+          range,
+          reverse,
+          limit,
+          /* keysOnly= */ false,
+          (_, row) -> {
+            incrementApplier.accept(KeyRange.ofKey(row.key()));
+            return true;
+          });
     }
-    return writtenRows.getLogSize() == logSize
-        ? members
-        : mergeMembers(range, reverse, limit, keysOnly);
+    mergeMembers(range, reverse, limit, keysOnly, visitor);
   }
 
-  /** Merges the members of unwritten rows in {@code base} with those of written rows. */
-  private List<Member> mergeMembers(KeyRange range, boolean reverse, long limit, boolean keysOnly) {
+  private void mergeMembers(
+      KeyRange range, boolean reverse, long limit, boolean keysOnly, IndexMemberVisitor visitor) {
     List<Member> addedCopies = copyAddedMembers(range, reverse, limit);
-    List<Member> unwritten = findUnwrittenMembers(range, reverse, limit, keysOnly);
-    Comparator<Member> order =
-        Comparator.comparing(Member::getPosition, reverse ? Keys.ORDER.reversed() : Keys.ORDER);
-    List<Member> members = new ArrayList<>(addedCopies.size() + unwritten.size());
-    int fromIndex = 0;
-    for (Member added : addedCopies) {
-      // A written row shares no position with an unwritten one.
-      int toIndex = -Collections.binarySearch(unwritten, added, order) - 1;
-      members.addAll(unwritten.subList(fromIndex, toIndex));
-      members.add(added);
-      fromIndex = toIndex;
+    int logSize = writtenRows.getLogSize();
+    // Nested scans get their own ranges, because the visitor's writes hide no row from this one.
+    RangeUnion outerRanges = hiddenRanges;
+    hiddenRanges = new RangeUnion();
+    try {
+      new OverlayScan(
+              range,
+              reverse,
+              limit,
+              addedCopies,
+              key -> writtenRows.containsKeyAt(key, logSize),
+              outerRanges,
+              visitor)
+          .mergeMembers(base, space, keysOnly);
+    } finally {
+      hiddenRanges = outerRanges;
     }
-    members.addAll(unwritten.subList(fromIndex, unwritten.size()));
-    return members.subList(0, (int) Math.min(limit, members.size()));
   }
 
   /** Returns the parts of {@code scannedRange} in which no stored row is hidden by a write. */
@@ -173,41 +167,6 @@ final class SpaceOverlay {
     return base.countMembers(space, range)
         + additions.countPositions(range)
         - removals.countPositions(range);
-  }
-
-  /**
-   * Scans in growing pages, since one written row can hide any number of members, and skips the
-   * ranges that earlier scans found hidden.
-   */
-  private List<Member> findUnwrittenMembers(
-      KeyRange range, boolean reverse, long limit, boolean keysOnly) {
-    List<Member> members = new ArrayList<>();
-    KeyRange remainingRange = range;
-    long pageLimit = 0;
-    while (members.size() < limit) {
-      KeyRange pageRange = hiddenRanges.skipLeadingPart(remainingRange, reverse);
-      pageLimit =
-          pageLimit > 0 && pageRange.equals(remainingRange)
-              ? 2 * pageLimit
-              : Math.min(limit, MAX_FIRST_PAGE_SIZE);
-      List<Member> page = collectMembers(base, space, pageRange, reverse, pageLimit, keysOnly);
-      for (Member member : page) {
-        if (writtenRows.containsKey(member.row().key())) {
-          KeyRange gap =
-              members.isEmpty()
-                  ? range
-                  : range.getRemainingRange(members.getLast().getPosition(), reverse);
-          hiddenRanges.addRange(gap.getConsumedRange(member.getPosition(), reverse));
-        } else {
-          members.add(member);
-        }
-      }
-      if (page.size() < pageLimit) {
-        break;
-      }
-      remainingRange = range.getRemainingRange(page.getLast().getPosition(), reverse);
-    }
-    return members;
   }
 
   private List<Member> copyAddedMembers(KeyRange range, boolean reverse, long limit) {

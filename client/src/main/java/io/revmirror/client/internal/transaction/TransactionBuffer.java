@@ -128,34 +128,21 @@ public final class TransactionBuffer implements SourceView {
       boolean keysOnly,
       IndexMemberVisitor visitor) {
     ScanSummary scan = new ScanSummary(range, reverse, limit);
-    if (writtenRows.isEmpty()) {
-      SourceView baseView = getBase();
-      ObservingVisitor observer = new ObservingVisitor(scan, keysOnly, visitor);
-      boolean isFinished = false;
-      try {
+    SourceView baseView = getBase();
+    SpaceOverlay overlay = writtenRows.isEmpty() ? null : getOverlay(space, range);
+    ObservingVisitor observer = new ObservingVisitor(scan, keysOnly, visitor);
+    boolean isFinished = false;
+    try {
+      if (overlay == null) {
         baseView.scanMembers(space, range, reverse, limit, keysOnly, observer);
-        isFinished = true;
-      } finally {
-        // The body may catch an exception, and still use the members that it has received.
-        if (isFinished || scan.getMemberCount() > 0) {
-          recordScan(space, scan, keysOnly, List::of);
-        }
+      } else {
+        overlay.scanMembers(range, reverse, limit, keysOnly, observer);
       }
-      return;
-    }
-    // Members are collected and recorded first, because the visitor's writes change the overlay.
-    SpaceOverlay overlay = getOverlay(space, range);
-    List<SpaceOverlay.Member> members = overlay.findMembers(range, reverse, limit, keysOnly);
-    for (SpaceOverlay.Member member : members) {
-      scan.addMember(member.indexKey(), member.row().key(), member.row().modRevision());
-    }
-    recordScan(space, scan, keysOnly, overlay::excludeHiddenRows);
-    for (SpaceOverlay.Member member : members) {
-      if (!keysOnly) {
-        observedKeys.addKey(member.row().key().clone());
-      }
-      if (!visitor.visitMember(member.indexKey(), member.row())) {
-        return;
+      isFinished = true;
+    } finally {
+      // The body may catch an exception, and still use the members that it has received.
+      if (isFinished || scan.getMemberCount() > 0) {
+        recordScan(space, scan, keysOnly, overlay == null ? List::of : overlay::excludeHiddenRows);
       }
     }
   }

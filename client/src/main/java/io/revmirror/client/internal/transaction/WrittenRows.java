@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +23,10 @@ import org.jspecify.annotations.Nullable;
  * that an increment alone adds nothing to the read set.
  */
 final class WrittenRows {
-  /** A deleted key maps to empty. */
-  private final Map<byte[], Optional<StoredRow>> rows = new TreeMap<>(Keys.ORDER);
+  /** {@code row} is null for a deleted key. */
+  private record WrittenRow(@Nullable StoredRow row, int firstLogIndex) {}
+
+  private final Map<byte[], WrittenRow> rows = new TreeMap<>(Keys.ORDER);
 
   private final NavigableMap<byte[], List<Write.Increment>> deferredIncrements =
       new TreeMap<>(Keys.ORDER);
@@ -39,8 +40,11 @@ final class WrittenRows {
   /** Records a put or, if {@code value} is null, a delete. */
   void setValue(byte[] key, byte @Nullable [] value) {
     deferredIncrements.remove(key);
-    rows.put(
-        key, value == null ? Optional.empty() : Optional.of(new StoredRow(key, value, 0, 0, 0)));
+    StoredRow row = value == null ? null : new StoredRow(key, value, 0, 0, 0);
+    rows.compute(
+        key,
+        (_, previous) ->
+            new WrittenRow(row, previous == null ? log.size() : previous.firstLogIndex()));
     log.add(key);
   }
 
@@ -53,8 +57,8 @@ final class WrittenRows {
     return incrementLog;
   }
 
-  boolean hasDeferredIncrement(byte[] key) {
-    return deferredIncrements.containsKey(key);
+  boolean hasDeferredIncrement(KeyRange keys) {
+    return !keys.selectEntries(deferredIncrements).isEmpty();
   }
 
   /** Applies the deferred increments in {@code keys}; {@code baseReader} gives unwritten rows. */
@@ -80,9 +84,16 @@ final class WrittenRows {
     return rows.containsKey(key);
   }
 
+  /** Returns whether {@code key} was written when {@link #getLogSize} was {@code logSize}. */
+  boolean containsKeyAt(byte[] key, int logSize) {
+    WrittenRow written = rows.get(key);
+    return written != null && written.firstLogIndex() < logSize;
+  }
+
   /** Returns the written row, whose arrays the commit shares, or null if there is none. */
   @Nullable StoredRow getRow(byte[] key) {
-    return rows.getOrDefault(key, Optional.empty()).orElse(null);
+    WrittenRow written = rows.get(key);
+    return written == null ? null : written.row();
   }
 
   boolean isEmpty() {

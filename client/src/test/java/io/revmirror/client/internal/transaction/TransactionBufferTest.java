@@ -98,6 +98,24 @@ class TransactionBufferTest {
     }
   }
 
+  @Test
+  void scanAfterAWriteVisitsEachRowBeforeItReadsTheNext() {
+    CountingView view = new CountingView();
+    IntStream.range(0, ROW_COUNT).forEach(index -> view.keys.add(Keys.fromString("k" + index)));
+    List<Long> visitCounts = new ArrayList<>();
+    try (TransactionBuffer buffer = new TransactionBuffer(() -> view)) {
+      buffer.deleteRow(Keys.fromString("other"));
+      buffer.scanMembers(
+          Keys.ROW_SPACE,
+          KeyRange.ALL,
+          false,
+          Long.MAX_VALUE,
+          false,
+          (_, _) -> visitCounts.add(view.visitCount));
+    }
+    assertThat(visitCounts).hasSize(ROW_COUNT).doesNotHaveDuplicates();
+  }
+
   @ParameterizedTest
   @CsvSource({"false, 1", "true, 1", "false, 3", "true, 3"})
   void repeatedScanAndDeleteDoesNotRevisitDeletedRows(boolean reverse, int limit) {
