@@ -322,6 +322,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-stack-overflow-pins-memory](bug-stack-overflow-pins-memory.md): A `StackOverflowError` in a read callback left a mirror with unbounded memory, an endless reload and a `close()` that hung.
 - [bug-stale-transaction-results](bug-stale-transaction-results.md): On a lagging mirror, `getRevision()` in a writing body, an exception of `beforeCommit` and an `UnavailableException` of the body were stale.
 - [bug-status-page-on-starting-node](bug-status-page-on-starting-node.md): A node that had not joined yet showed the status of the whole cluster to a revoked identity.
+- [bug-status-view-expiry-stops-node](bug-status-view-expiry-stops-node.md): A node stopped if the view behind a status or health check expired.
 - [bug-stop-checks-ignore-follower-links](bug-stop-checks-ignore-follower-links.md): `safe-to-stop` and `member remove` approved a leader whose followers could not reach each other, and the cluster stayed without a leader.
 - [bug-stop-checks-ignore-slow-leader-links](bug-stop-checks-ignore-slow-leader-links.md): `member remove` and `safe-to-stop` approved a follower although the leader's remaining links were too slow for an election.
 - [bug-stop-checks-miss-indirectly-configured-node](bug-stop-checks-miss-indirectly-configured-node.md): `safe-to-stop` missed a stopped node that only the configuration of a running non-member listed.

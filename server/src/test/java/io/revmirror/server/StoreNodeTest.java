@@ -6,8 +6,13 @@ import static org.awaitility.Awaitility.await;
 
 import io.revmirror.client.admin.AdminClient;
 import io.revmirror.client.admin.NodeReport;
+import io.revmirror.engine.Engine;
+import io.revmirror.engine.EngineView;
+import io.revmirror.engine.ViewExpiredException;
 import io.revmirror.engine.disk.Disk;
 import io.revmirror.engine.disk.SimulatedDisk;
+import io.revmirror.engine.model.IndexField;
+import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.engine.model.Keys;
 import io.revmirror.protocol.Endpoint;
 import io.revmirror.protocol.admin.NodeRole;
@@ -18,13 +23,17 @@ import io.revmirror.protocol.read.GetRequest;
 import io.revmirror.protocol.runtime.Environment;
 import io.revmirror.protocol.runtime.SystemEnvironment;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.net.BindException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -122,6 +131,44 @@ class StoreNodeTest {
       StoreNode node = StoreNode.start(CONFIG, environment);
       node.close();
       assertThat(node.getTermination()).isCompleted();
+    }
+  }
+
+  @Test
+  void expiryOfTheViewOfAStatusDoesNotStopTheNode() throws IOException {
+    Queue<Engine> enginesToReclaim = new ConcurrentLinkedQueue<>();
+    // A status reads the certificate while its view is open.
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          Engine engine =
+              method.getName().equals("getCertificateStatus") ? enginesToReclaim.poll() : null;
+          if (engine != null) {
+            engine.setMaxRetainedBytes(0);
+            engine.reclaimMemory();
+          }
+          return method.invoke(environment, arguments);
+        };
+    Object proxy =
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {Environment.class}, handler);
+    StoreNode.format(CONFIG, disk, UUID.randomUUID());
+    try (StoreNode node = StoreNode.start(CONFIG, (Environment) proxy)) {
+      await().atMost(TIMEOUT).until(node::isLeader);
+      node.getService().join().retainRowHistory(TIMEOUT);
+      try (RawClient client = new RawClient(node.getEndpoint())) {
+        IndexSpec spec = IndexSpec.of("by_owner", "devices/", IndexField.ofJson("/owner"));
+        client.sendRequest(client.createCommit(new Write.CreateIndex(spec)));
+        client.putRow("key", new byte[] {1});
+        client.putRow("key", new byte[] {2});
+      }
+      node.getStatus().join(); // Waits until the engine has published the rows.
+      try (EngineView view = node.getService().join().openLocalView()) {
+        enginesToReclaim.add(FieldSupport.extraction().fieldValue("engine", Engine.class, view));
+
+        assertThat(node.getStatus()).succeedsWithin(TIMEOUT);
+        assertThatThrownBy(() -> view.getRow(Keys.fromString("key")))
+            .isInstanceOf(ViewExpiredException.class);
+      }
     }
   }
 
