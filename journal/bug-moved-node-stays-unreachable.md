@@ -13,7 +13,11 @@ A model that checked this found that running Java clients, also of 0.4.0, did no
 That link no longer counts once it is down and the cluster advertises another endpoint (`AdminOperationsTest.runningClientFollowsMovedNodes`).
 A third model ran the former host briefly, which made that link count again, so the new endpoint now stays until the link works (`runningClientKeepsAMovedNodeAfterItsFormerHostHasRun`).
 
-**Open.** That minute also delays a real move (the expected failure `restartedNodeFollowsAPeerThatMovedWhileItWasDown`).
-A former host that already announced the new endpoint looks like a proxy too (the expected failure `nodesFollowAMoveThatTheFormerHostHadAnnounced`).
+A former host that restarted with the new `members` looked like a proxy, so neither nodes nor clients followed its move. Both now remember that a node has once announced the
+configured endpoint as its own (`nodesFollowAMoveThatTheFormerHostHadAnnounced`, `runningClientFollowsAMoveThatTheFormerHostHadAnnounced`).
+
+**Open.** A process that starts later has no such evidence. The minute then delays a real move (the expected failure `restartedNodeFollowsAPeerThatMovedWhileItWasDown`),
+and a former host that already announces the new endpoint looks like a proxy (the expected failure `nodesFollowAMoveThatWasAnnouncedBeforeTheirStart`).
+Keeping the evidence across restarts needs a new stored format. The source address of the peer's connection does not replace it, because a peer behind a proxy can dial directly too.
 
 **Test.** `AdminOperationsTest.nodeThatHasNotRestartedDownloadsASnapshotFromMovedNodes`. Its first draft wrote no rows, needed no snapshot, and passed without the fix.

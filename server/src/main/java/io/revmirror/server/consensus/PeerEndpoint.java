@@ -63,7 +63,9 @@ final class PeerEndpoint {
     if (isDialed && lastDialed != null) {
       current = lastDialed;
       isAlternativeDue = false;
-      if (lastDialed.equals(configured)) {
+      // An endpoint that the peer has announced as its own is no proxy, whatever it announces
+      // later.
+      if (lastDialed.equals(configured) && !lastDialed.equals(announcedAtConfigured)) {
         announcedAtConfigured = announcedEndpoint;
       }
     }

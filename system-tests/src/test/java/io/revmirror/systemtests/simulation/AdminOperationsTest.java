@@ -340,6 +340,28 @@ class AdminOperationsTest {
 
   @Test
   void nodesFollowAMoveThatTheFormerHostHadAnnounced() throws IOException {
+    restartWithMovedEndpoint();
+    fleet.moveNode(5);
+    fleet.runInterval(70);
+
+    waitForResult(admin.waitUntilReady(TIMEOUT));
+  }
+
+  @Test
+  void runningClientFollowsAMoveThatTheFormerHostHadAnnounced() throws IOException {
+    StoreClient client = fleet.configureBuilder(StoreClient.builder(), adminProcess).connect();
+    fleet.runInterval(1);
+    restartWithMovedEndpoint();
+    fleet.moveNode(5);
+    fleet.runInterval(10);
+    waitForResult(
+        new DefaultAdminClient(fleet.getEndpoints(), adminProcess).transferLeadership(5, TIMEOUT));
+
+    putRow(client);
+  }
+
+  /** Restarts node 5 on its present host, with the {@code members} of its later move. */
+  private void restartWithMovedEndpoint() throws IOException {
     Machine formerHost = fleet.getNodeMachine(5);
     formerHost.killProcess();
     NodeConfig config = fleet.createConfig(5);
@@ -349,6 +371,16 @@ class AdminOperationsTest {
         NodeConfig.createDefault(5, members, Path.of("/data"))
             .withListenEndpoint(config.listenEndpoint()),
         formerHost.startProcess());
+    fleet.runInterval(2);
+  }
+
+  @Test
+  void nodesFollowAMoveThatWasAnnouncedBeforeTheirStart() throws IOException {
+    restartWithMovedEndpoint();
+    for (int nodeId = 1; nodeId <= 4; nodeId++) {
+      fleet.getNodeMachine(nodeId).killProcess();
+      fleet.startNode(nodeId);
+    }
     fleet.runInterval(2);
     fleet.moveNode(5);
     fleet.runInterval(70);

@@ -558,7 +558,8 @@ public final class ClusterConnections {
   /** Returns whether {@code link} is down, and its node is known to have another endpoint. */
   private boolean hasMoved(Member member, NodeLink link) {
     return link.getClusterId() == null
-        && (discoveredLinks.containsKey(member.endpoint())
+        && (link.wasAdvertised()
+            || discoveredLinks.containsKey(member.endpoint())
             || link.getTopology().members().stream()
                 .anyMatch(
                     former ->

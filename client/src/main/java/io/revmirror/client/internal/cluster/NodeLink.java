@@ -81,6 +81,7 @@ public final class NodeLink implements RpcListener {
   private RecentLatencies roundTrips = new RecentLatencies(ROUND_TRIP_COUNT);
   private boolean isSlow;
   private int nodeId;
+  private boolean wasAdvertised;
   private boolean isDialing;
   private boolean isClosed;
   private boolean hasLoggedDenial;
@@ -166,8 +167,7 @@ public final class NodeLink implements RpcListener {
       revokedNames = revoked.names();
       changeHandler.run();
     } else if (message instanceof Topology pushed) {
-      topology = pushed;
-      topologyDeadlineNanos = OptionalLong.empty();
+      setTopology(pushed);
       // A leader is not probed, and may lose its role because it has become slow.
       roundTrips = isLeader() ? new RecentLatencies(ROUND_TRIP_COUNT) : roundTrips;
       changeHandler.run();
@@ -214,6 +214,11 @@ public final class NodeLink implements RpcListener {
 
   Topology getTopology() {
     return topology;
+  }
+
+  /** Returns whether the node has ever listed this endpoint as its own, so that it is no proxy. */
+  boolean wasAdvertised() {
+    return wasAdvertised;
   }
 
   boolean isLeader() {
@@ -335,9 +340,16 @@ public final class NodeLink implements RpcListener {
     revokedNames = List.of();
     hasRevokedNames = false;
     nodeId = opened.getWelcome().nodeId();
-    topology = opened.getWelcome().topology();
-    topologyDeadlineNanos = OptionalLong.empty();
+    setTopology(opened.getWelcome().topology());
     markResponsive();
+  }
+
+  private void setTopology(Topology reported) {
+    topology = reported;
+    topologyDeadlineNanos = OptionalLong.empty();
+    wasAdvertised |=
+        reported.members().stream()
+            .anyMatch(member -> member.id() == nodeId && member.endpoint().equals(endpoint));
   }
 
   private void markResponsive() {
