@@ -310,7 +310,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-revoke-member-identity](bug-revoke-member-identity.md): `identity revoke` accepted the identity of a voter that was down, which then could not rejoin.
 - [bug-revoked-identity-still-served](bug-revoked-identity-still-served.md): A revoked identity could still write, read and watch: on calls that it had opened earlier, and through a node that was behind.
 - [bug-revoked-mirror-serves-chunks](bug-revoked-mirror-serves-chunks.md): A revoked mirror kept sending snapshot chunks to revoked identities.
-- [bug-rolled-back-store-reports-no-quorum](bug-rolled-back-store-reports-no-quorum.md): A rolled-back store in another term is refused with `NO_QUORUM` instead of `FUTURE_REVISION`, which is intended.
+- [bug-rolled-back-store-reports-no-quorum](bug-rolled-back-store-reports-no-quorum.md): Open: a rolled-back store in another term is refused with `NO_QUORUM` instead of `FUTURE_REVISION`.
 - [bug-running-learners-block-election](bug-running-learners-block-election.md): Two running learners with longer logs kept a bare majority of the voters from electing a leader.
 - [bug-scan-conflicts-with-prefix-deletion](bug-scan-conflicts-with-prefix-deletion.md): A transaction that scanned from the first key conflicted with every prefix deletion.
 - [bug-server-early-signal](bug-server-early-signal.md): `server` exited with 1 and `CLOSED` on a SIGTERM while it parsed its options.

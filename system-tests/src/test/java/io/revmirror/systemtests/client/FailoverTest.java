@@ -6,13 +6,16 @@ import static io.revmirror.systemtests.client.ClientFixture.TIMEOUT;
 import static io.revmirror.systemtests.client.ClientFixture.assertFailsWith;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
 import io.revmirror.client.Client;
 import io.revmirror.client.Mirror;
+import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.Row;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.UnavailableException;
+import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.disk.LocalDisk;
 import io.revmirror.protocol.ErrorCode;
 import io.revmirror.server.NodeConfig;
@@ -97,6 +100,37 @@ class FailoverTest {
       assertThat(mirror.read(view -> view.find(TEXT.selectAll())).value())
           .extracting(Row::key)
           .containsExactly("new");
+    }
+  }
+
+  @Test
+  void rolledBackStoreInAnotherTermRefusesWithFutureRevision(@TempDir Path directory)
+      throws IOException {
+    AtomicReference<NodeConfig> nodeConfig = new AtomicReference<>();
+    try (EmbeddedCluster cluster =
+            EmbeddedCluster.start(
+                directory, 1, null, config -> nodeConfig.updateAndGet(_ -> config));
+        StoreClient client = StoreClient.builder().endpoints(cluster.getEndpoints()).connect()) {
+      IntStream.range(0, 10).forEach(index -> client.put(TEXT, "old", "v" + index));
+      var status = cluster.getNode(1).getStatus().join();
+      cluster.stopNode(1);
+      Files.move(cluster.getDataDirectory(1), directory.resolve("old-data"));
+      StoreNode.format(nodeConfig.get(), new LocalDisk(), status.clusterId());
+      cluster.startNode(1);
+      cluster.waitUntilReady();
+      while (cluster.getNode(1).getStatus().join().topology().term() <= status.topology().term()) {
+        cluster.stopNode(1);
+        cluster.startNode(1);
+        cluster.waitUntilReady();
+      }
+
+      var failure =
+          catchThrowableOfType(RevmirrorException.class, () -> client.put(TEXT, "refused", ""));
+
+      assertThat(cluster.getNode(1).getStatus().join().replica().rowCount()).isZero();
+      // A known issue: journal/bug-rolled-back-store-reports-no-quorum.md.
+      ExpectedFailure.assertFails(
+          "NO_QUORUM", () -> assertThat(failure.getCode()).isEqualTo(ErrorCode.FUTURE_REVISION));
     }
   }
 
