@@ -11,5 +11,13 @@ succeeded and left the grant.
 Each new leader meanwhile uses one revision to check the violation.
 
 **Limits.** No new program takes part in the answer while the leader is of 0.4.0, which removes the violation. Mirrors and nodes of 0.3.0 ignore violations.
+Moving the leadership to the first new node is therefore no remedy. In rolling upgrades of three real nodes, a running mirror queried two rows, one with an empty array:
+
+| State | Mirror of 0.3.0 | Mirror of 0.4.0 | Either, by key prefix |
+|---|---|---|---|
+| An old leader | 1 row | 1 row | 2 rows |
+| A new leader | 1 row | `INDEX_NOT_READY` | 2 rows |
+| An old leader again | 1 row | 1 row | 2 rows |
+| After the repair | 2 rows | 2 rows | 2 rows |
 
 **Test.** `MixedVersionIndexTest.newLeaderListsAViolationThatStopsTheQueriesOf040Mirrors`.
