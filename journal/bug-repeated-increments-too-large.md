@@ -11,6 +11,7 @@ A model testing the client library found it with 800 increments of an 11 KB row,
 ## Open: the limit on replaced rows
 
 **Found** by a model testing that fix, with 1,100 increments of a 15 KB row, or 1,600 that add members to an absent one.
+It is no regression: on real processes, 0.4.0 refuses 1,100 increments of that row with the same code, and also 200, which 0.5.0 accepts.
 
 **Cause.** `CommitDraft.incrementField` calls `getRow`, which charges each intermediate value through `CommitBudget.chargeRead`. That charge also bounds the parsing time, so it cannot just be dropped.
 
