@@ -152,7 +152,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-build-at-quota-blocks-repair](bug-build-at-quota-blocks-repair.md): At a quota, a waiting index build kept another index from being repaired.
 - [bug-bulk-close-hangs-after-error](bug-bulk-close-hangs-after-error.md): After an `OutOfMemoryError`, `BulkWriter.close()` could wait forever.
 - [bug-bulk-delete-blocks-revocation](bug-bulk-delete-blocks-revocation.md): A bulk delete at the disk quota made the first step of a revocation fail
-- [bug-bulk-delete-refused-on-almost-full-disk](bug-bulk-delete-refused-on-almost-full-disk.md): Open: A bulk delete that would make a checkpoint fit is refused in the last free space of a disk
+- [bug-bulk-delete-refused-on-almost-full-disk](bug-bulk-delete-refused-on-almost-full-disk.md): Partly open: A bulk delete that would make a checkpoint fit is refused in the last free space of a disk
 - [bug-bulk-deletes-fill-disk-at-quota](bug-bulk-deletes-fill-disk-at-quota.md): Bulk deletes at the disk quota filled the file system, and a majority exited
 - [bug-bulk-job-on-own-executor](bug-bulk-job-on-own-executor.md): `deletePrefix` and `BulkWriter` timed out when they were called on the last free thread of the client's executor.
 - [bug-bulk-saved-count-after-error](bug-bulk-saved-count-after-error.md): After an `OutOfMemoryError`, `BulkWriter.getSavedCount()` counted past an unsaved write, so a resumed job lost rows.
@@ -179,6 +179,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-deleted-cache-directory](bug-deleted-cache-directory.md): A running mirror never created its deleted cache directory again, so its next start downloaded a snapshot.
 - [bug-demo-signal-during-format](bug-demo-signal-during-format.md): A signal while `demo` formatted its nodes left its temporary directory.
 - [bug-demo-signal](bug-demo-signal.md): Ctrl-C on `demo` without `--json` printed `UNAVAILABLE` instead of `CLOSED`.
+- [bug-disk-fills-before-checkpoint-is-overdue](bug-disk-fills-before-checkpoint-is-overdue.md): A bulk delete filled a disk before its checkpoint was overdue
 - [bug-distant-etcd-client](bug-distant-etcd-client.md): An etcd client could not write if its round trip exceeded 1 s or half its timeout, and hung if it had no deadline.
 - [bug-distant-mirror-starves](bug-distant-mirror-starves.md): Open: a mirror 100 to 200 ms away fails many of its transactions on hot keys.
 - [bug-divergent-node-exit-code](bug-divergent-node-exit-code.md): A node whose checkpoint belonged to another history exited with `INVALID_REQUEST` instead of `DIGEST_MISMATCH`.
@@ -263,7 +264,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-moved-node-stays-unreachable](bug-moved-node-stays-unreachable.md): After a node had moved to a new endpoint, the running nodes still dialed its former one.
 - [bug-moving-ranges-stall-hot-key](bug-moving-ranges-stall-hot-key.md): Slow readers of ranges with moving bounds stalled a hot key for two thirds of the time.
 - [bug-no-headroom-at-default-disk-quota](bug-no-headroom-at-default-disk-quota.md): At the default disk quota there was no headroom, so the documented revocation was refused
-- [bug-obsolete-log-refuses-writes-during-download](bug-obsolete-log-refuses-writes-during-download.md): Open: A restarted follower's obsolete log stops growing writes during its snapshot download
+- [bug-obsolete-log-refuses-writes-during-download](bug-obsolete-log-refuses-writes-during-download.md): A restarted follower's obsolete log stopped growing writes during its snapshot download
 - [bug-old-node-blocks-following-a-restore](bug-old-node-blocks-following-a-restore.md): Open: while an old node answers, a running client does not follow a restore on other addresses, or one that started beside the old leader.
 - [bug-one-invalid-node-certificate](bug-one-invalid-node-certificate.md): One node with an expired certificate made every administrative command fail, `identity revoke` and `backup` included.
 - [bug-other-rows-split-shared-cooldown](bug-other-rows-split-shared-cooldown.md): Open: frequent writes to other rows let slow range readers exceed their quarter of a hot key.

@@ -24,6 +24,9 @@ public interface Disk {
   /** Returns a value that changes if another directory takes the place of {@code directory}. */
   Object getDirectoryKey(Path directory) throws IOException;
 
+  /** Returns the free space of the file system of {@code directory}, or 0 if it is unknown. */
+  long getUsableBytes(Path directory);
+
   /** Returns the names of the entries of {@code directory} in ascending order. */
   List<String> listNames(Path directory) throws IOException;
 

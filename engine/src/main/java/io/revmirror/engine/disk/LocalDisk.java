@@ -46,6 +46,12 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
+  public long getUsableBytes(Path directory) {
+    // Files.getFileStore would read the mount table on each call.
+    return directory.toFile().getUsableSpace();
+  }
+
+  @Override
   public List<String> listNames(Path directory) throws IOException {
     try (Stream<Path> paths = Files.list(directory)) {
       return paths.map(path -> path.getFileName().toString()).sorted().toList();

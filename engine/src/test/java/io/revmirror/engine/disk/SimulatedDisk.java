@@ -184,6 +184,13 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
+  public synchronized long getUsableBytes(Path directory) {
+    return capacityBytes == Long.MAX_VALUE
+        ? capacityBytes
+        : Math.max(0, capacityBytes - getUsedBytes());
+  }
+
+  @Override
   public synchronized List<String> listNames(Path directory) throws IOException {
     requireDirectory(directory);
     return files.keySet().stream()

@@ -217,6 +217,7 @@ final class PeerLinks implements PeerConnection.Listener {
       }
       case PeerState state -> {
         configuredIdsByNode.put(peerId, state.configuredIds());
+        quotaMonitor.onLastLogIndex(peerId, state.lastIndex());
         LogPosition lastPosition = new LogPosition(state.lastIndex(), state.lastTerm());
         context
             .coreLoop()

@@ -144,6 +144,15 @@ public final class DataDirectory implements Closeable {
     return disk;
   }
 
+  /**
+   * Returns the free space, or {@link Long#MAX_VALUE} if only a write can tell: a file system
+   * reports 0 also if it has no fixed size, or if blocks remain for a privileged user. Blocks.
+   */
+  public long estimateFreeBytes() {
+    long usableBytes = disk.getUsableBytes(path);
+    return usableBytes > 0 ? usableBytes : Long.MAX_VALUE;
+  }
+
   public NodeIdentity getIdentity() {
     return identity;
   }

@@ -79,6 +79,13 @@ final class SegmentPrewriter implements SegmentSource {
         directory.sync();
         return 0;
       }
+      // The log may be appending to the current segment, and a failed append stops the node.
+      long requiredBytes = 2L * segment.capacityBytes() - size;
+      long freeBytes = directory.estimateFreeBytes();
+      if (freeBytes < requiredBytes) {
+        throw new IOException(
+            "%d bytes are free, expected at least %d".formatted(freeBytes, requiredBytes));
+      }
       file.write(size, ZEROS, 0, length);
       file.sync();
       return background.getWriteNanos(length);

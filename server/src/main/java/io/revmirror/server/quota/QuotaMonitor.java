@@ -39,12 +39,6 @@ public final class QuotaMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(QuotaMonitor.class);
   private static final long MEASUREMENT_INTERVAL_NANOS = SECONDS.toNanos(1);
 
-  /**
-   * At this multiple of {@link Quotas#availableDiskBytes}, more log would soon stop the node, so
-   * the wait for an overdue checkpoint has no timeout.
-   */
-  private static final int ALMOST_FULL_QUOTA_RATIO = 2;
-
   private final int nodeId;
   private final QuotaSource source;
   private final NodeStorage storage;
@@ -52,6 +46,7 @@ public final class QuotaMonitor {
   private final EventLoop coreLoop;
   private final SortedMap<Integer, QuotaStatus> reports = new TreeMap<>();
   private final Map<Integer, Long> availableDiskBytesByNode = new HashMap<>();
+  private final Map<Integer, Long> lastLogIndexByPeer = new HashMap<>();
   private final Set<Integer> overdueCheckpointNodeIds = new HashSet<>();
   private final VoterMemoryQuotas memoryQuotas = new VoterMemoryQuotas();
   private List<MemoryQuota> savedMemoryQuotas;
@@ -90,6 +85,10 @@ public final class QuotaMonitor {
     memoryQuotas.setQuota(peerId, report.memoryQuotaBytes());
   }
 
+  public void onLastLogIndex(int peerId, long lastLogIndex) {
+    lastLogIndexByPeer.put(peerId, lastLogIndex);
+  }
+
   public void onDetails(int peerId, QuotaDetails details) {
     availableDiskBytesByNode.put(peerId, details.availableDiskBytes());
     memoryQuotas.addMissingQuotas(details.memoryQuotas());
@@ -118,17 +117,13 @@ public final class QuotaMonitor {
     QuotaStatus status = createStatus();
     onReport(nodeId, status);
     availableDiskBytesByNode.put(nodeId, quotas.availableDiskBytes());
-    boolean isAlmostFull =
-        status.diskUsedBytes() >= ALMOST_FULL_QUOTA_RATIO * quotas.availableDiskBytes();
-    setCheckpointOverdue(
-        nodeId,
-        storage.checkOverdueCheckpoint() || (isAlmostFull && storage.isCheckpointOverdue()));
+    setCheckpointOverdue(nodeId, storage.checkOverdueCheckpoint());
     reports.keySet().removeIf(id -> !membership.isVoter(id));
     memoryQuotas.retainVoters(membership);
     restriction =
         QuotaRules.selectRestriction(
             status.memoryUsedBytes(),
-            reports,
+            createEffectiveReports(),
             memoryQuotas.getQuotasByNode(),
             availableDiskBytesByNode,
             overdueCheckpointNodeIds,
@@ -153,6 +148,20 @@ public final class QuotaMonitor {
         diskBytes,
         quotas.diskBytes(),
         diskBytes >= quotas.availableDiskBytes());
+  }
+
+  private SortedMap<Integer, QuotaStatus> createEffectiveReports() {
+    long baseIndex = storage.getLogIndex().getBaseIndex();
+    SortedMap<Integer, QuotaStatus> effectiveReports = new TreeMap<>(reports);
+    effectiveReports.replaceAll(
+        (id, report) ->
+            lastLogIndexByPeer.getOrDefault(id, baseIndex) < baseIndex
+                ? QuotaRules.predictStatusAfterDownload(
+                    report,
+                    availableDiskBytesByNode.getOrDefault(id, 0L),
+                    storage.getCatchUpBytes())
+                : report);
+    return effectiveReports;
   }
 
   private void setCheckpointOverdue(int reportingNodeId, boolean isOverdue) {

@@ -15,6 +15,9 @@ final class QuotaRules {
   /** A bulk job overshoots a quota by the commits in flight, which must not use up the headroom. */
   private static final long MIN_HEADROOM_BYTES = 8 << 20;
 
+  /** At this multiple of {@link Quotas#availableDiskBytes}, a node uses 80% of its space. */
+  private static final int ALMOST_FULL_QUOTA_RATIO = 2;
+
   private QuotaRules() {}
 
   /**
@@ -48,6 +51,7 @@ final class QuotaRules {
     boolean isSpaceLow = !isTolerable(lowSpaceIds, membership, isConnected);
     String diskCause = null;
     boolean isCheckpointOverdue = false;
+    long freeDiskBytes = Long.MAX_VALUE;
     for (Map.Entry<Integer, QuotaStatus> report : reports.reversed().entrySet()) {
       // A node that is down cannot report that deletes have made room.
       if (isConnected.test(report.getKey())) {
@@ -60,9 +64,16 @@ final class QuotaRules {
           limitBytes = Math.min(limitBytes, availableDiskBytes.getOrDefault(report.getKey(), 0L));
         }
         headroomBytes = Math.min(headroomBytes, addHeadroom(limitBytes) - status.diskUsedBytes());
-        isCheckpointOverdue |=
-            status.diskUsedBytes() >= limitBytes
-                && overdueCheckpointNodeIds.contains(report.getKey());
+        if (status.diskUsedBytes() >= limitBytes) {
+          isCheckpointOverdue |= overdueCheckpointNodeIds.contains(report.getKey());
+          long availableBytes =
+              availableDiskBytes.getOrDefault(report.getKey(), Quotas.UNLIMITED_BYTES);
+          if (status.diskUsedBytes() >= ALMOST_FULL_QUOTA_RATIO * availableBytes) {
+            // availableBytes is two fifths of the node's space.
+            freeDiskBytes =
+                Math.min(freeDiskBytes, availableBytes * 5 / 2 - status.diskUsedBytes());
+          }
+        }
       }
     }
     if (diskCause == null && isSpaceLow) {
@@ -77,7 +88,8 @@ final class QuotaRules {
           QuotaStatus.ANY_ROW_BYTES,
           headroomBytes,
           isCheckpointOverdue,
-          hasMemoryHeadroom);
+          hasMemoryHeadroom,
+          freeDiskBytes);
     }
     String cause = "";
     int maxRowBytes = QuotaStatus.ANY_ROW_BYTES;
@@ -99,6 +111,26 @@ final class QuotaRules {
       }
     }
     return new WriteRestriction(cause, Long.MAX_VALUE, maxRowBytes, Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns the status that counts for a node that needs a snapshot. It writes no log, and {@code
+   * catchUpBytes} will replace its files. Its {@code report} still counts if both together would
+   * almost fill its disk, because more data could then keep the download from fitting.
+   */
+  static QuotaStatus predictStatusAfterDownload(
+      QuotaStatus report, long availableDiskBytes, long catchUpBytes) {
+    if (catchUpBytes >= report.diskUsedBytes()
+        || report.diskUsedBytes() + catchUpBytes >= ALMOST_FULL_QUOTA_RATIO * availableDiskBytes) {
+      return report;
+    }
+    return new QuotaStatus(
+        report.memoryUsedBytes(),
+        report.memoryQuotaBytes(),
+        report.maxRowBytes(),
+        catchUpBytes,
+        report.diskQuotaBytes(),
+        false);
   }
 
   /** Returns the use at which the headroom above {@code quotaBytes} ends. */

@@ -152,6 +152,10 @@ public final class CheckpointStore implements Closeable {
     return directory.getIdentity().clusterId();
   }
 
+  long estimateFreeBytes() {
+    return directory.estimateFreeBytes();
+  }
+
   /** Starts a new checkpoint file. Blocks. */
   NewCheckpoint createCheckpoint(int syncIntervalBytes) throws IOException {
     Path path;

@@ -185,12 +185,13 @@ public final class CheckpointWriter {
   }
 
   private CompletableFuture<Void> writeFile(Request request, NewCheckpoint file) {
+    ChunkAppender appender = new ChunkAppender(file.writer(), store::estimateFreeBytes);
     return background
         .submitTask(() -> new SnapshotWriter(request.view(), this::isPaced))
         .thenCompose(
             source ->
                 background
-                    .runJob(writerThread, () -> writeNextChunk(request, source, file))
+                    .runJob(writerThread, () -> writeNextChunk(request, source, appender, file))
                     .whenComplete((_, _) -> source.close()))
         .exceptionallyCompose(
             error ->
@@ -202,9 +203,10 @@ public final class CheckpointWriter {
                     }));
   }
 
-  private long writeNextChunk(Request request, SnapshotWriter source, NewCheckpoint file)
+  private long writeNextChunk(
+      Request request, SnapshotWriter source, ChunkAppender appender, NewCheckpoint file)
       throws IOException {
-    int chunkBytes = file.writer().appendNextChunk(source);
+    int chunkBytes = appender.appendNextChunk(source);
     if (chunkBytes == 0) {
       file.commit(source.finish(store.getClusterId(), request.attachment().get().encode()));
       file.close();

@@ -309,6 +309,12 @@ public final class NodeStorage {
     return retention.getRequiredBytes();
   }
 
+  /** Returns the size of the newest checkpoint and the log after it, which a download needs. */
+  public long getCatchUpBytes() {
+    return checkpoints.getNewestFileBytes()
+        + log.getIndex().getFileBytesAfter(checkpoints.getNewestLogIndex());
+  }
+
   /**
    * Keeps {@link #getRequiredDiskBytes} below {@code quotaBytes}, as far as the data allows, or
    * below {@code headroomEndBytes} where that lets a download finish.
@@ -337,11 +343,6 @@ public final class NodeStorage {
       overdueStartNanos = environment.nanoTime();
     }
     return environment.nanoTime() - overdueStartNanos < OVERDUE_CHECKPOINT_TIMEOUT_NANOS;
-  }
-
-  /** Returns whether a checkpoint is overdue, also after commits have stopped waiting for it. */
-  public boolean isCheckpointOverdue() {
-    return retention.isCheckpointOverdue();
   }
 
   /** Returns how many checkpoints have failed since the last one was written. */

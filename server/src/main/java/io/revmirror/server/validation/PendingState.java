@@ -144,8 +144,11 @@ public final class PendingState {
     if (restriction.allowsGrowth()) {
       headroomUsage.clear();
     }
-    if (!restriction.isCheckpointOverdue()) {
+    if (!restriction.isCheckpointOverdue() && !restriction.isDiskAlmostFull()) {
       headroomUsage.clearLogBytes();
+    }
+    if (restriction.hasHeadroom() && !restriction.isDiskAlmostFull()) {
+      headroomUsage.clearFreeSpaceUsage();
     }
   }
 

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  *     log too, so only a bounded amount of small commits is accepted meanwhile.
  * @param hasReserve whether only the disk is limiting. The log of a bulk job can then take all
  *     headroom, so small updates that also delete a key have a bounded reserve of their own.
+ * @param freeDiskBytes the least free space of a voter whose disk is almost full, or {@link
+ *     Long#MAX_VALUE} if there is none. Once commits have logged their share of it, they are
+ *     limited as for an overdue checkpoint.
  */
 public record WriteRestriction(
     String cause,
@@ -23,7 +26,8 @@ public record WriteRestriction(
     int maxRowBytes,
     long headroomBytes,
     boolean isCheckpointOverdue,
-    boolean hasReserve) {
+    boolean hasReserve,
+    long freeDiskBytes) {
   public static final WriteRestriction NONE =
       new WriteRestriction("", Long.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE);
 
@@ -31,6 +35,10 @@ public record WriteRestriction(
   private static final int ROW_OVERHEAD_BYTES = 48;
 
   private static final int MEMBER_OVERHEAD_BYTES = 8;
+  private static final int LOGGED_DELETE_OVERHEAD_BYTES = 4;
+
+  /** The headers and the author of a commit that has a log entry of its own. */
+  private static final int LOGGED_COMMIT_OVERHEAD_BYTES = 512;
 
   /**
    * A small update adds at most this for each key, with its index entries. It creates one row at
@@ -54,7 +62,7 @@ public record WriteRestriction(
 
   /** Creates a restriction without a reserve, under which no checkpoint is overdue. */
   public WriteRestriction(String cause, long maxGrowthBytes, int maxRowBytes, long headroomBytes) {
-    this(cause, maxGrowthBytes, maxRowBytes, headroomBytes, false, false);
+    this(cause, maxGrowthBytes, maxRowBytes, headroomBytes, false, false, Long.MAX_VALUE);
   }
 
   public boolean allowsGrowth() {
@@ -63,6 +71,10 @@ public record WriteRestriction(
 
   public boolean hasHeadroom() {
     return headroomBytes > 0;
+  }
+
+  boolean isDiskAlmostFull() {
+    return freeDiskBytes != Long.MAX_VALUE;
   }
 
   /** Throws a {@link CommitException} if {@code commit} is refused. */
@@ -81,7 +93,7 @@ public record WriteRestriction(
       if (!tryUseReserve(commit, growth, usage)) {
         throw new CommitException(ErrorCode.QUOTA_EXCEEDED, cause);
       }
-    } else if (isCheckpointOverdue
+    } else if ((isCheckpointOverdue || !tryUseFreeSpace(commit, usage))
         && !usage.tryAddLogBytes(commit.rowChanges().getFirst().key(), estimateLogBytes(commit))
         && !tryUseReserve(commit, growth, usage)) {
       throw new CommitException(
@@ -112,11 +124,21 @@ public record WriteRestriction(
         && usage.tryUseReserve(putKey, estimateLogBytes(commit));
   }
 
+  private boolean tryUseFreeSpace(ChangeSet commit, HeadroomUsage usage) {
+    return usage.tryUseFreeSpace(
+        LOGGED_COMMIT_OVERHEAD_BYTES + estimateLogBytes(commit, LOGGED_DELETE_OVERHEAD_BYTES),
+        freeDiskBytes);
+  }
+
   private static long estimateLogBytes(ChangeSet commit) {
+    return estimateLogBytes(commit, ROW_OVERHEAD_BYTES);
+  }
+
+  private static long estimateLogBytes(ChangeSet commit, int rowOverheadBytes) {
     long logBytes = 0;
     for (RowChange change : commit.rowChanges()) {
       logBytes +=
-          Math.max(change.key().length, RowChange.getDataBytes(change.row())) + ROW_OVERHEAD_BYTES;
+          Math.max(change.key().length, RowChange.getDataBytes(change.row())) + rowOverheadBytes;
     }
     for (MemberChange change : commit.memberChanges()) {
       logBytes += change.indexKey().length + change.key().length + MEMBER_OVERHEAD_BYTES;

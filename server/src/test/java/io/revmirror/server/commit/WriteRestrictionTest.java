@@ -187,6 +187,27 @@ class WriteRestrictionTest {
   }
 
   @Test
+  void deletesStayWithinAnOutdatedReportOfFreeSpaceUntilHeadroomReturns() {
+    String prefix = "job/" + "x".repeat(946);
+    for (int jobCount = 0; jobCount < 2; jobCount++) {
+      // Each row logs about 1,000 bytes: 1 MiB of the free space, then 1 MiB of small commits.
+      for (int commitCount = 0; commitCount < 10; commitCount++) {
+        setFreeDiskBytes(6 << 20);
+        beginDeletion(prefix, 100).expectCommit();
+      }
+      beginDeletion(prefix, 100).expectFailure(ErrorCode.OVERLOADED);
+      // The first of these still fits in the share of the free space.
+      for (int commitCount = 0; commitCount < 21; commitCount++) {
+        setFreeDiskBytes(6 << 20);
+        beginDeletion(prefix, 50).expectCommit();
+      }
+      beginDeletion(prefix, 50).expectFailure(ErrorCode.OVERLOADED);
+      beginInsert("revoked/" + jobCount).expectCommit();
+      setDiskHeadroom(1, false);
+    }
+  }
+
+  @Test
   void smallDeletesAreBoundedForEachOverdueCheckpoint() {
     String prefix = "x".repeat(950);
     for (int checkpointCount = 0; checkpointCount < 2; checkpointCount++) {
@@ -243,7 +264,15 @@ class WriteRestrictionTest {
     leader
         .getPipeline()
         .setWriteRestriction(
-            new WriteRestriction("full", -1, Integer.MAX_VALUE, headroomBytes, isOverdue, true));
+            new WriteRestriction(
+                "full", -1, Integer.MAX_VALUE, headroomBytes, isOverdue, true, Long.MAX_VALUE));
+  }
+
+  private void setFreeDiskBytes(long freeBytes) {
+    leader
+        .getPipeline()
+        .setWriteRestriction(
+            new WriteRestriction("full", -1, Integer.MAX_VALUE, 1 << 20, false, true, freeBytes));
   }
 
   private void setCheckpointOverdue(boolean isOverdue) {

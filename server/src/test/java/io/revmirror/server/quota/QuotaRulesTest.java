@@ -99,6 +99,16 @@ class QuotaRulesTest {
   }
 
   @Test
+  void reportStillCountsIfTheDownloadIsLargerOrWouldAlmostFillTheDisk() {
+    QuotaStatus report = new QuotaStatus(50, 100, ANY_ROW, 130, 100, true);
+
+    assertThat(QuotaRules.predictStatusAfterDownload(report, 100, 69))
+        .isEqualTo(new QuotaStatus(50, 100, ANY_ROW, 69, 100, false));
+    assertThat(QuotaRules.predictStatusAfterDownload(report, 100, 70)).isEqualTo(report);
+    assertThat(QuotaRules.predictStatusAfterDownload(report, 1000, 131)).isEqualTo(report);
+  }
+
+  @Test
   void overdueCheckpointCountsOnlyOnAConnectedNodeWhoseLimitApplies() {
     QuotaStatus full = new QuotaStatus(50, 100, ANY_ROW, 200, 100, false);
     QuotaStatus[] statuses = {full, full, LOW_SPACE, HEALTHY, HEALTHY};

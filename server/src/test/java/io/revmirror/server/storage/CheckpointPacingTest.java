@@ -95,6 +95,27 @@ class CheckpointPacingTest extends StorageTestBase {
   }
 
   @Test
+  void logIsWrittenWhileACheckpointThatDoesNotFitIsAtItsLargest() throws IOException {
+    TestNode node = startNode(110);
+    scheduler.runForMillis(10_000);
+    long usedBytes = node.disk.getUsedBytes();
+    node.disk.setCapacityBytes(usedBytes + (6 << 20));
+    CompletableFuture<Void> checkpoint = node.startCheckpoint(false);
+    scheduler.runUntil(
+        () -> checkpoint.isDone() || node.disk.getUsedBytes() > usedBytes + (4 << 20),
+        SECONDS.toNanos(60));
+    node.environment.setPoolPaused("checkpoint-writer", true);
+
+    node.commitThrough(135);
+    node.environment.setPoolPaused("checkpoint-writer", false);
+    scheduler.runUntil(checkpoint::isDone, SECONDS.toNanos(60));
+
+    assertThat(node.failure).isNull();
+    assertThat(node.acknowledged.lastPosition().index()).isEqualTo(135);
+    assertThat(checkpoint).isCompletedExceptionally();
+  }
+
+  @Test
   void waitingRequestEndsThePacing() throws IOException {
     TestNode node = startNode(110);
     scheduler.runForMillis(10_000);

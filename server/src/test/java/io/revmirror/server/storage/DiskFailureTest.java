@@ -78,6 +78,34 @@ class DiskFailureTest extends StorageTestBase {
   }
 
   @Test
+  void checkpointThatFitsOnlyInTheLastFreeSpaceIsWritten() throws IOException {
+    TestNode node = startNode(40);
+    scheduler.runForMillis(2000);
+    node.disk.setCapacityBytes(node.disk.getUsedBytes() + 30_000);
+
+    node.writeCheckpoint(true);
+
+    assertThat(node.storage.getCheckpointFailureCount()).isZero();
+    scheduler.runForMillis(2000);
+    node.restart();
+    assertThat(node.getRevision()).isEqualTo(40);
+  }
+
+  @Test
+  void prewrittenSegmentDoesNotTakeMostOfTheFreeSpace() throws IOException {
+    TestNode node = startNode(11);
+    scheduler.runForMillis(2000);
+    long usedBytes = node.disk.getUsedBytes();
+    node.disk.setCapacityBytes(usedBytes + node.config.segmentBytes() * 3L / 2);
+
+    node.commitThrough(18);
+    scheduler.runForMillis(2000);
+
+    assertThat(node.failure).isNull();
+    assertThat(node.disk.getUsedBytes()).isLessThan(usedBytes + node.config.segmentBytes());
+  }
+
+  @Test
   void deletesKeepWaitingForASlowCheckpoint() throws IOException {
     TestNode node = startNode(100);
     node.environment.setPoolPaused("checkpoint-writer", true);

@@ -103,9 +103,38 @@ class OverdueCheckpointTest {
   void bulkDeleteThatFitsInTheLastFreeSpaceSucceeds() {
     limitFreeSpaceOfLargeLog(6 << 20);
 
-    Optional<ErrorCode> refusal = retryBulkDelete();
+    assertThat(retryBulkDelete()).isEmpty();
+  }
+
+  @Test
+  void bulkDeleteThatNeedsHalfOfTheLastFreeSpaceSucceeds() {
+    List<List<byte[]>> batches = insertKeyBatches(30);
+    limitFreeSpaceOfLargeLog(6 << 20);
+    assertThat(retryBulkDelete()).isEmpty();
+
+    Optional<ErrorCode> refusal = deleteBatches(batches);
 
     ExpectedFailure.assertFails("OVERLOADED", () -> assertThat(refusal).isEmpty());
+  }
+
+  @Test
+  void bulkDeletesDoNotFillADiskWhoseCheckpointIsNotOverdue() {
+    int nodeId = fleet.getFollowerIds().getLast();
+    followerProcess.setPoolPaused("checkpoint-writer", false);
+    List<List<byte[]>> batches = insertKeyBatches(50);
+    insertLargeRows();
+    assertThat(runWrites(this::compactHistory)).isEmpty();
+    assertThat(
+            fleet.scheduler.runUntil(
+                () -> followerDisk.getUsedBytes() < 57_000_000, SECONDS.toNanos(120)))
+        .isTrue();
+    limitFreeSpace(3 << 20);
+
+    Optional<ErrorCode> refusal = deleteBatches(batches);
+
+    assertThat(fleet.getNode(nodeId).isReady()).isTrue();
+    assertThat(refusal).contains(ErrorCode.OVERLOADED);
+    assertThat(deleteRows(KEYS.subList(0, 1))).isEmpty();
   }
 
   @Test
@@ -138,7 +167,10 @@ class OverdueCheckpointTest {
     Optional<ErrorCode> refusal =
         runWrites(() -> KEYS.forEach(key -> client.put(key, new byte[1])));
 
-    ExpectedFailure.assertFails("QUOTA_EXCEEDED", () -> assertThat(refusal).isEmpty());
+    assertThat(refusal).isEmpty();
+    assertThat(runWrites(() -> KEYS.forEach(key -> client.put(key, createRandomValue()))))
+        .as("data beyond the quota of the downloading follower")
+        .contains(ErrorCode.QUOTA_EXCEEDED);
   }
 
   private void compactHistory() {
@@ -151,13 +183,22 @@ class OverdueCheckpointTest {
   private void limitFreeSpaceOfLargeLog(int freeBytes) {
     quotas = Quotas.UNLIMITED;
     assertThat(retryBulkDelete()).isEmpty();
-    byte[] value = new byte[250_000];
     assertThat(runWrites(() -> KEYS.forEach(key -> client.put(key, new byte[1])))).isEmpty();
+    insertLargeRows();
+    limitFreeSpace(freeBytes);
+    assertThat(deleteRows(KEYS)).contains(ErrorCode.OVERLOADED);
+  }
+
+  private void insertLargeRows() {
+    byte[] value = new byte[250_000];
     for (int index = 0; index < 200; index++) {
       byte[] key = ("large/" + index).getBytes(UTF_8);
       fleet.scheduler.getRandom().nextBytes(value);
       assertThat(runWrites(() -> client.put(key, value.clone()))).isEmpty();
     }
+  }
+
+  private void limitFreeSpace(int freeBytes) {
     long capacityBytes = followerDisk.getUsedBytes() + freeBytes;
     followerDisk.setCapacityBytes(capacityBytes);
     quotas = new Quotas(UNLIMITED_BYTES, capacityBytes / 5 * 2, capacityBytes / 5 * 2);
@@ -167,7 +208,34 @@ class OverdueCheckpointTest {
     for (int attempt = 0; attempt < 60 && runWrites(insert).isEmpty(); attempt++) {
       fleet.runInterval(1);
     }
-    assertThat(deleteRows(KEYS)).contains(ErrorCode.OVERLOADED);
+  }
+
+  /** Removes the quota, and inserts batches of rows whose deletion logs about 100 KB each. */
+  private List<List<byte[]>> insertKeyBatches(int batchCount) {
+    quotas = Quotas.UNLIMITED;
+    assertThat(retryBulkDelete()).isEmpty();
+    List<List<byte[]>> batches =
+        IntStream.range(0, batchCount)
+            .mapToObj(_ -> KEYS.stream().map(_ -> Arrays.copyOf(createRandomValue(), 500)).toList())
+            .toList();
+    for (List<byte[]> keys : batches) {
+      Runnable insert =
+          () -> client.write(transaction -> keys.forEach(key -> transaction.put(key, new byte[1])));
+      assertThat(runWrites(insert)).isEmpty();
+    }
+    return batches;
+  }
+
+  /** Deletes one batch a second, and returns the first refusal, if any. */
+  private Optional<ErrorCode> deleteBatches(List<List<byte[]>> batches) {
+    for (List<byte[]> keys : batches) {
+      Optional<ErrorCode> refusal = deleteRows(keys);
+      if (refusal.isPresent()) {
+        return refusal;
+      }
+      fleet.runInterval(1);
+    }
+    return Optional.empty();
   }
 
   /** Deletes {@link #KEYS} with retries for two minutes, and returns the last refusal, if any. */
