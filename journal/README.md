@@ -174,6 +174,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-compressed-etcd-requests](bug-compressed-etcd-requests.md): Compressed etcd requests were charged at their size on the wire, so one connection could exhaust a node's heap.
 - [bug-computing-listeners-delay-others](bug-computing-listeners-delay-others.md): Change listeners that computed on every processor delayed the other listeners and made asynchronous calls time out.
 - [bug-count-guard-on-recreated-index](bug-count-guard-on-recreated-index.md): A count guard from a lagging mirror failed with `INDEX_NOT_FOUND` for an index that had been dropped and created again.
+- [bug-created-index-shares-prefix](bug-created-index-shares-prefix.md): `Transaction.createIndex` kept the caller's key prefix array.
 - [bug-csv-title-becomes-header](bug-csv-title-becomes-header.md): Open: a CSV title that names the key column can become the header, and wrong rows are saved with exit code 0.
 - [bug-cursor-unused-bits](bug-cursor-unused-bits.md): A cursor with a modified last character was accepted.
 - [bug-deleted-cache-directory](bug-deleted-cache-directory.md): A running mirror never created its deleted cache directory again, so its next start downloaded a snapshot.
@@ -191,6 +192,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-embedded-cluster-port-race](bug-embedded-cluster-port-race.md): `EmbeddedCluster` could lose a node's port to another socket, which failed tests now and then.
 - [bug-empty-array-hides-row](bug-empty-array-hides-row.md): An index that starts with a key segment omitted rows whose shared array is empty.
 - [bug-empty-flush-revision](bug-empty-flush-revision.md): `BulkWriter.flush()` without writes returned 0, which `waitForPropagation` rejects.
+- [bug-empty-range-ignores-index-drop](bug-empty-range-ignores-index-drop.md): A query with contradictory bounds did not conflict with the drop of its index.
 - [bug-empty-store-stays-at-quota](bug-empty-store-stays-at-quota.md): A store without any commit stayed at its disk quota.
 - [bug-empty-subject-counts-as-store](bug-empty-subject-counts-as-store.md): A certificate with an empty subject counted as the store, so `revert` undid its revocations and it could not be revoked.
 - [bug-ended-view-answers](bug-ended-view-answers.md): An ended view answered `listIndexes()` and `getRevision()`.
@@ -245,6 +247,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-killed-restore](bug-killed-restore.md): A killed `restore` could not be repeated, and a node started on its directory without the data.
 - [bug-large-entry-elections](bug-large-entry-elections.md): Open: a large entry causes elections if it takes longer than the election timeout to reach a majority.
 - [bug-late-admin-requests](bug-late-admin-requests.md): A delayed `identity reinstate` undid a later revocation, and a vouch outlasted the command that sent it.
+- [bug-late-decode-failure-gives-no-reload](bug-late-decode-failure-gives-no-reload.md): A listener got no `onReload` if `getChanges` failed after `onCommit` had returned.
 - [bug-late-etcd-write](bug-late-etcd-write.md): An etcd write could commit after its timeout, and undo a delete that followed that timeout.
 - [bug-late-mount-destroys-backup](bug-late-mount-destroys-backup.md): A continuous backup that started before its volume was mounted destroyed the backup on that volume.
 - [bug-late-mount-resets-retention](bug-late-mount-resets-retention.md): A continuous backup whose volume was mounted during its start replaced the remembered retention with 7 days, and deleted older history.

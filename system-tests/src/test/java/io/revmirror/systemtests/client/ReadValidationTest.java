@@ -3,14 +3,18 @@ package io.revmirror.systemtests.client;
 import static io.revmirror.systemtests.client.ClientFixture.BY_OWNER;
 import static io.revmirror.systemtests.client.ClientFixture.DEVICES;
 import static io.revmirror.systemtests.client.ClientFixture.TEXT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.revmirror.client.CommitResult;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.StoreClient;
+import io.revmirror.client.Table;
 import io.revmirror.client.Transaction;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
+import io.revmirror.protocol.ErrorCode;
 import io.revmirror.systemtests.client.ClientFixture.Device;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -48,6 +52,24 @@ class ReadValidationTest {
     assertThat(commitAfterChange(body, () -> fixture.createIndex(BY_MODEL)).value()).isEqualTo(2);
     assertThat(commitAfterChange(body, () -> client.dropIndex(BY_MODEL.name())).value())
         .isEqualTo(1);
+  }
+
+  @Test
+  void queryWithContradictoryBoundsConflictsOnlyWithADrop() {
+    fixture.createIndex(BY_MODEL);
+    Function<Transaction, Long> body =
+        txn -> txn.count(DEVICES.getIndex(BY_MODEL.name()).select().greaterThan("b").atMost("a"));
+
+    assertThat(
+            commitAfterChange(
+                    body,
+                    () -> client.put(Table.RAW, "devices/x", "{\"model\":\"\"}".getBytes(UTF_8)))
+                .attemptCount())
+        .isOne();
+    assertThatThrownBy(() -> commitAfterChange(body, () -> client.dropIndex(BY_MODEL.name())))
+        .isInstanceOfSatisfying(
+            RevmirrorException.class,
+            e -> assertThat(e.getCode()).isEqualTo(ErrorCode.INDEX_NOT_FOUND));
   }
 
   @Test

@@ -5,6 +5,7 @@ import static io.revmirror.systemtests.client.ClientFixture.DEVICES;
 import static io.revmirror.systemtests.client.ClientFixture.TEXT;
 import static io.revmirror.systemtests.client.ClientFixture.assertFailsWith;
 import static io.revmirror.systemtests.client.ClientFixture.readText;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -242,6 +243,21 @@ class TransactionTest {
         txn -> found.add(txn.find(BY_OWNER, "acme").getFirst().value());
     countAttempts(increment.andThen(rowQuery), () -> writer.write(increment));
     assertThat(found).containsExactly(new Device("acme", 2023), new Device("acme", 2024));
+  }
+
+  @Test
+  void createIndexCopiesItsKeyPrefix() {
+    client.write(
+        txn -> {
+          IndexSpec spec = IndexSpec.of("by_prefix", "p/", IndexField.ofJson("/user"));
+          txn.createIndex(spec);
+          spec.keyPrefix()[0]++;
+        });
+
+    assertThat(client.read(View::listIndexes).value())
+        .map(index -> new String(index.spec().keyPrefix(), UTF_8))
+        .contains("p/");
+    client.dropIndex("by_prefix");
   }
 
   @Test

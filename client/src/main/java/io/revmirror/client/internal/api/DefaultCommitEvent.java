@@ -14,6 +14,7 @@ import io.revmirror.engine.model.TransactionId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The implementation of {@link CommitEvent}. */
@@ -25,7 +26,7 @@ final class DefaultCommitEvent extends CommitEvent {
   private final TransactionId transactionId;
   private final Optional<CommitOrigin> origin;
   private final List<RawChange> changes = new ArrayList<>();
-  private volatile boolean hasDecodeFailure;
+  private final CompletableFuture<Void> decodeFailure = new CompletableFuture<>();
 
   /** Copies the row changes of the current commit of {@code cursor}. */
   DefaultCommitEvent(ChangeCursor cursor, IndexCatalog catalog) {
@@ -76,14 +77,19 @@ final class DefaultCommitEvent extends CommitEvent {
   }
 
   boolean hasDecodeFailure() {
-    return hasDecodeFailure;
+    return decodeFailure.isDone();
+  }
+
+  /** Runs {@code action} once, as soon as a row has failed to decode. */
+  void addDecodeFailureAction(Runnable action) {
+    var _ = decodeFailure.thenRun(action);
   }
 
   private <T> Row<T> decodeRow(Table<T> table, StoredRow row) {
     try {
       return DefaultTable.from(table).decodeRow(RowSource.copyRow(row), () -> catalog);
     } catch (RuntimeException e) {
-      hasDecodeFailure = true;
+      decodeFailure.complete(null);
       throw e;
     }
   }

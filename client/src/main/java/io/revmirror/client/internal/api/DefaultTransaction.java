@@ -118,7 +118,10 @@ final class DefaultTransaction extends DefaultView
 
   @Override
   public void createIndex(IndexSpec spec) {
-    buffer.addIndexWrite(new Write.CreateIndex(requireNonNull(spec, "spec")), spec.name());
+    requireNonNull(spec, "spec");
+    IndexSpec copy =
+        new IndexSpec(spec.name(), spec.keyPrefix().clone(), spec.fields(), spec.unique());
+    buffer.addIndexWrite(new Write.CreateIndex(copy), spec.name());
   }
 
   @Override

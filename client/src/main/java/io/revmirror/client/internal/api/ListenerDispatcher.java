@@ -136,6 +136,13 @@ final class ListenerDispatcher implements BatchSubscriber {
     onReload(lastRevision);
   }
 
+  /** Leaves the executor to the next tick, because the caller is a thread of the application. */
+  private synchronized void scheduleReload() {
+    isDrainRequested = true;
+    idleTicks = RETRY_DELAY_TICKS;
+    replaceQueueByReload();
+  }
+
   private synchronized @Nullable Delivery pollDelivery() {
     Delivery delivery = deliveries.poll();
     if (delivery == null) {
@@ -157,6 +164,7 @@ final class ListenerDispatcher implements BatchSubscriber {
       if (event.hasDecodeFailure()) {
         return false;
       }
+      event.addDecodeFailureAction(this::scheduleReload);
     }
     return true;
   }

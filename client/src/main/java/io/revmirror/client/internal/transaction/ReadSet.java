@@ -21,6 +21,9 @@ final class ReadSet {
   /** Omits the empty key, which no row has and every range deletion writes. */
   private static final KeyRange ROW_KEYS = new KeyRange(new byte[1], null);
 
+  /** No index member has this position, so it conflicts only with a change of the whole index. */
+  private static final KeyRange UNUSED_POSITION = KeyRange.ofKey(new byte[0]);
+
   private final NavigableSet<byte[]> keys = new TreeSet<>(Keys.ORDER);
   private final Map<Integer, RangeUnion> rangesBySpace = new TreeMap<>();
   private long listedRowCount;
@@ -30,6 +33,10 @@ final class ReadSet {
   }
 
   void addRange(int space, KeyRange range) {
+    if (space != Keys.ROW_SPACE && range.isEmpty()) {
+      addRange(space, UNUSED_POSITION);
+      return;
+    }
     rangesBySpace
         .computeIfAbsent(space, _ -> new RangeUnion())
         .addRange(

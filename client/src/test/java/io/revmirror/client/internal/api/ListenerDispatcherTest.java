@@ -72,6 +72,23 @@ class ListenerDispatcherTest implements ChangeListener {
   }
 
   @Test
+  void decodeFailureAfterTheCallbackIsFollowedByOneReload() {
+    List<CommitEvent> commits = new ArrayList<>();
+    commitAction = commits::add;
+    addCommits(1, new byte[] {'{'});
+    tasks.remove().run();
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(catchThrowable(() -> commits.getFirst().getChanges(Table.ofJson("", Long.class))))
+          .isInstanceOf(RejectedException.class);
+      dispatcher.onTick();
+      while (!tasks.isEmpty()) {
+        tasks.remove().run();
+      }
+      assertThat(events).containsExactly("commit 1", "reload 1");
+    }
+  }
+
+  @Test
   void eachCallOfGetChangesReturnsCopies() {
     List<CommitEvent> commits = new ArrayList<>();
     commitAction = commits::add;
