@@ -175,6 +175,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-computing-listeners-delay-others](bug-computing-listeners-delay-others.md): Change listeners that computed on every processor delayed the other listeners and made asynchronous calls time out.
 - [bug-count-guard-on-recreated-index](bug-count-guard-on-recreated-index.md): A count guard from a lagging mirror failed with `INDEX_NOT_FOUND` for an index that had been dropped and created again.
 - [bug-created-index-shares-prefix](bug-created-index-shares-prefix.md): `Transaction.createIndex` kept the caller's key prefix array.
+- [bug-csv-line-number-too-high](bug-csv-line-number-too-high.md): A CSV import printed a resume line that was too high, and the resumed import skipped a row.
 - [bug-csv-title-becomes-header](bug-csv-title-becomes-header.md): Open: a CSV title that names the key column can become the header, and wrong rows are saved with exit code 0.
 - [bug-cursor-unused-bits](bug-cursor-unused-bits.md): A cursor with a modified last character was accepted.
 - [bug-deleted-cache-directory](bug-deleted-cache-directory.md): A running mirror never created its deleted cache directory again, so its next start downloaded a snapshot.

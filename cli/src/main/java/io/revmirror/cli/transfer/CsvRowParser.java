@@ -18,7 +18,7 @@ final class CsvRowParser implements RowParser {
   private static final int MAX_HEADER_LINE = 20;
   private static final int MAX_LOOKAHEAD_CHARS = 65_536;
 
-  private record Body(CsvHeader header, CsvParser parser, CsvMapping mapping, long headerLine) {}
+  private record Body(CsvHeader header, CsvParser parser, CsvMapping mapping) {}
 
   private final BufferedReader reader;
   private final @Nullable String keyField;
@@ -30,6 +30,7 @@ final class CsvRowParser implements RowParser {
   private @Nullable Body body;
   private List<String> cells = List.of();
   private long lineNumber;
+  private long nextLineNumber;
 
   CsvRowParser(
       BufferedReader reader,
@@ -56,12 +57,16 @@ final class CsvRowParser implements RowParser {
           new Body(
               header,
               header.createRowParser(reader),
-              new CsvMapping(header, keyField, typesByName, rowScanner),
-              lineNumber);
+              new CsvMapping(header, keyField, typesByName, rowScanner));
+      nextLineNumber = lineNumber + 1;
     }
     while (body.parser().nextToken() != null) {
-      lineNumber = body.headerLine() + body.parser().currentLocation().getLineNr();
+      // Jackson's own count takes a CRLF that spans two of its buffers for two line breaks.
+      lineNumber = nextLineNumber++;
       cells = CsvHeader.readCells(body.parser());
+      for (String cell : cells) {
+        nextLineNumber += countLineBreaks(cell);
+      }
       if (!cells.stream().allMatch(String::isBlank)) {
         // Skipped rows are checked too, because a merged one would hide the rows inside it.
         CsvQuoteCheck.checkRow(body.header(), cells);
@@ -83,6 +88,17 @@ final class CsvRowParser implements RowParser {
 
   List<String> getCells() {
     return cells;
+  }
+
+  private static int countLineBreaks(String text) {
+    int count = 0;
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      if (character == '\n' || (character == '\r' && !text.startsWith("\n", index + 1))) {
+        count++;
+      }
+    }
+    return count;
   }
 
   private CsvHeader readHeader() throws IOException {
