@@ -28,6 +28,13 @@ The same command at e6127eae, which adds the record of etcd deletes, renumbering
 | Transaction p50, ms | 1.87, 2.09, 1.89 | 1.93, 2.04, 1.87 |
 | Transaction p99, ms | 6.7, 6.8, 5.9 | 6.5, 6.4, 5.8 |
 
+The same command at 294671db, which adds streaming scans after a write, empty index ranges and the bound by free space. No answer was wrong.
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| Transaction p50, ms | 1.76, 1.83, 1.80 | 1.92, 1.90, 1.78 |
+| Transaction p99, ms | 6.6, 6.1, 5.8 | 6.1, 6.4, 5.7 |
+
 `bin/revmirror bench reads --contenders MIRROR --records 1000000 --repeats 1 --seconds 1`, at dbad8cbe, in µs:
 
 | | 0.4.0 | 0.5.0 |
