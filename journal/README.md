@@ -185,6 +185,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-distant-etcd-client](bug-distant-etcd-client.md): An etcd client could not write if its round trip exceeded 1 s or half its timeout, and hung if it had no deadline.
 - [bug-distant-mirror-starves](bug-distant-mirror-starves.md): Open: a mirror 100 to 200 ms away fails many of its transactions on hot keys.
 - [bug-divergent-node-exit-code](bug-divergent-node-exit-code.md): A node whose checkpoint belonged to another history exited with `INVALID_REQUEST` instead of `DIGEST_MISMATCH`.
+- [bug-divergent-node-stops-majority](bug-divergent-node-stops-majority.md): Open: one node from a second history with the same cluster id stops a running majority.
 - [bug-download-beside-checkpoint-fills-disk](bug-download-beside-checkpoint-fills-disk.md): At the disk quota, a follower that downloaded a snapshot while it wrote a checkpoint filled its file system
 - [bug-download-starves-at-disk-quota](bug-download-starves-at-disk-quota.md): At the disk quota, a download that was slower than one checkpoint never finished
 - [bug-download-stays-with-hanging-disk](bug-download-stays-with-hanging-disk.md): A snapshot download never left a follower whose disk hung.
@@ -321,6 +322,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-server-early-signal](bug-server-early-signal.md): `server` exited with 1 and `CLOSED` on a SIGTERM while it parsed its options.
 - [bug-session-outcomes-unbounded](bug-session-outcomes-unbounded.md): The outcomes of closed clients grew until no node could download a checkpoint, and then until every checkpoint failed and filled the disk.
 - [bug-signal-after-file-creation](bug-signal-after-file-creation.md): A signalled `export` or `backup` exited with 1 although its complete file existed.
+- [bug-silent-links-delay-peer-revocation](bug-silent-links-delay-peer-revocation.md): Open: a mirror behind silent links sends snapshot chunks to a revoked identity for about 8 s.
 - [bug-simulation-depends-on-cores](bug-simulation-depends-on-cores.md): A simulation seed's events depended on the number of cores, and seed 4301448 failed on six.
 - [bug-skipped-minimum-revision](bug-skipped-minimum-revision.md): Not reproduced: `readAtLeast` for the revision after the last one before a lossless `vouch` makes the process refuse other calls.
 - [bug-slow-clock-during-backup-outage](bug-slow-clock-during-backup-outage.md): `--time` selected a later state if the leader's clock was slow while the backup was stopped.

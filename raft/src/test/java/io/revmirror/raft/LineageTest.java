@@ -122,6 +122,22 @@ class LineageTest {
     assertThat(getDiskState(cluster.getNode(1))).isEqualTo(DiskState.DAMAGED);
   }
 
+  @Test
+  void reportOfOneDivergentNodeDoesNotStopARunningMajority() {
+    cluster.getNode(3).powerOff();
+    long lastIndex = cluster.commitCommand();
+    // The handshake of node 3 on a copied disk, whose longer log names the copy's incarnations.
+    LogPosition divergentPosition = new LogPosition(lastIndex + 10, cluster.getRaft(1).getTerm());
+    for (SimulatedNode node : cluster.getNodes().subList(0, 2)) {
+      node.getRaft().checkLineage(3, divergentPosition, node.getRaft().getIncarnation() + 1);
+    }
+    cluster.runFor(10_000);
+
+    // An expected failure: journal/bug-divergent-node-stops-majority.md.
+    assertThatThrownBy(() -> assertThat(cluster.findLeader()).as("the leader").isPresent())
+        .hasMessageContaining("the leader");
+  }
+
   private static DiskState getDiskState(SimulatedNode node) {
     return node.getRaft().getStatus().diskState();
   }

@@ -240,6 +240,22 @@ class ClusterConnectionsTest {
   }
 
   @Test
+  void refusesPeersIfOnlyASilentLeaderKeepsTheConnectionOfARevokedClient() {
+    cluster.getNode(1).makeConnectionsHalfOpen();
+    for (ScriptedNode node : cluster.nodes.subList(1, 3)) {
+      node.setFixedReply(Hello.class, new Failure(ErrorCode.PERMISSION_DENIED, "revoked"));
+      node.restartInCluster(CLUSTER_ID);
+    }
+    cluster.scheduler.runForMillis(3000);
+    Identity identity = new Identity("peer", Role.READER, List.of());
+
+    // A known issue: journal/bug-silent-links-delay-peer-revocation.md.
+    ExpectedFailure.assertFails(
+        "the refusal",
+        () -> assertThat(connections.findPeerRefusal(identity)).as("the refusal").isNotNull());
+  }
+
+  @Test
   void refusesPeersIfOnlyAFollowerKeepsTheConnectionOfARevokedClient() {
     for (ScriptedNode node : cluster.nodes.subList(0, 2)) {
       node.setFixedReply(Hello.class, new Failure(ErrorCode.PERMISSION_DENIED, "revoked"));
