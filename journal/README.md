@@ -133,6 +133,7 @@ the performance targets, which are [under Measurements](#measurements).
 
 ## Bugs
 
+- [bug-aborted-scan-conflicts-beyond-limit](bug-aborted-scan-conflicts-beyond-limit.md): Open: a limited scan that ends with an exception conflicts with rows beyond its limit.
 - [bug-aborted-scan-leaks-view](bug-aborted-scan-leaks-view.md): A `StoreClient` scan that ended with an exception leaked its view, until the node refused every read of that client.
 - [bug-absent-delete-refused-at-disk-quota](bug-absent-delete-refused-at-disk-quota.md): At the disk quota without headroom, a delete that found no row was refused
 - [bug-absent-node-serves-abandoned-history](bug-absent-node-serves-abandoned-history.md): A node that returned after `vouch --absent` served commits that the vouch had lost, also to fresh reads.

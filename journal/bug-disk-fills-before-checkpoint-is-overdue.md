@@ -8,6 +8,6 @@ A model fixing quotas saw it in the code, and another reproduced it. Three real 
 
 **Cost.** In this state too, a job that needs more than its share of the free space gets `OVERLOADED`.
 
-**Limit.** Small commits and revocations may still log 4 MiB in total, whatever is free. A node that other programs leave less can exit.
+**Limit.** Small commits and revocations may still log 4 MiB in total, whatever is free. A node that other programs leave less can exit. The expected failure is `WriteRestrictionTest.smallDeletesStayWithinTheFreeSpace`.
 
 **Test.** `OverdueCheckpointTest.bulkDeletesDoNotFillADiskWhoseCheckpointIsNotOverdue`.

@@ -3,6 +3,7 @@ package io.revmirror.server.commit;
 import static io.revmirror.protocol.ErrorCode.QUOTA_EXCEEDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.protocol.ErrorCode;
@@ -205,6 +206,14 @@ class WriteRestrictionTest {
       beginInsert("revoked/" + jobCount).expectCommit();
       setDiskHeadroom(1, false);
     }
+  }
+
+  @Test
+  void smallDeletesStayWithinTheFreeSpace() {
+    setFreeDiskBytes(10_000);
+    TestTransaction deletion = beginDeletion("x".repeat(950), 50);
+
+    ExpectedFailure.assertFails("Committed[", () -> deletion.expectFailure(ErrorCode.OVERLOADED));
   }
 
   @Test

@@ -6,12 +6,14 @@ import static io.revmirror.systemtests.client.ClientFixture.TEXT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.revmirror.client.CommitResult;
 import io.revmirror.client.RevmirrorException;
 import io.revmirror.client.StoreClient;
 import io.revmirror.client.Table;
 import io.revmirror.client.Transaction;
+import io.revmirror.engine.ExpectedFailure;
 import io.revmirror.engine.model.IndexField;
 import io.revmirror.engine.model.IndexSpec;
 import io.revmirror.protocol.ErrorCode;
@@ -142,6 +144,29 @@ class ReadValidationTest {
             () -> client.deletePrefix(TEXT.toRawKey("z/"), _ -> {}));
 
     assertThat(result.attemptCount()).isEqualTo(1);
+  }
+
+  @Test
+  void abortedLimitedScanCoversWhatItConsumed() {
+    client.put(TEXT, "b", "x");
+    Function<Transaction, Throwable> body =
+        txn -> {
+          txn.put(TEXT, "c", "x");
+          return catchThrowable(
+              () ->
+                  txn.forEach(
+                      TEXT.selectAll().limit(10),
+                      _ -> {
+                        throw new IllegalStateException();
+                      }));
+        };
+
+    CommitResult<?> result = commitAfterChange(body, () -> client.put(TEXT, "z", "x"));
+    ExpectedFailure.assertFails("but was: 2", () -> assertThat(result.attemptCount()).isOne());
+    for (String key : new String[] {"b", "a"}) {
+      assertThat(commitAfterChange(body, () -> client.put(TEXT, key, "y")).attemptCount())
+          .isEqualTo(2);
+    }
   }
 
   /** Commits {@code reader} with a write, and runs {@code change} at the end of its first run. */
