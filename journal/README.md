@@ -349,6 +349,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [bug-tutorial-revocation-at-quota](bug-tutorial-revocation-at-quota.md): The tutorial's `revokeUser` failed at a quota.
 - [bug-two-common-names](bug-two-common-names.md): A certificate with the subject `CN=alice,CN=Users,...` got the name `Users`, so revoking `alice` had no effect.
 - [bug-typed-absent-computed-member](bug-typed-absent-computed-member.md): Under `NON_NULL`, a typed read accepted a row that lacked an indexed computed member, so a query missed it.
+- [bug-typed-ambiguous-getter](bug-typed-ambiguous-getter.md): A typed read discarded a collection that only a record's getter reached, and restored a removed last element.
 - [bug-typed-checks-refused-valid-use](bug-typed-checks-refused-valid-use.md): The stricter typed checks refused reads and writes that were correct in 0.4.0.
 - [bug-typed-computed-collection](bug-typed-computed-collection.md): Open: some classes whose collection has only a getter do not read back what a typed put saved.
 - [bug-typed-ignored-field](bug-typed-ignored-field.md): Open: a merge drops a change of an unwritten member that its comparison does not encode.

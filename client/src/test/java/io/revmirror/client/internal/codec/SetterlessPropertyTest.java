@@ -216,7 +216,8 @@ class SetterlessPropertyTest {
   @Test
   void keepsElementsThatOnlyTheGetterDecodes() throws IOException {
     assertDecodedAsByMapper(DiscardingSetter.class, "{'all':['a'],'tags':['a']}");
-    assertDecodedAsByMapper(Team.class, "{'users':['ann'],'tags':['a','a']}");
+    assertDecodedAsByMapper(Team.class, "{'users':[],'tags':['a','a']}");
+    assertDecodedAsByMapper(WriteOnlyAlias.class, "{'tags':['a']}");
     assertDecodedAsByMapper(Document.class, "{'details':{},'keywords':['a']}");
     assertDecodedAsByMapper(Draft.class, "{'name':'a','items':['b']}");
     assertDecodedAsByMapper(
@@ -369,6 +370,131 @@ class SetterlessPropertyTest {
         new Jackson2Binding<>(Team.class, new ObjectMapper().registerModule(module));
     assertThat(binding.readValue(TestCodecs.toJson("{'members':['a'],'users':['b']}")).members)
         .containsExactly("a");
+  }
+
+  static final class WriteOnlyAlias extends Tagged {
+    @JsonProperty(access = JsonProperty.Access.WRITE_ONLY)
+    public List<String> legacy = labels;
+  }
+
+  record Owner(String user) {}
+
+  static final class Owners {
+    public int id;
+    final Map<String, Owner> entries = new LinkedHashMap<>(Map.of("owner", new Owner("root")));
+  }
+
+  @Test
+  void refusesAMapThatOnlyARecordsGetterReaches() {
+    record Policy(Owners state) {
+      public Map<String, Owner> getGrants() {
+        return state.entries;
+      }
+    }
+    assertThatThrownBy(
+            () -> readRow(Policy.class, "{'state':{},'grants':{'owner':{'user':'ann'}}}"))
+        .hasMessageContaining("No fallback setter");
+  }
+
+  @Test
+  void refusesAnUnmodifiableListThatOnlyARecordsGetterReaches() {
+    record Policy(List<Tagged> states) {
+      public List<String> getDenied() {
+        return Collections.unmodifiableList(states.getFirst().labels);
+      }
+    }
+    assertThatThrownBy(() -> readRow(Policy.class, "{'states':[{}],'denied':['eve']}"))
+        .hasMessageContaining("UnsupportedOperationException");
+  }
+
+  @Test
+  void refusesToRestoreTheElementsOfAnAbsentMember() {
+    record Project(Team team) {
+      public List<String> getUsers() {
+        return team.members;
+      }
+    }
+    for (String stored : List.of("{'users':['ann']}", "{'byRole':{'viewer':['ann']}}")) {
+      assertThatThrownBy(() -> readRow(Team.class, stored)).hasMessageContaining("may be outdated");
+    }
+    assertThatThrownBy(() -> readRow(Project.class, "{'team':{},'users':['ann']}"))
+        .hasMessageContaining("may be outdated");
+  }
+
+  static final class Prefixed {
+    @JsonUnwrapped(prefix = "t_")
+    public Team team;
+  }
+
+  @Test
+  void refusesAnOutdatedCollectionUnderAPrefix() throws IOException {
+    for (String stored :
+        List.of("{'t_members':['a'],'t_users':['a']}", "{'t_users':['a'],'t_members':['a']}")) {
+      assertThat(readRow(Prefixed.class, stored).team.members).containsExactly("a");
+    }
+    assertThatThrownBy(() -> readRow(Prefixed.class, "{'t_members':['a'],'t_users':['a','b']}"))
+        .hasMessageContaining("may be outdated");
+  }
+
+  enum Role {
+    @JsonProperty("admin")
+    ADMIN
+  }
+
+  @Test
+  void skipsAnOutdatedCollectionUnderAnEnumKeyOrInAnArray() throws IOException {
+    record Group(List<String> members) {
+      public Map<Role, List<String>> getByRole() {
+        return Map.of(Role.ADMIN, members);
+      }
+    }
+    assertThat(readRow(Group.class, "{'members':['a'],'byRole':{'admin':['a','b']}}").members())
+        .containsExactly("a");
+    assertThat(
+            readRow(TeamArray.class, "{'teams':[{'members':['a']}],'users':['a','b']}").getUsers())
+        .containsExactly("a");
+  }
+
+  static final class TeamArray {
+    public Team[] teams;
+
+    public List<String> getUsers() {
+      return teams[0].members;
+    }
+  }
+
+  @Test
+  void skipsAnOutdatedModifiableView() throws IOException {
+    Team team = readRow(Team.class, "{'members':[],'view':['ann']}");
+    ExpectedFailure.assertFails("ann", () -> assertThat(team.members).isEmpty());
+  }
+
+  @Test
+  void skipsAnOutdatedCollectionUnderACustomKey() throws IOException {
+    record Group(List<String> members) {
+      public Map<Class<?>, List<String>> getByType() {
+        return Map.of(String.class, members);
+      }
+    }
+    Group group = readRow(Group.class, "{'members':[],'byType':{'java.lang.String':['ann']}}");
+    ExpectedFailure.assertFails("ann", () -> assertThat(group.members()).isEmpty());
+  }
+
+  static final class Conditional {
+    public List<String> defaults = new ArrayList<>();
+    public boolean separate;
+    private final List<String> overrides = new ArrayList<>();
+
+    public List<String> getDenied() {
+      return separate ? overrides : defaults;
+    }
+  }
+
+  @Test
+  void decodesACollectionThatALaterMemberSelects() throws IOException {
+    Conditional value =
+        readRow(Conditional.class, "{'defaults':[],'denied':['eve'],'separate':true}");
+    ExpectedFailure.assertFails("eve", () -> assertThat(value.getDenied()).containsExactly("eve"));
   }
 
   static final class DefaultTagged extends Tagged {

@@ -9,15 +9,18 @@ import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.exc.InvalidDefinitionException;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import io.revmirror.client.internal.codec.jackson2.Jackson2BufferingDeserializer.BufferedObject;
+import io.revmirror.client.internal.codec.jackson2.Jackson2StoredValues.MemberValues;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Adds a stored collection or map to its getter's result, unless the result equals it already or
- * belongs to another stored member.
+ * belongs to another stored member. Fails if the result belongs to a member that the row lacks.
  */
 final class Jackson2SetterlessProperty extends SettableBeanProperty.Delegating {
   private static final long serialVersionUID = 1L;
@@ -66,14 +69,17 @@ final class Jackson2SetterlessProperty extends SettableBeanProperty.Delegating {
     TokenBuffer member = Jackson2BufferingDeserializer.bufferValue(parser, context);
     BufferedObject object = Jackson2BufferingDeserializer.findObject(context, bean);
     Object result = tryGetResult(bean);
+    MemberValues values = collectMemberValues(bean, object);
     // The getter may depend on members that are stored after this one.
-    if (result == null && object != null) {
+    if (object != null
+        && (result == null || getAbsentSizes(result, values).findAny().isPresent())) {
       object
           .deferredActions()
           .add(
               () -> {
                 try {
-                  decodeMember(member, object, context, bean, tryGetResult(bean));
+                  decodeMember(
+                      member, collectMemberValues(bean, object), context, bean, tryGetResult(bean));
                 } catch (IOException | RuntimeException e) {
                   throw JsonMappingException.wrapWithPath(e, bean, getName());
                 }
@@ -81,7 +87,7 @@ final class Jackson2SetterlessProperty extends SettableBeanProperty.Delegating {
       return;
     }
     try {
-      decodeMember(member, object, context, bean, result);
+      decodeMember(member, values, context, bean, result);
     } catch (IOException | RuntimeException e) {
       if (object == null || !isUpdateUnsupported(e, result)) {
         throw e;
@@ -103,15 +109,34 @@ final class Jackson2SetterlessProperty extends SettableBeanProperty.Delegating {
     return Jackson2StoredValues.tryGetValue(getMember(), bean);
   }
 
+  private MemberValues collectMemberValues(Object bean, @Nullable BufferedObject object)
+      throws IOException {
+    return object == null
+        ? new MemberValues(Set.of(), Set.of())
+        : storedValues.collectMemberValues(bean, object.tokens());
+  }
+
+  /** Returns the sizes of the absent members among {@code result} and its nested map values. */
+  @SuppressWarnings("CollectionUndefinedEquality") // The set compares identities.
+  private static IntStream getAbsentSizes(@Nullable Object result, MemberValues values) {
+    if (result instanceof Map<?, ?> map && !values.absent().isEmpty()) {
+      return IntStream.concat(
+          values.absent().contains(map) ? IntStream.of(map.size()) : IntStream.empty(),
+          map.values().stream().flatMapToInt(value -> getAbsentSizes(value, values)));
+    }
+    return result instanceof Collection<?> collection && values.absent().contains(collection)
+        ? IntStream.of(collection.size())
+        : IntStream.empty();
+  }
+
   private void decodeMember(
       TokenBuffer member,
-      @Nullable BufferedObject object,
+      MemberValues values,
       DeserializationContext context,
       Object bean,
       @Nullable Object result)
       throws IOException {
-    Set<Object> decodedValues =
-        object == null ? Set.of() : storedValues.collectDecodedValues(bean, object.tokens());
+    Set<Object> decodedValues = values.decoded();
     if ((result != null && decodedValues.contains(result))
         || storedValues.hasStoredElements(bean, getMember(), result, member)) {
       return;
@@ -122,18 +147,28 @@ final class Jackson2SetterlessProperty extends SettableBeanProperty.Delegating {
       remainder = context.bufferForInputBuffering(parser);
       copyUndecodedEntries(parser, result, decodedValues, remainder);
     }
+    int absentElementCount = getAbsentSizes(result, values).sum();
     try {
       delegate.deserializeAndSet(
           Jackson2BufferingDeserializer.createParser(remainder), context, bean);
     } catch (IOException | RuntimeException e) {
-      if (!isCompleteRecord || !isUpdateUnsupported(e, result)) {
+      if (!isCompleteRecord
+          || !isUpdateUnsupported(e, result)
+          || storedValues.hasUndecodedState(bean)) {
         throw e;
       }
+    }
+    // Another writer may have removed these elements, or may know only the getter's name.
+    if (getAbsentSizes(result, values).sum() != absentElementCount) {
+      throw JsonMappingException.from(
+          context,
+          "member '%s' may be outdated: its getter returns the collection of a member that was not found in the row; declare the getter READ_ONLY or add a setter"
+              .formatted(getName()));
     }
   }
 
   /** Omits the map entries, at any depth, whose value in {@code result} is a decoded value. */
-  private static void copyUndecodedEntries(
+  private void copyUndecodedEntries(
       JsonParser parser, @Nullable Object result, Set<Object> decodedValues, TokenBuffer output)
       throws IOException {
     if (!(result instanceof Map<?, ?> map && parser.hasToken(JsonToken.START_OBJECT))) {
@@ -141,7 +176,12 @@ final class Jackson2SetterlessProperty extends SettableBeanProperty.Delegating {
       return;
     }
     Map<String, Object> valuesByName = new HashMap<>();
-    map.forEach((key, value) -> valuesByName.put(String.valueOf(key), value));
+    map.forEach(
+        (key, value) -> {
+          var names = storedValues.getKeyNames(key);
+          valuesByName.put(names.getFirst(), value);
+          valuesByName.putIfAbsent(names.getLast(), value);
+        });
     output.writeStartObject();
     for (String name; (name = parser.nextFieldName()) != null; ) {
       parser.nextToken();
