@@ -24,6 +24,10 @@
     </dependency>
     <dependency>
       <groupId>io.revmirror</groupId>
+      <artifactId>revmirror-tools-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.revmirror</groupId>
       <artifactId>revmirror-etcd-api</artifactId>
     </dependency>
     <dependency>

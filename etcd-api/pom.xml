@@ -50,7 +50,7 @@
     </dependency>
     <dependency>
       <groupId>io.revmirror</groupId>
-      <artifactId>revmirror-client-core</artifactId>
+      <artifactId>revmirror-tools-core</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -25,6 +25,11 @@
     </dependency>
     <dependency>
       <groupId>io.revmirror</groupId>
+      <artifactId>revmirror-tools-core</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.revmirror</groupId>
       <artifactId>revmirror-server-core</artifactId>
       <scope>test</scope>
     </dependency>

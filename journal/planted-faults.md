@@ -94,8 +94,8 @@ A missing sync can be seen only by the simulation, or by recording against machi
 -          && countMembers(change.index().id(), KeyRange.ofPrefix(change.indexKey())) > 1) {
 +          && countMembers(change.index().id(), KeyRange.ofPrefix(change.indexKey())) > 2) {
          throw new CommitException(
---- a/client/src/main/java/io/revmirror/client/admin/AdminClient.java
-+++ b/client/src/main/java/io/revmirror/client/admin/AdminClient.java
+--- a/tools/src/main/java/io/revmirror/client/admin/AdminClient.java
++++ b/tools/src/main/java/io/revmirror/client/admin/AdminClient.java
 @@ -225,2 +225,5 @@ public final class AdminClient implements AutoCloseable {
    public CompletableFuture<SnapshotManifest> backup(Path backupFile, Duration timeout) {
 +    if (System.setProperty("hasCheckpoint", "") != null) {

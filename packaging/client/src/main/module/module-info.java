@@ -14,9 +14,6 @@ module io.revmirror.client {
   requires static tools.jackson.databind;
 
   exports io.revmirror.client;
-  exports io.revmirror.client.admin;
-  exports io.revmirror.client.history;
-  exports io.revmirror.client.history.model;
   exports io.revmirror.client.metrics;
   exports io.revmirror.engine.model;
   exports io.revmirror.engine.snapshot;
@@ -27,10 +24,7 @@ module io.revmirror.client {
   exports io.revmirror.protocol.trace;
 
   uses io.revmirror.client.ClientProvider;
-  uses io.revmirror.client.admin.AdminProvider;
 
   provides io.revmirror.client.ClientProvider with
       io.revmirror.client.internal.api.DefaultClientProvider;
-  provides io.revmirror.client.admin.AdminProvider with
-      io.revmirror.client.internal.admin.DefaultAdminProvider;
 }
