@@ -77,6 +77,7 @@ the performance targets, which are [under Measurements](#measurements).
 - [staleness](staleness.md): Bound staleness with quorum probes that are timed on the mirror's own clock.
 - [revocation-barrier](revocation-barrier.md): The leader lists the processes that may have answered a probe, and mirrors confirm by raising their revision floor.
 - [read-guarantees](read-guarantees.md): Refuse unvalidated reads in a transaction, stale direct reads and foreign cursors; a failed listener gets `onReload`.
+- [consumers-miss-rows](consumers-miss-rows.md): `watch` marks the last change of each commit, and the first call of a listener is always `onReload`.
 - [slow-followers](slow-followers.md): A mirror both leaves a slow source and fetches overdue batches from a second node.
 - [delay-measurement](delay-measurement.md): One window of percentiles serves source choice, leader placement and snapshot pacing; rules without a gain are deleted.
 - [reload-storm](reload-storm.md): Followers refer loading mirrors to earlier ones, so that a fleet costs the store about one snapshot.

@@ -84,7 +84,9 @@ class SignalTest {
         .isTrue();
 
     assertThat(terminateProcess(process)).isOne();
-    assertThat(readResult(process).get("error").asText()).isEqualTo("CLOSED");
+    assertThat(readResult(process))
+        .map(value -> value.asText())
+        .containsExactly("CLOSED", "the command was interrupted");
   }
 
   @Test

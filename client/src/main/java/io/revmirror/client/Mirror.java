@@ -29,8 +29,9 @@ public interface Mirror extends Client {
   void waitUntilReady(Duration timeout);
 
   /**
-   * Calls {@code listener} for every later commit, in revision order and one call at a time. A slow
-   * listener delays neither the mirror nor other listeners.
+   * Calls {@link ChangeListener#onReload} once the mirror is ready, also if it already is, and then
+   * {@link ChangeListener#onCommit} for every later commit, in revision order and one call at a
+   * time. A slow listener delays neither the mirror nor other listeners.
    */
   ListenerRegistration addListener(ChangeListener listener);
 

@@ -24,8 +24,6 @@ public final class ShutdownDelay {
   private static final int OUTPUT_TIMEOUT_SECONDS = 3;
   private static final int COMPLETION_TIMEOUT_SECONDS = 20;
   private static final int SHUTDOWN_HOOK_TIMEOUT_SECONDS = 20;
-  private static final String MESSAGE =
-      "the command was interrupted; a change that it had begun may still take effect";
   private static final ThreadLocal<ShutdownDelay> CURRENT =
       ThreadLocal.withInitial(ShutdownDelay::new);
 
@@ -37,6 +35,7 @@ public final class ShutdownDelay {
   private boolean isJson;
   private boolean hasOutput;
   private boolean isCompleting;
+  private boolean isReadOnly;
   private @Nullable PrintWriter delayNoticeOutput;
   private @Nullable IntSupplier stopAction;
 
@@ -145,7 +144,7 @@ public final class ShutdownDelay {
   /** Fails with {@code CLOSED} after a signal. A command that streams calls it between rows. */
   public static void requireNoSignal() {
     if (CURRENT.get().signal.isDone()) {
-      throw new CommandException(ErrorCode.CLOSED, MESSAGE);
+      throw new CommandException(ErrorCode.CLOSED, CURRENT.get().describeInterruption());
     }
   }
 
@@ -165,6 +164,7 @@ public final class ShutdownDelay {
       delay.isJson = false;
       delay.delayNoticeOutput = null;
       delay.isCompleting = false;
+      delay.isReadOnly = false;
       markOutputComplete();
     }
   }
@@ -178,6 +178,19 @@ public final class ShutdownDelay {
         delay.exitWithFailure();
       }
     }
+  }
+
+  /** Declares that the command does not change the store, so a signal leaves no write pending. */
+  public static void markReadOnly() {
+    ShutdownDelay delay = CURRENT.get();
+    synchronized (delay) {
+      delay.isReadOnly = true;
+    }
+  }
+
+  private synchronized String describeInterruption() {
+    return "the command was interrupted"
+        + (isReadOnly ? "" : "; a change that it had begun may still take effect");
   }
 
   static void setJsonOutput(boolean isJson) {
@@ -235,7 +248,7 @@ public final class ShutdownDelay {
   }
 
   private synchronized void exitWithFailure() {
-    CommandError error = new CommandError(ErrorCode.CLOSED, MESSAGE, null);
+    CommandError error = new CommandError(ErrorCode.CLOSED, describeInterruption(), null);
     if (isJson && !hasOutput) {
       String line = Json.toLine(error);
       printWithTimeout(() -> System.out.println(line));

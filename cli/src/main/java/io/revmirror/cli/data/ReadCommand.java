@@ -40,6 +40,7 @@ abstract class ReadCommand extends Subcommand {
 
   @Override
   protected final void run() throws IOException {
+    ShutdownDelay.markReadOnly();
     // A process never reads below a revision it has seen, so these calls bound the snapshot.
     if (isFresh) {
       getClient().readFresh(View::getRevision);

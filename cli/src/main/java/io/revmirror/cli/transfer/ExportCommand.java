@@ -67,6 +67,7 @@ final class ExportCommand extends Subcommand {
 
   @Override
   protected void run() throws IOException {
+    ShutdownDelay.markReadOnly();
     if (file.equals(FileFormat.STANDARD_STREAM)) {
       Result result = writeRows(getOutput());
       requireWritableOutput();

@@ -46,10 +46,17 @@ final class WatchCommand extends Subcommand {
           "Start each line with the commit's time, identity and reason. --json always has them.")
   boolean showsOrigin;
 
+  @Option(
+      names = "--commits",
+      description =
+          "Print a line after each commit's last change. --json always marks that change.")
+  boolean showsCommits;
+
   private long changeCount;
 
   @Override
   protected void run() {
+    ShutdownDelay.markReadOnly();
     if (maxChangeCount < 1) {
       throw new UsageException("--limit must be positive: " + maxChangeCount);
     }
@@ -74,20 +81,39 @@ final class WatchCommand extends Subcommand {
     byte[] keyPrefix = Keys.fromString(prefix);
     ChangeCursor cursor = batch.openCursor();
     while (changeCount < maxChangeCount && cursor.nextCommit()) {
-      while (cursor.getRevision() > afterRevision && cursor.nextChange()) {
-        if (cursor.isRowChange() && cursor.hasKeyPrefix(keyPrefix)) {
-          changeCount++;
-          getOutput()
-              .print((getInvocation().isJson() ? formatJson(cursor) : formatText(cursor)) + "\n");
+      boolean hasChange = cursor.getRevision() > afterRevision && nextChange(cursor, keyPrefix);
+      while (hasChange) {
+        changeCount++;
+        if (getInvocation().isJson()) {
+          ObjectNode change = createJson(cursor);
+          hasChange = nextChange(cursor, keyPrefix);
+          getOutput().print((hasChange ? change : change.put("last_in_commit", true)) + "\n");
+        } else {
+          getOutput().print(formatText(cursor, formatChange(cursor)));
+          hasChange = nextChange(cursor, keyPrefix);
+          if (!hasChange && showsCommits) {
+            getOutput().print(formatText(cursor, cursor.getRevision() + "\tcommit"));
+          }
         }
       }
     }
     return !getOutput().checkError() && changeCount < maxChangeCount;
   }
 
-  private String formatText(ChangeCursor cursor) {
+  /** Moves to the commit's next change of a row under {@code keyPrefix}, if there is one. */
+  private static boolean nextChange(ChangeCursor cursor, byte[] keyPrefix) {
+    while (cursor.nextChange()) {
+      if (cursor.isRowChange() && cursor.hasKeyPrefix(keyPrefix)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private String formatText(ChangeCursor cursor, String columns) {
     return (showsOrigin ? OriginFormat.formatColumns(cursor.getOrigin()) + "\t" : "")
-        + formatChange(cursor);
+        + columns
+        + "\n";
   }
 
   private static String formatChange(ChangeCursor cursor) {
@@ -101,7 +127,7 @@ final class WatchCommand extends Subcommand {
         : cursor.getRevision() + "\tdelete\t" + key;
   }
 
-  private static String formatJson(ChangeCursor cursor) {
+  private static ObjectNode createJson(ChangeCursor cursor) {
     boolean isPut = cursor.getType() == ChangeType.PUT_ROW;
     StoredRow stored =
         isPut ? cursor.copyRow() : new StoredRow(cursor.copyKey(), new byte[0], 0, 0, 0);
@@ -121,6 +147,6 @@ final class WatchCommand extends Subcommand {
             .put("revision", cursor.getRevision())
             .put("op", isPut ? "put" : "delete");
     change.setAll(isPut ? row : row.retain("key", "key_base64"));
-    return OriginFormat.addMembers(change, cursor.getOrigin()).toString();
+    return OriginFormat.addMembers(change, cursor.getOrigin());
   }
 }

@@ -51,6 +51,34 @@ class WatchCommandTest {
   }
 
   @Test
+  void marksTheLastChangeOfEachCommitUnderThePrefix(@TempDir Path directory) throws IOException {
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 1);
+        StoreClient client = StoreClient.builder().endpoints(cluster.getEndpoints()).connect()) {
+      Table<String> table = Table.ofStrings("");
+      for (String keys : List.of("a b/1 b/2 c", "a c", "b/3")) {
+        client.write(
+            transaction ->
+                List.of(keys.split(" ")).forEach(key -> transaction.put(table, key, "x")));
+      }
+
+      assertThat(
+              CommandRun.start(
+                      cluster.getEndpoints(), "watch", "b/", "--after=1", "--limit=3", "--json")
+                  .waitForOutput()
+                  .lines())
+          .map(line -> line.endsWith(",\"last_in_commit\":true}"))
+          .containsExactly(false, true, true);
+      assertThat(
+              CommandRun.start(
+                      cluster.getEndpoints(), "watch", "b/", "--after=1", "--limit=3", "--commits")
+                  .waitForOutput()
+                  .lines())
+          .containsExactly(
+              "2\tput\tb/1\tx", "2\tput\tb/2\tx", "2\tcommit", "4\tput\tb/3\tx", "4\tcommit");
+    }
+  }
+
+  @Test
   void printsEachChangeOnceAcrossARestartOfEveryNode(@TempDir Path directory) throws IOException {
     try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 3);
         StoreClient client = StoreClient.builder().endpoints(cluster.getEndpoints()).connect()) {
@@ -74,7 +102,8 @@ class WatchCommandTest {
         cluster.waitUntilReady();
       }
 
-      String originPattern = ",'time':'[-0-9T:.]{23}Z','identity':'loopback','reason':null";
+      String originPattern =
+          ",'time':'[-0-9T:.]{23}Z','identity':'loopback','reason':null,'last_in_commit':true";
       assertThat(watch.waitForOutput().replace('"', '\'').lines())
           .allSatisfy(line -> assertThat(line).containsPattern(originPattern))
           .map(line -> line.replaceFirst(originPattern, ""))

@@ -151,7 +151,7 @@ class ApplicationHostTest {
 
   /** An unbounded executor gets its listener tasks during an apply, so that is where it throws. */
   @Test
-  void errorDuringAnApplyReloadsTheCopyAndNeverDeniesTheCommit() {
+  void errorDuringAnApplyReloadsTheCopyAndNeverDeniesTheCommit() throws InterruptedException {
     AtomicBoolean shouldThrow = new AtomicBoolean();
     UnboundedExecutor executor =
         task -> {
@@ -163,7 +163,16 @@ class ApplicationHostTest {
     try (Mirror mirror =
         Mirror.builder().endpoints(cluster.getEndpoints()).executor(executor).connect()) {
       CompletableFuture<Long> reloadRevision = new CompletableFuture<>();
-      mirror.addListener(createListener(reloadRevision::complete));
+      CompletableFuture<Thread> firstDrainThread = new CompletableFuture<>();
+      mirror.addListener(
+          createListener(
+              revision -> {
+                if (!firstDrainThread.complete(Thread.currentThread())) {
+                  reloadRevision.complete(revision);
+                }
+              }));
+      // A drain that is still running would take the next batch without a call of the executor.
+      firstDrainThread.join().join();
       shouldThrow.set(true);
       try {
         mirror.put(TABLE, "interrupted", "value");

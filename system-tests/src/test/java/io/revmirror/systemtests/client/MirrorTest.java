@@ -108,7 +108,9 @@ class MirrorTest {
   @Test
   void disconnectedMirrorRefusesReadsThenReloads() {
     Mirror mirror = fixture.connectInterceptedMirror();
+    long loadedRevision = mirror.readFresh(view -> view.getRevision()).value();
     List<String> events = recordEvents(mirror);
+    await().atMost(TIMEOUT).until(() -> !events.isEmpty());
     environment.setInterceptor(_ -> null);
     environment.advanceClock(Duration.ofSeconds(3));
     long revision = writer.delete(TEXT, "permission").revision();
@@ -127,7 +129,11 @@ class MirrorTest {
         .untilAsserted(
             () ->
                 assertThat(events)
-                    .containsExactly("reload " + revision, "later=value", "later=deleted"));
+                    .containsExactly(
+                        "reload " + loadedRevision,
+                        "reload " + revision,
+                        "later=value",
+                        "later=deleted"));
   }
 
   @Test

@@ -153,12 +153,14 @@ final class ReportedBugTest {
   /** etcd-io/etcd#18089, etcd-io/etcd#19179. */
   @Test
   void compactionAtRevisionOfDeleteForcesReload() throws IOException {
+    long loadedRevision = mirror.readFresh(view -> view.getRevision()).value();
     RevisionListener listener = RevisionListener.addTo(mirror);
+    listener.waitForRevision(loadedRevision);
     long revision = commitAndCompactBehindMirror(transaction -> transaction.delete(devices, "0"));
     assertFreshView(view -> assertThat(view.get(devices, "0")).isEmpty());
     assertFreshView(view -> assertThat(view.count(byOwner)).isZero());
     listener.waitForRevision(revision);
-    assertThat(listener.getReloadRevisions()).containsExactly(revision);
+    assertThat(listener.getReloadRevisions()).containsExactly(loadedRevision, revision);
   }
 
   /** etcd-io/etcd#17529. */

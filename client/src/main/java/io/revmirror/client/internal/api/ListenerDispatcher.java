@@ -14,10 +14,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Delivers batches to one {@link ChangeListener} on an executor, in order. The applier only appends
- * to a bounded queue; at the bound, the queue collapses into one reload notification. So it does
- * when the listener fails to process a commit. A reload notification that fails is repeated after a
- * delay, and so is a task that the executor has rejected, dropped or not finished.
+ * Delivers batches to one {@link ChangeListener} on an executor, in order, after a first reload
+ * notification. The applier only appends to a bounded queue; at the bound, the queue collapses into
+ * one reload notification. So it does when the listener fails to process a commit. A reload
+ * notification that fails is repeated after a delay, and so is a task that the executor has
+ * rejected, dropped or not finished.
  */
 final class ListenerDispatcher implements BatchSubscriber {
   static final long MAX_QUEUED_BYTES = 32L << 20;
@@ -39,6 +40,7 @@ final class ListenerDispatcher implements BatchSubscriber {
   private final Queue<Delivery> deliveries = new ArrayDeque<>();
   private long queuedBytes;
   private long lastRevision;
+  private boolean hasStarted;
   private boolean isDrainRequested;
   private boolean hasLostDelivery;
   private int idleTicks;
@@ -52,6 +54,7 @@ final class ListenerDispatcher implements BatchSubscriber {
 
   @Override
   public synchronized void onBatch(ChangeBatch batch, IndexCatalog catalog) {
+    onReady(batch.getBaseRevision());
     lastRevision = batch.getRevision();
     int byteCount = batch.getBytes().length;
     if (queuedBytes + byteCount > MAX_QUEUED_BYTES) {
@@ -62,7 +65,15 @@ final class ListenerDispatcher implements BatchSubscriber {
   }
 
   @Override
+  public synchronized void onReady(long revision) {
+    if (!hasStarted) {
+      onReload(revision);
+    }
+  }
+
+  @Override
   public synchronized void onReload(long revision) {
+    hasStarted = true;
     lastRevision = revision;
     deliveries.clear();
     queuedBytes = 0;

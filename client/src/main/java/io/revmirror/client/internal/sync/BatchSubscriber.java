@@ -10,6 +10,12 @@ public interface BatchSubscriber {
   /** The mirror serves {@code revision}, and the batches that led to it were not passed on. */
   void onReload(long revision);
 
+  /**
+   * Called at each tick at which the mirror is ready. It serves {@code revision}, and has passed on
+   * every batch up to it.
+   */
+  default void onReady(long revision) {}
+
   /** Called at each tick of the loop. */
   void onTick();
 

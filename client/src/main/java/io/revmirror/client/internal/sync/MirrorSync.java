@@ -278,6 +278,9 @@ public final class MirrorSync
         loader.updateCache(engine, state.loadedClusterId);
       }
     }
+    if (replica.getState(context.getNanoTime()) == MirrorState.READY) {
+      state.subscribers.forEach(subscriber -> subscriber.onReady(replica.getRevision()));
+    }
     state.subscribers.forEach(BatchSubscriber::onTick);
     reconcileCopy();
   }

@@ -41,6 +41,18 @@ class ListenerDispatcherTest implements ChangeListener {
   }
 
   @Test
+  void firstCallIsOneReloadEvenWithoutACommit() {
+    lastRevision = 7;
+    dispatcher.onReady(7);
+    tasks.remove().run();
+    assertThat(events).containsExactly("reload 7");
+    addCommits(1, new byte[1]);
+    dispatcher.onReady(8);
+    tasks.remove().run();
+    assertThat(events).containsExactly("reload 7", "commit 8");
+  }
+
+  @Test
   void overflowCollapsesIntoOneReloadWithoutAGap() {
     addCommits(34, new byte[(int) (ListenerDispatcher.MAX_QUEUED_BYTES / 32)]);
     assertThat(events).isEmpty();
@@ -51,13 +63,16 @@ class ListenerDispatcherTest implements ChangeListener {
   @Test
   void failedCommitIsFollowedByReloadsUntilOneSucceeds() {
     commitAction = event -> assertThat(event.getRevision()).isNotEqualTo(2);
+    dispatcher.onReady(0);
+    tasks.remove().run();
     failingReloadCount = 1;
     addCommits(3, new byte[1]);
     tasks.remove().run();
     addCommits(1, new byte[1]);
     assertThat(tasks).isEmpty();
     runRetry();
-    assertThat(events).containsExactly("commit 1", "commit 2", "reload 3", "reload 3", "commit 4");
+    assertThat(events)
+        .containsExactly("reload 0", "commit 1", "commit 2", "reload 3", "reload 3", "commit 4");
   }
 
   @Test
@@ -68,7 +83,7 @@ class ListenerDispatcherTest implements ChangeListener {
     addCommits(1, new byte[] {'{'});
     tasks.remove().run();
     assertThat(failures).singleElement().isInstanceOf(RejectedException.class);
-    assertThat(events).containsExactly("commit 1", "reload 1");
+    assertThat(events).containsExactly("reload 0", "commit 1", "reload 1");
   }
 
   @Test
@@ -84,7 +99,7 @@ class ListenerDispatcherTest implements ChangeListener {
       while (!tasks.isEmpty()) {
         tasks.remove().run();
       }
-      assertThat(events).containsExactly("commit 1", "reload 1");
+      assertThat(events).containsExactly("reload 0", "commit 1", "reload 1");
     }
   }
 
@@ -110,7 +125,7 @@ class ListenerDispatcherTest implements ChangeListener {
     addCommits(2, new byte[1]);
     tasks.clear();
     runRetry();
-    assertThat(events).containsExactly("commit 1", "commit 2");
+    assertThat(events).containsExactly("reload 0", "commit 1", "commit 2");
   }
 
   private void runRetry() {

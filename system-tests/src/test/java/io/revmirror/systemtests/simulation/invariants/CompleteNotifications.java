@@ -7,11 +7,17 @@ import io.revmirror.systemtests.simulation.model.StoreModel;
 import java.util.List;
 import java.util.Set;
 
-/** A change listener gets each commit once and in order, or a reload that covers it. */
+/**
+ * A change listener gets a reload first, then each commit once and in order, or a reload that
+ * covers it.
+ */
 final class CompleteNotifications extends Invariant {
   @Override
   void checkHistory(ClientHistory history, StoreModel model) {
     for (List<Notification> notifications : history.notificationsByListener) {
+      if (!notifications.isEmpty() && notifications.getFirst().changes() != null) {
+        throw createViolation("the first notification is no reload: " + notifications.getFirst());
+      }
       for (int index = 1; index < notifications.size(); index++) {
         checkSuccessor(notifications.get(index - 1).revision(), notifications.get(index), model);
       }
