@@ -3,7 +3,6 @@ package io.revmirror.engine.batch;
 import io.revmirror.engine.codec.ByteWriter;
 import io.revmirror.engine.model.IndexDefinition;
 import io.revmirror.engine.model.KeyRange;
-import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.TransactionId;
 
 /**
@@ -69,21 +68,15 @@ public final class ChangeBatchBuilder {
   }
 
   public ChangeBatchBuilder deleteAbsentKey(byte[] key) {
-    return removeIndexMember(Keys.ROW_SPACE, new byte[0], key);
+    return RemovalEncoding.writeAbsentKey(this, key);
   }
 
   public ChangeBatchBuilder deleteAbsentRange(KeyRange range) {
-    ByteWriter encodedRange = new ByteWriter();
-    range.writeTo(encodedRange);
-    return removeIndexMember(Keys.ROW_SPACE, encodedRange.toByteArray(), new byte[0]);
+    return RemovalEncoding.writeAbsentRange(this, range);
   }
 
   public ChangeBatchBuilder addEtcdDeletion(EtcdDeletion deletion) {
-    ByteWriter encodedDeletion = new ByteWriter();
-    // Version 0.4.0 reads only this empty range, which it attributes to the commit.
-    new KeyRange(new byte[0], new byte[0]).writeTo(encodedDeletion);
-    deletion.writeTo(encodedDeletion);
-    return removeIndexMember(Keys.ROW_SPACE, encodedDeletion.toByteArray(), new byte[0]);
+    return RemovalEncoding.writeEtcdDeletion(this, deletion);
   }
 
   public ChangeBatchBuilder addIndexMember(int indexId, byte[] indexKey, byte[] key) {

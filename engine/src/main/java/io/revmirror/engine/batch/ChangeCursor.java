@@ -9,7 +9,6 @@ import io.revmirror.engine.model.Keys;
 import io.revmirror.engine.model.StoredRow;
 import io.revmirror.engine.model.TransactionId;
 import java.util.Arrays;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -25,8 +24,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class ChangeCursor {
-  private static final ChangeType[] TYPES =
-      EnumSet.range(ChangeType.PUT_ROW, ChangeType.DROP_INDEX).toArray(ChangeType[]::new);
+  private static final ChangeType[] TYPES = ChangeType.values();
 
   private final ChangeBatch batch;
   private final byte[] buffer;
@@ -79,10 +77,10 @@ public final class ChangeCursor {
     type = reader.readEnum(TYPES);
     switch (type) {
       case PUT_ROW -> readRow();
-      case DELETE_ROW -> readPosition(Keys.ROW_SPACE, 0);
+      case DELETE_ROW, DELETE_ABSENT_KEY -> readPosition(Keys.ROW_SPACE, 0);
       case ADD_INDEX_MEMBER -> readPosition(reader.readVarInt(), reader.readVarInt());
-      case REMOVE_INDEX_MEMBER, DELETE_ABSENT_KEY, DELETE_ABSENT_RANGE, ETCD_DELETION ->
-          readRemoval();
+      case REMOVE_INDEX_MEMBER -> readRemoval();
+      case DELETE_ABSENT_RANGE, ETCD_DELETION -> readRangeChange();
       case PUT_INDEX -> {
         indexDefinition = IndexDefinition.readFrom(reader);
         indexId = indexDefinition.id();
@@ -97,33 +95,33 @@ public final class ChangeCursor {
 
   private void readRow() {
     readPosition(Keys.ROW_SPACE, 0);
-    valueLength = reader.readVarInt();
-    valueOffset = reader.skipBytes(valueLength);
+    readValue();
     createRevision = reader.readVarLong();
     version = reader.readVarLong();
+  }
+
+  /** Reads a change that has an empty position, and its fields in the value. */
+  private void readRangeChange() {
+    indexId = Keys.ROW_SPACE;
+    indexKeyLength = 0;
+    keyLength = 0;
+    readValue();
+  }
+
+  private void readValue() {
+    valueLength = reader.readVarInt();
+    valueOffset = reader.skipBytes(valueLength);
   }
 
   private void readRemoval() {
     readPosition(reader.readVarInt(), reader.readVarInt());
     if (indexId == Keys.ROW_SPACE) {
-      // The encoded range is the value of the change, and no part of its position.
-      valueOffset = getPositionOffset();
-      valueLength = indexKeyLength;
+      ByteReader indexKey = new ByteReader(buffer, getPositionOffset(), indexKeyLength);
+      type = RemovalEncoding.readType(indexKey, keyLength);
+      valueOffset = type == ChangeType.ETCD_DELETION ? indexKey.getPosition() : getPositionOffset();
+      valueLength = keyOffset - valueOffset;
       indexKeyLength = 0;
-      type = keyLength > 0 ? ChangeType.DELETE_ABSENT_KEY : readRangeType();
     }
-  }
-
-  private ChangeType readRangeType() {
-    return openValueAfterRange().hasRemaining()
-        ? ChangeType.ETCD_DELETION
-        : ChangeType.DELETE_ABSENT_RANGE;
-  }
-
-  private ByteReader openValueAfterRange() {
-    ByteReader value = openValue();
-    var _ = KeyRange.readFrom(value);
-    return value;
   }
 
   private ByteReader openValue() {
@@ -177,7 +175,7 @@ public final class ChangeCursor {
 
   /** Returns the deletion of an ETCD_DELETION change. */
   public EtcdDeletion copyEtcdDeletion() {
-    return EtcdDeletion.readFrom(openValueAfterRange());
+    return EtcdDeletion.readFrom(openValue());
   }
 
   /** Reads the remaining changes of the current commit, and counts the rows that they delete. */

@@ -1,9 +1,8 @@
 package io.revmirror.engine.batch;
 
 /**
- * The kinds of change in a commit. The ordinal is the encoding, except for the last three. Those
- * are encoded as the removal of an absent row from index 0, which every version applies as no
- * change.
+ * The kinds of change in a commit. The ordinal is the encoding. The last three also have a {@link
+ * RemovalEncoding}.
  */
 public enum ChangeType {
   PUT_ROW,
